@@ -368,7 +368,7 @@ impl<S: Storage + 'static> Node<S> {
         self.engine.as_ref().map(|engine| engine.forest.get_status()).unwrap_or_default()
     }
 
-    /// Returns [`Status::is_catching_up`] without the cost of a whole status.
+    /// Returns whether the node is recovering from its start, or receiving a long backlog. It implies [`Status::is_catching_up`].
     pub fn is_catching_up(&self) -> bool {
         self.engine.as_ref().ok().is_none_or(|engine| engine.is_catching_up())
     }

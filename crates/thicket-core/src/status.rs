@@ -321,9 +321,10 @@ pub struct Status {
     /// the busiest first.
     #[serde(default)]
     pub busiest_rooms: Vec<usize>,
-    /// Set from the start until history has stopped arriving, and while `missing_count` is large or storage fails.
+    /// Set from the start until history has stopped arriving, while messages are known to be missing, and while storage fails.
     pub is_catching_up: bool,
-    /// Sequence numbers that are known to exist and are not yet shown or known to be for other rooms.
+    /// An upper bound of the sequence numbers that this node or a supplier knows to exist, and that are not yet shown or known
+    /// to be for other rooms.
     pub missing_count: u64,
     /// The estimated time until `missing_count` is 0, if it is falling.
     pub catch_up_remaining_s: Option<f64>,

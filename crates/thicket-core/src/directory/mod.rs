@@ -113,6 +113,10 @@ impl Directory {
         &self.table
     }
 
+    pub fn get_roster(&self) -> &Roster {
+        &self.roster
+    }
+
     pub fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
     }

@@ -4,10 +4,11 @@ use super::Engine;
 use crate::health::{ReportPeer, Route};
 use crate::message::{LinkId, Neighbor, NetId, Payload, ServerId};
 use crate::status::{Lag, NetStatus};
+use crate::storage::Store;
 use crate::time::Instant;
 use crate::wire::bits::DecodeResult;
 use crate::wire::control::Record;
-use crate::wire::health::HealthRecord;
+use crate::wire::health::{Backlog, HealthRecord};
 use crate::wire::net_frame::Direction;
 
 /// The tree over which reachability is reported and surveys spread.
@@ -32,6 +33,7 @@ impl Engine {
         match HealthRecord::decode(kind, body)? {
             Some(HealthRecord::Unreachable(servers)) => self.reachability.handle_report(peer, servers),
             Some(HealthRecord::Lag(lag)) => self.lag_reports.handle_report(peer, lag),
+            Some(HealthRecord::Backlog(backlog)) => self.backlog_reports.handle_report(peer, backlog),
             None => {}
         }
         Ok(())
@@ -40,6 +42,7 @@ impl Engine {
     pub(super) fn end_reports(&mut self, peer: ReportPeer) {
         self.reachability.end_session(peer);
         self.lag_reports.end_session(peer);
+        self.backlog_reports.end_session(peer);
     }
 
     fn send_report(&mut self, peer: ReportPeer, record: HealthRecord) {
@@ -83,12 +86,33 @@ impl Engine {
         peers.filter_map(|peer| self.lag_reports.get_lag(peer)).max_by_key(|lag| lag.delay_s)
     }
 
-    pub(super) fn report_health(&mut self, now: Instant) {
+    pub(super) fn report_health(&mut self, now: Instant, store: &mut Store) {
         let mut heard_links = self.links.get_active().to_vec();
         heard_links.retain(|&link| self.is_link_up(now, link) && self.links[link].get_silence_s(now) == 0.0);
         self.report_reachability(now, &heard_links);
         self.advance_survey(now);
         self.report_lag(now, &heard_links);
+        self.report_backlogs(now, store, &heard_links);
+    }
+
+    /// A parent's report goes on to the children in its own tree only. A tree has no cycle, so a report cannot sustain itself.
+    fn report_backlogs(&mut self, now: Instant, store: &mut Store, heard_links: &[LinkId]) {
+        // The children of a node that cannot know its backlog yet cannot know theirs either.
+        let min_count = u32::from(self.awaits_backlog_report(now));
+        for &link in heard_links {
+            let mut inherited = Backlog::default();
+            for tree in 0..self.config.federation.tree_count {
+                let parent = self.forest.get_supplying_parent(tree).map(ReportPeer::Link).or(self.get_uplink_peer());
+                let count = parent.map_or(0, |peer| self.backlog_reports.get_tree_count(peer, tree).max(min_count));
+                if count > 0 && self.forest.get_child_rooms(tree, link).is_some() {
+                    inherited.add_tree_count(tree, count, count, !self.forest.is_leaf_child(tree, link));
+                }
+            }
+            let stored = self.replicator.describe_catch_up(&build_view!(self, now, store), link);
+            if let Some(backlog) = self.backlog_reports.poll_report(now, ReportPeer::Link(link), stored, inherited) {
+                self.send_report(ReportPeer::Link(link), HealthRecord::Backlog(backlog));
+            }
+        }
     }
 
     fn report_lag(&mut self, now: Instant, heard_links: &[LinkId]) {
@@ -139,7 +163,7 @@ impl Engine {
                     None => Route::Broken,
                 },
             };
-            let servers = (0..self.count_roster_servers()).map(|index| ServerId(index as u16));
+            let servers = (0..self.get_server_index_end()).map(|index| ServerId(index as u16));
             let routes = servers
                 .filter(|&server| !self.logs.is_server_retired(server))
                 .map(|server| (server, find_route(server)));

@@ -27,7 +27,7 @@ impl Engine {
         match timer {
             Timer::SelectPeers => {
                 self.maintain_links(now, store);
-                self.report_health(now);
+                self.report_health(now, store);
             }
             Timer::Rebalance => {
                 self.rebalance_trees(now);
@@ -36,6 +36,7 @@ impl Engine {
             }
             Timer::SampleCatchUp => {
                 self.start_recovery.update_progress(&build_view!(self, now, store), &self.replicator);
+                self.sample_completeness(now);
                 let backlogs = self.catch_up.update_progress(&build_view!(self, now, store));
                 backlogs
                     .into_iter()

@@ -20,6 +20,7 @@ mod acknowledgements;
 mod answers;
 mod catch_up;
 mod collection;
+mod completeness;
 mod health;
 mod maintenance;
 mod nets;
@@ -42,6 +43,7 @@ use std::sync::Arc;
 use answers::Answers;
 use catch_up::CatchUp;
 use collection::Collection;
+use completeness::Completeness;
 pub use nets::NetTransmit;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -54,7 +56,7 @@ use crate::broadcast::Broadcaster;
 use crate::config::Config;
 use crate::directory::Directory;
 use crate::event::Event;
-use crate::health::{LagReports, Reachability, ReportPeer, Survey};
+use crate::health::{BacklogReports, LagReports, Reachability, ReportPeer, Survey};
 use crate::hints::Hints;
 use crate::link::Links;
 use crate::log::Logs;
@@ -106,6 +108,8 @@ pub(crate) struct Engine {
     pub admission: Admission,
     reachability: Reachability,
     lag_reports: LagReports,
+    backlog_reports: BacklogReports,
+    completeness: Completeness,
     survey: Survey,
     pub directory: Directory,
     timers: TimerTable,
@@ -142,6 +146,7 @@ impl Engine {
             admission: Admission::load(now, &config, &logs, store),
             start_recovery: StartRecovery::new(now),
             catch_up: CatchUp::default(),
+            completeness: Completeness::new(&logs),
             collection: Collection::new(now),
             answers: Answers::default(),
             outdated_enclosures: BTreeMap::new(),
@@ -155,6 +160,7 @@ impl Engine {
             forest,
             reachability: Reachability::new(now),
             lag_reports: LagReports::default(),
+            backlog_reports: BacklogReports::default(),
             survey: Survey::default(),
             saved_trees,
             timers: TimerTable::new(now),

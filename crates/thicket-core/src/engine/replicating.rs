@@ -148,7 +148,10 @@ impl Engine {
         is_live: bool,
     ) {
         let message = &self.apply_stored_message(store, message);
-        self.survey.record_message(now, message.id.log.origin, self.minute.saturating_sub(message.sent_minute));
+        // A lineage record has no time.
+        if message.sent_minute > 0 {
+            self.survey.record_message(now, message.id.log.origin, self.minute.saturating_sub(message.sent_minute));
+        }
         self.show_or_hold(now, store, log, message);
         let tree = self.call_replicator(now, store, |replicator, view| {
             replicator.forward_message(view, log, message, is_live);

@@ -35,13 +35,14 @@ impl Status {
 }
 
 impl Engine {
+    /// Returns whether the node is recovering from its start, or receiving a long backlog.
     pub fn is_catching_up(&self) -> bool {
         !self.start_recovery.is_finished() && self.config.links.len() + self.config.nets.len() > 0
             || self.catch_up.is_active()
     }
 
     pub fn get_status(&self, now: Instant) -> Status {
-        let (missing_count, lag) = (self.logs.count_missing(), self.get_lag(now));
+        let (missing_count, lag) = (self.count_missing(now), self.get_lag(now));
         Status {
             links: (0..self.config.links.len()).map(|index| self.get_link_status(now, LinkId(index))).collect(),
             nets: self.nets.get_status(now, |stream| self.broadcaster.get_queue_delay_s(now, stream)),
@@ -51,7 +52,7 @@ impl Engine {
             lag,
             urgent_only_rooms: self.logs.get_own_rooms().iter().filter_map(RoomId::get_urgent_index).collect(),
             busiest_rooms: lag.map(|_| self.list_busiest_rooms()).unwrap_or_default(),
-            is_catching_up: self.is_catching_up(),
+            is_catching_up: self.is_history_incomplete(now),
             missing_count,
             catch_up_remaining_s: self.catch_up.estimate_remaining_s(),
             unsent_count: Some(self.admission.backlog.count_messages()),

@@ -16,10 +16,10 @@ fn round_to_minutes(seconds: f64) -> u32 {
 
 impl Engine {
     fn build_survey_view(&self, now: Instant) -> SurveyView {
-        let (lag, is_catching_up) = (self.get_lag(now).unwrap_or_default(), self.is_catching_up());
+        let (lag, is_catching_up) = (self.get_lag(now).unwrap_or_default(), self.is_history_incomplete(now));
         // Some message is always on its way, which does not make a server late.
         let is_behind = is_catching_up || lag.delay_s > 0;
-        let missing_count = if is_behind { self.logs.count_missing().max(lag.message_count.into()) } else { 0 };
+        let missing_count = if is_behind { self.count_missing(now) } else { 0 };
         let missing_bit_count = (u64::BITS - missing_count.leading_zeros()).min(u32::BITS);
         let condition =
             Condition { delay_minutes: round_to_minutes(lag.delay_s.into()), missing_bit_count, is_catching_up };
@@ -72,7 +72,7 @@ impl Engine {
     }
 
     pub fn get_survey(&self, now: Instant) -> SurveyStatus {
-        let mut survey = self.survey.get_status(&self.build_survey_view(now), self.count_roster_servers());
+        let mut survey = self.survey.get_status(&self.build_survey_view(now), self.get_server_index_end());
         let status = self.get_status(now);
         let peers = status.links.iter().map(|link| (link.peer, link.last_heard_s));
         let stations =

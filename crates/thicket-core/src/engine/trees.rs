@@ -45,6 +45,12 @@ impl Engine {
         self.config.federation.get_founder_count().max(self.logs.count_origins())
     }
 
+    /// Returns the highest index of any server that this node knows of, plus 1. Servers need not start in the order of their indexes.
+    pub(super) fn get_server_index_end(&self) -> usize {
+        let listed_count = self.config.federation.get_founder_count().max(self.directory.get_roster().servers.len());
+        listed_count.max(self.logs.get_origin_index_end())
+    }
+
     /// Lets the trees revise their estimates and move to cheaper parents.
     pub(super) fn rebalance_trees(&mut self, now: Instant) {
         for link in self.links.get_active().to_vec() {

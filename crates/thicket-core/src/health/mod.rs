@@ -1,11 +1,13 @@
-//! What a node can learn only from its neighbours about the service that its users get: which servers are cut off, and
-//! how late messages arrive. It is only shown to people, and no protocol decision depends on it. A healthy federation
-//! sends none of these reports, unless somebody asks for a survey.
+//! What a node can learn only from its neighbours about the service that its users get: which servers are cut off, how
+//! late messages arrive, and how many wait. It is only shown to people, and no protocol decision depends on it. A healthy
+//! federation sends none of these reports, unless somebody asks for a survey.
 
+mod backlog;
 mod lag;
 mod reachability;
 mod survey;
 
+pub(crate) use backlog::{BACKLOG_DELAY_S, BacklogReports};
 pub(crate) use lag::LagReports;
 pub(crate) use reachability::{Reachability, Route};
 pub(crate) use survey::{Survey, SurveyView};

@@ -115,6 +115,10 @@ impl Log {
         if self.state.declared_end.is_some() || self.is_own { self.state.known_end } else { OPEN_END }
     }
 
+    pub fn is_backfilling(&self) -> bool {
+        !self.state.backfill.is_empty()
+    }
+
     /// Returns whether a later log declares all that is known of this one.
     pub fn is_settled(&self) -> bool {
         self.state.declared_end == Some(self.state.known_end)
@@ -201,6 +205,11 @@ impl Logs {
     /// Counts the servers of which a log is known.
     pub fn count_origins(&self) -> usize {
         self.by_origin.iter().filter(|logs| !logs.is_empty()).count()
+    }
+
+    /// Returns the highest index of a server of which a log is known, plus 1.
+    pub fn get_origin_index_end(&self) -> usize {
+        self.by_origin.len()
     }
 
     pub fn count_retired_servers(&self) -> usize {

@@ -46,6 +46,7 @@ use crate::range_set::RangeSet;
 use crate::room_set::RoomSet;
 use crate::time::Instant;
 use crate::wire::control::LogRecord;
+use crate::wire::health::Backlog;
 
 #[derive(Default)]
 pub struct Replicator {
@@ -315,9 +316,17 @@ impl Replicator {
         self.peers.get(&link).map_or(0.0, |peer| peer.scheduler.get_queue_delay_s(now))
     }
 
-    /// Returns how many existing sequence numbers the peer on `link` has requested and not been sent.
+    /// Returns how many existing sequence numbers the peer on `link` has requested and not acknowledged.
     pub fn count_backlog(&self, logs: &Logs, link: LinkId) -> u64 {
-        self.peers.get(&link).map_or(0, |peer| peer.subscriptions.count_backlog(|log| logs[log].state.known_end))
+        self.peers.get(&link).map_or(0, |peer| {
+            let queued = peer.scheduler.list_queued_keys().filter(|&key| !peer.subscriptions.is_scheduled(key));
+            peer.subscriptions.count_backlog(|log| logs[log].state.known_end) + queued.count() as u64
+        })
+    }
+
+    /// Describes the catch-up that waits for the peer on `link`.
+    pub fn describe_catch_up(&self, view: &View, link: LinkId) -> Backlog {
+        self.peers.get(&link).map(|peer| peer.subscriptions.describe_catch_up(view)).unwrap_or_default()
     }
 
     /// Returns the time that `link` needs for its queued live messages. It shows an overload sooner than their age does.

@@ -45,7 +45,7 @@ impl fmt::Display for StatusReport {
         for alert in &self.alerts {
             writeln!(formatter, "warning: {}\n         {}", alert.format_heading(), alert.action)?;
         }
-        self.list_summary_fields().iter().try_for_each(|(label, value)| writeln!(formatter, "{label:10}{value}"))?;
+        self.list_summary_fields().iter().try_for_each(|(label, value)| writeln!(formatter, "{label:11} {value}"))?;
         self.list_tables().try_for_each(|table| write!(formatter, "\n{table}"))
     }
 }

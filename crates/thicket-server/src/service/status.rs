@@ -43,7 +43,7 @@ impl ServerStatus {
             server_count: servers.len(),
             unreachable_servers: unreachable_servers.into_iter().collect(),
             catching_up: status.is_catching_up,
-            missing_count: status.missing_count.max(status.lag.map_or(0, |lag| lag.message_count.into())),
+            missing_count: status.missing_count,
             catch_up_remaining_s: status.catch_up_remaining_s,
             unsent_count: status.unsent_count,
             shedding: status.is_shedding,

@@ -24,6 +24,7 @@ mod room_recovery;
 mod scale;
 mod shared_modems;
 mod spreading;
+mod status_accuracy;
 mod support;
 mod surveys;
 mod tree_reports;

@@ -127,6 +127,10 @@ impl FairQueue {
         self.insert_at(0, queued);
     }
 
+    pub fn list_keys(&self) -> impl Iterator<Item = SubscriptionKey> {
+        self.messages.iter().map(|queued| queued.key)
+    }
+
     pub fn get_bit_count(&self) -> usize {
         self.bit_count
     }

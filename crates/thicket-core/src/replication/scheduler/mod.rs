@@ -63,6 +63,11 @@ impl Scheduler {
         self.waiting_since.filter(|_| self.urgent.get_bit_count() > 0 || self.has_urgent_fragments)
     }
 
+    /// Lists the subscription of each queued message.
+    pub fn list_queued_keys(&self) -> impl Iterator<Item = SubscriptionKey> {
+        self.urgent.list_keys().chain(self.live.list_keys())
+    }
+
     pub fn count_queued_bits(&self) -> usize {
         self.urgent.get_bit_count() + self.live.get_bit_count()
     }

@@ -9,6 +9,7 @@ mod supply;
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use channel::Subscription;
 pub use channel::{Channel, Stream, SubscriptionKey};
 pub use needs::Needs;
 use rustc_hash::FxHashMap;
@@ -22,6 +23,7 @@ use crate::message::LinkId;
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::time::Instant;
 use crate::wire::control::LogRecord;
+use crate::wire::health::Backlog;
 
 /// The priority at which a subscription is scanned for answers.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -140,7 +142,7 @@ impl Subscriptions {
         }
     }
 
-    /// Returns how many existing sequence numbers the peer has requested and not been sent.
+    /// Returns how many existing sequence numbers wait for a scan, or are in flight.
     pub fn count_backlog(&self, get_known_end: impl Fn(LogIndex) -> u32) -> u64 {
         let count_pending = |channel: &Channel| {
             let scheduled =
@@ -149,7 +151,31 @@ impl Subscriptions {
                 .map(|subscription| u64::from(subscription.pending.count_below(get_known_end(channel.log))))
                 .sum::<u64>()
         };
-        self.channels.values().map(|channel| count_pending(channel)).sum()
+        let count_in_flight = |channel: &Channel| u64::from(channel.in_flight.count_below(OPEN_END));
+        self.channels.values().map(|channel| count_pending(channel) + count_in_flight(channel)).sum()
+    }
+
+    /// Returns whether [`Self::count_backlog`] includes the pending numbers of `key`.
+    pub fn is_scheduled(&self, key: SubscriptionKey) -> bool {
+        self.find_channel(key.log)
+            .is_some_and(|channel| channel.subscriptions[key.replica].is_scheduled.contains(&true))
+    }
+
+    /// Describes what waits for a scan of [`ScanKind::CatchUp`].
+    pub fn describe_catch_up(&self, view: &View) -> Backlog {
+        let mut backlog = Backlog::default();
+        for key in &self.scans[ScanKind::CatchUp as usize] {
+            let Some(channel) = self.find_channel(key.log) else { continue };
+            let (Subscription { pending, outgoing, .. }, tree) =
+                (&channel.subscriptions[key.replica], view.get_tree(key.log, key.replica));
+            let count = pending.count_below(view.logs[key.log].state.known_end);
+            let announced_count = pending.count_below(channel.shared_extent.max(channel.peer_holds.get_span().end));
+            // Toward the root a stream has all rooms, so its backlog says little about those of the servers beyond the peer.
+            let is_relayed =
+                outgoing.is_some_and(|stream| !stream.is_unfiltered) && !view.forest.is_leaf_child(tree, self.link);
+            backlog.add_tree_count(tree, count, count.saturating_sub(announced_count), is_relayed);
+        }
+        backlog
     }
 
     /// Like [`Self::count_backlog`], for the subscriptions of [`ScanKind::CatchUp`] alone.

@@ -1,0 +1,105 @@
+//! Decides whether a node may tell its users that it is up to date. No protocol decision depends on it.
+
+use std::collections::BTreeMap;
+
+use super::Engine;
+use crate::health::{BACKLOG_DELAY_S, ReportPeer};
+use crate::log::{LogIndex, Logs};
+use crate::message::ServerId;
+use crate::time::Instant;
+
+/// Some message is always on its way, so one counts as missing only once it has been known for this long.
+const OVERDUE_DELAY_S: f64 = 60.0;
+/// After a cut, a supplier reports its backlog within this time of the last request, plus a multiple of the response timeout.
+const REPORT_TIMEOUT_S: f64 = BACKLOG_DELAY_S + 30.0;
+const REPORT_RESPONSE_COUNT: f64 = 3.0;
+/// An empty disk cannot tell a server that has never started from one whose logs its neighbours have lost too. It waits this
+/// long for the logs of such a server.
+const UNKNOWN_ORIGIN_TIMEOUT_S: f64 = 600.0;
+
+pub struct Completeness {
+    /// For each incomplete log: a `known_end` that the timeline has not reached, and since when it is known.
+    awaited_ends: BTreeMap<LogIndex, (u32, Instant)>,
+    /// Set from a cut until the suppliers have had time to report: when they were last cut off, or had a request to read.
+    requested_at: Option<Instant>,
+    had_empty_disk: bool,
+}
+
+fn is_awaited(logs: &Logs, log: LogIndex, end: u32) -> bool {
+    logs[log].state.shown_end < end || logs[log].is_backfilling()
+}
+
+impl Completeness {
+    pub fn new(logs: &Logs) -> Self {
+        Self { awaited_ends: BTreeMap::new(), requested_at: None, had_empty_disk: logs.list_own_logs().len() <= 1 }
+    }
+}
+
+impl Engine {
+    /// Called periodically.
+    pub(super) fn sample_completeness(&mut self, now: Instant) {
+        let (logs, awaited_ends) = (&self.logs, &mut self.completeness.awaited_ends);
+        awaited_ends.retain(|&log, &mut (end, _)| is_awaited(logs, log, end));
+        for log in (0..logs.count_logs()).filter(|&log| is_awaited(logs, log, logs[log].state.known_end)) {
+            awaited_ends.entry(log).or_insert((logs[log].state.known_end, now));
+        }
+        let is_waiting = |at: &Instant| {
+            let links = self.links.get_active().iter().filter(|&&link| self.forest.is_parent(link));
+            let response_s = links
+                .map(|&link| self.links[link].path.get_response_timeout_s())
+                .fold(self.start_recovery.nets.cycle_s, f64::max);
+            now.get_seconds_since(*at) < REPORT_TIMEOUT_S + REPORT_RESPONSE_COUNT * response_s
+        };
+        self.completeness.requested_at = match self.completeness.requested_at {
+            _ if self.start_recovery.is_finished() && self.is_cut_off(now) => Some(now),
+            Some(_) if self.replicator.has_unacknowledged_requests(&self.links) => Some(now),
+            requested_at => requested_at.filter(is_waiting),
+        };
+    }
+
+    fn is_cut_off(&self, now: Instant) -> bool {
+        self.config.nets.is_empty() && !self.is_connected(now) || self.forest.is_in_minority()
+    }
+
+    /// Lists the backlogs that suppliers have reported. Another supplier replaces a silent one, if there is any.
+    fn list_reported_counts(&self, now: Instant) -> impl Iterator<Item = u64> {
+        let is_current = move |peer| match peer {
+            ReportPeer::Link(link) => self.is_link_up(now, link) || !self.is_connected(now),
+            ReportPeer::NetParent(_) | ReportPeer::NetChildren(_) => true,
+        };
+        let reports = self.backlog_reports.list_received().filter(move |&(peer, _)| is_current(peer));
+        reports.map(|(_, backlog)| backlog.unannounced_count.into())
+    }
+
+    /// Returns an upper bound of the messages that this node lacks and that it, or a supplier, knows of.
+    pub(super) fn count_missing(&self, now: Instant) -> u64 {
+        let known_count = self.logs.count_missing() + self.list_reported_counts(now).sum::<u64>();
+        known_count.max(self.get_lag(now).map_or(0, |lag| lag.message_count.into()))
+    }
+
+    /// Returns whether messages are known to be missing, or the node cannot know yet.
+    pub(super) fn is_history_incomplete(&self, now: Instant) -> bool {
+        let is_overdue = |(&log, &(end, known_at)): (&LogIndex, &(u32, Instant))| {
+            now.get_seconds_since(known_at) >= OVERDUE_DELAY_S && is_awaited(&self.logs, log, end)
+        };
+        self.is_catching_up()
+            || self.completeness.awaited_ends.iter().any(is_overdue)
+            || self.list_reported_counts(now).next().is_some()
+            || self.get_lag(now).is_some_and(|lag| lag.message_count > 0)
+            || self.awaits_backlog_report(now)
+            || self.awaits_unknown_origin(now)
+    }
+
+    /// Returns whether a cut has just ended, so that a supplier may have a backlog which it has not reported yet.
+    pub(super) fn awaits_backlog_report(&self, now: Instant) -> bool {
+        self.completeness.requested_at.is_some() && !self.is_cut_off(now)
+    }
+
+    fn awaits_unknown_origin(&self, now: Instant) -> bool {
+        let is_unknown = |server| self.logs.list_origin_logs(server).is_empty() && !self.logs.is_server_retired(server);
+        self.completeness.had_empty_disk
+            && self.config.links.len() + self.config.nets.len() > 0
+            && now.get_seconds_since(self.start_recovery.started_at) < UNKNOWN_ORIGIN_TIMEOUT_S
+            && (0..self.get_server_index_end()).map(|index| ServerId(index as u16)).any(is_unknown)
+    }
+}

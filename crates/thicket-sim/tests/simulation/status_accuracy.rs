@@ -1,0 +1,138 @@
+//! Compares what each server says about itself with what it has shown.
+
+use thicket_core::{ServerId, Status, TimelineEntry};
+use thicket_sim::scenario::{NodeFault, Scenario};
+use thicket_sim::simulator::Simulator;
+
+use crate::support::*;
+
+const SAMPLE_INTERVAL_S: f64 = 5.0;
+const HEALED_S: f64 = START_S + 1800.0;
+
+fn count_shown(simulator: &Simulator, node: usize) -> u64 {
+    let entries = simulator.get_disk(node).contents.get_timeline().iter();
+    entries.filter(|entry| matches!(entry, TimelineEntry::Message(..))).count() as u64
+}
+
+/// Returns the status of `node` and the number of messages that it lacks, from `start_s` until it has all of the workload.
+fn sample_status(simulator: &mut Simulator, node: usize, start_s: f64) -> Vec<(Status, u64)> {
+    let (expected_count, mut samples) = (simulator.get_scenario().workload.len() as u64, Vec::new());
+    for index in 0..4000 {
+        run_until_second(simulator, start_s + f64::from(index) * SAMPLE_INTERVAL_S);
+        match expected_count - count_shown(simulator, node) {
+            0 => return samples,
+            missing_count => samples.push((simulator.get_status(node).unwrap(), missing_count)),
+        }
+    }
+    panic!("node {node} has not caught up");
+}
+
+/// Requires that no sample claims a complete history, and that `missing_count` is an upper bound from `delay_s` after the
+/// end of the cut.
+#[track_caller]
+fn assert_reports_backlog(samples: &[(Status, u64)], delay_s: f64) {
+    let is_cut_off = |status: &Status| !status.is_connected || !status.unreachable_servers.is_empty();
+    let joined_index = samples.iter().position(|(status, _)| !is_cut_off(status)).unwrap();
+    let first_bounded_index = joined_index + (delay_s / SAMPLE_INTERVAL_S) as usize;
+    assert!(samples.len() > first_bounded_index + 20, "the catch-up has only {} samples", samples.len());
+    for (index, (status, missing_count)) in samples.iter().enumerate() {
+        assert!(status.is_catching_up || is_cut_off(status), "sample {index} is up to date, but lacks {missing_count}");
+        assert!(
+            index < first_bounded_index || status.missing_count >= *missing_count,
+            "sample {index} has missing_count {}, but lacks {missing_count}",
+            status.missing_count
+        );
+    }
+}
+
+/// Nodes 0 to 9 send around the hub 10, while its link of 100 bps to the chain 11, 12, 13 is cut.
+fn build_cut_branch(count_per_origin: usize, origin_count: usize) -> Scenario {
+    let mut scenario = build_network(2000, (0..10).map(|node| (node, 10)).chain([(10, 11), (11, 12), (12, 13)]));
+    scenario.links[10].bps = 100;
+    for index in 0..count_per_origin * origin_count {
+        let at_s = START_S + 1200.0 * index as f64 / (count_per_origin * origin_count) as f64;
+        scenario.add_message(at_s, index % origin_count, &format!("{index:060}"));
+    }
+    scenario.add_cut(START_S - 300.0, HEALED_S - START_S + 300.0, 10);
+    scenario
+}
+
+#[test]
+fn servers_behind_a_healed_cut_report_short_and_long_backlogs() {
+    for (count_per_origin, origin_count) in [(20, 10), (90, 1)] {
+        for node in [11, 13] {
+            println!("count_per_origin={count_per_origin} node={node}");
+            let scenario = build_cut_branch(count_per_origin, origin_count);
+            let mut simulator = start_simulator(&scenario);
+            assert_reports_backlog(&sample_status(&mut simulator, node, HEALED_S), 120.0);
+            let now_s = simulator.get_time_us() as f64 / 1e6;
+            run_until_second(&mut simulator, now_s + 180.0);
+            let status = simulator.get_status(node).unwrap();
+            assert_eq!((status.is_catching_up, status.missing_count), (false, 0));
+        }
+    }
+}
+
+#[test]
+fn server_that_holds_a_message_of_a_cut_origin_is_catching_up() {
+    let mut scenario = build_chain(4, 300);
+    scenario.add_message(START_S, 0, &"x".repeat(8000));
+    scenario.add_message(START_S + 1.0, 0, "second");
+    scenario.add_cut(START_S + 60.0, 7200.0, 0);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 3600.0);
+    let status = simulator.get_status(2).unwrap();
+    assert_eq!((status.is_catching_up, status.missing_count), (true, 2));
+}
+
+#[test]
+fn empty_disk_is_catching_up_while_its_neighbor_waits_for_the_history_too() {
+    let mut scenario = build_chain(3, 300);
+    (0..20).for_each(|index| scenario.add_message(START_S + f64::from(index), 0, "order"));
+    scenario.add_cut(HEALED_S, 400.0, 0);
+    (1..3).for_each(|node| scenario.add_node_fault(HEALED_S, Some(10.0), node, NodeFault::Wipe));
+    let samples = sample_status(&mut start_simulator(&scenario), 2, HEALED_S + 11.0);
+    assert!(samples.len() >= 78 && samples.iter().all(|(status, _)| status.is_catching_up));
+}
+
+#[test]
+fn healthy_servers_are_never_catching_up() {
+    let scenario = build_loaded_mesh();
+    let mut simulator = start_simulator(&scenario);
+    for index in 0..360 {
+        run_until_second(&mut simulator, START_S + f64::from(index) * SAMPLE_INTERVAL_S);
+        assert!((0..12).all(|node| !simulator.get_status(node).unwrap().is_catching_up), "sample {index}");
+    }
+}
+
+#[test]
+fn backlog_of_a_link_includes_its_queue() {
+    let mut scenario = build_chain(2, 100);
+    (0..30).for_each(|index| scenario.add_message(START_S, 0, &format!("{index:0100}")));
+    let mut simulator = start_simulator(&scenario);
+    for index in 1..20 {
+        run_until_second(&mut simulator, START_S + 10.0 * f64::from(index));
+        let (backlog, missing_count) = (get_link_status(&simulator, 0, 1).backlog, 30 - count_shown(&simulator, 1));
+        assert!((missing_count..=30).contains(&backlog), "backlog is {backlog}, and the peer lacks {missing_count}");
+    }
+}
+
+#[test]
+fn cut_server_is_reported_although_one_with_a_lower_index_never_started() {
+    let mut scenario = build_network(1200, [(0, 1), (0, 2), (0, 3), (1, 4)]);
+    scenario.rooms.iter_mut().for_each(|room| room.nodes.retain(|&node| node < 3));
+    scenario.add_cut(0.0, 7200.0, 2);
+    scenario.add_cut(START_S, 7200.0, 3);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 1800.0);
+    assert_eq!(simulator.get_status(0).unwrap().unreachable_servers, [ServerId(3), ServerId(4)]);
+}
+
+#[test]
+fn record_without_a_time_does_not_count_as_hearing_of_its_origin() {
+    let scenario = build_chain(3, 1200);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S);
+    let survey = simulator.get_node(0).unwrap().get_survey(simulator.get_instant(0));
+    assert_eq!(survey.servers[2].last_heard_s, None);
+}
