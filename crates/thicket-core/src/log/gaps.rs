@@ -32,18 +32,21 @@ impl Log {
 }
 
 impl Logs {
-    /// If `start` is in a gap, releases that gap up to the next message that the node has or does not need. Returns its end.
-    pub(super) fn pass_gap(&mut self, store: &mut Store, index: LogIndex, start: u32) -> Option<u32> {
+    /// Returns whether the origin of log `index` declares its destroyed messages, so that the other unavailable ones have expired.
+    pub(super) fn can_declare_gaps(&self, index: LogIndex) -> bool {
+        !self.is_retired(index)
+    }
+
+    /// If `start` is in a gap, returns the end of that gap, or the next message in it that the node has or does not need.
+    pub(super) fn find_gap_end(&self, store: &mut Store, index: LogIndex, start: u32) -> Option<u32> {
         let log = &self[index];
         let mut gap = RangeSet::from(start..log.state.gaps.iter().find(|gap| gap.contains(&start))?.end);
         log.coverage.remove_covered(&mut gap, &self.own_rooms);
         let gap = gap.get_first()?;
-        let end = store.read_messages(log.id, gap.clone(), 1).first().map_or(gap.end, |message| message.id.sequence);
-        self.release_gaps(index, &(start..end).into());
-        Some(end)
+        Some(store.read_messages(log.id, gap.clone(), 1).first().map_or(gap.end, |message| message.id.sequence))
     }
 
-    fn release_gaps(&mut self, index: LogIndex, sequences: &RangeSet) {
+    pub(super) fn release_gaps(&mut self, index: LogIndex, sequences: &RangeSet) {
         // The loss of a header does not concern users.
         let (log, sequences) = (self[index].id, sequences.get_difference(&(0..1).into()));
         self.releases.extend(sequences.iter().map(|Range { start, end }| Release::Gap(Gap { log, start, end })));
@@ -56,7 +59,9 @@ impl Logs {
         // Later answers may cover these, so the gap is shown now and not when the timeline reaches it.
         let needs = self.find_own_needs(index).get_intersection(sequences).get_difference(&self[index].get_gaps());
         let missing = store.find_unstored(self[index].id, &needs);
-        self.release_gaps(index, &missing);
+        // No room lacks history that had expired before this server joined it.
+        let history_end = if self.can_declare_gaps(index) { self[index].state.shown_end } else { 0 };
+        self.release_gaps(index, &missing.get_difference(&(0..history_end).into()));
         add_ranges(&mut self.edit_state(index).gaps, &missing);
         add_ranges(&mut self.logs[index].extension.unavailable, sequences);
         self.save_extension(store, index);

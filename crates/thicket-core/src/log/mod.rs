@@ -5,6 +5,7 @@
 //! the origin's earlier ones.
 
 mod archive;
+mod backfill;
 mod coverage;
 mod gaps;
 mod ordering;

@@ -43,7 +43,7 @@ impl Logs {
         push_unless_last(&mut self.ready, index);
     }
 
-    fn is_visible(&self, message: &Message) -> bool {
+    pub(super) fn is_visible(&self, message: &Message) -> bool {
         message.kind != MessageKind::Lineage
             && (message.id.log.origin == self.server || self.own_rooms.matches(message))
     }
@@ -66,7 +66,12 @@ impl Logs {
     }
 
     /// Returns the first stored messages of `sequences` before which nothing is missing, and the end of that run.
-    fn read_complete_run(&self, store: &mut Store, index: LogIndex, sequences: Range<u32>) -> (Vec<Arc<Message>>, u32) {
+    pub(super) fn read_complete_run(
+        &self,
+        store: &mut Store,
+        index: LogIndex,
+        sequences: Range<u32>,
+    ) -> (Vec<Arc<Message>>, u32) {
         let log = &self[index];
         let covered_end = log.coverage.find_first_uncovered(sequences.start, &self.own_rooms).min(sequences.end);
         // A stripe passes one message and then waits for the others, so the rest of a full batch would be read again.
@@ -82,7 +87,8 @@ impl Logs {
         let start = self[index].state.shown_end;
         let (messages, mut end) = self.read_complete_run(store, index, start..self[index].state.known_end);
         if end == start && (may_pass_header || self.may_pass_gap(store, index, start)) {
-            end = self.pass_gap(store, index, start).unwrap_or(start);
+            end = self.find_gap_end(store, index, start).unwrap_or(start);
+            self.release_gaps(index, &(start..end).into());
         }
         for message in &messages {
             if let Some((other, required_end)) = self.find_blocking_log(store, index, message) {
@@ -256,47 +262,6 @@ impl Logs {
             log.incarnation = continued.get_log().0;
         }
         false
-    }
-
-    /// Examines the last `depth` passed sequence numbers of `origin` again, for rooms that were joined since. Returns whether
-    /// `depth` leaves out some that have not expired.
-    pub fn start_backfill(&mut self, store: &mut Store, origin: ServerId, depth: u32) -> bool {
-        self.load_unexpired_logs(store, origin);
-        let mut is_truncated = false;
-        for index in self.list_origin_logs(origin).to_vec().into_iter().rev() {
-            let state = self.edit_state(index);
-            let start = state.shown_end.saturating_sub(depth).max(state.expired_end);
-            state.backfill =
-                if state.backfill.is_empty() { start } else { start.min(state.backfill.start) }..state.shown_end;
-            // Sequence 0 is the log's header.
-            is_truncated |= start > state.expired_end.max(1);
-            self.mark_ready(index);
-        }
-        is_truncated
-    }
-
-    pub fn is_backfilling_origin(&self, origin: ServerId) -> bool {
-        self.list_origin_logs(origin).iter().any(|&index| !self[index].state.backfill.is_empty())
-    }
-
-    pub fn is_backfilling(&self) -> bool {
-        self.logs.iter().any(|log| !log.state.backfill.is_empty())
-    }
-
-    /// Passes one run of messages or one gap of the backfill.
-    fn advance_backfill(&mut self, store: &mut Store, index: LogIndex) {
-        let backfill = self[index].state.backfill.clone();
-        if backfill.is_empty() {
-            return;
-        }
-        let (mut messages, end) = self.read_complete_run(store, index, backfill.clone());
-        let Some(end) = (if end == backfill.start { self.pass_gap(store, index, end) } else { Some(end) }) else {
-            return;
-        };
-        messages.retain(|message| self.is_visible(message));
-        self.releases.extend(messages.into_iter().map(|message| Release::Message(message, Delivery::History)));
-        self.edit_state(index).backfill.start = end.min(backfill.end);
-        self.mark_ready(index);
     }
 
     pub fn list_held_messages(&self, store: &mut Store, limit: usize) -> Vec<Arc<Message>> {

@@ -439,3 +439,61 @@ fn filtered_ranges_become_due_when_compaction_forgets_their_coverage() {
         assert_eq!(reader.logs[index].aged_end, expected);
     }
 }
+
+/// Returns a reader that has shown three logs of the origin, with the messages 1 and 2, 3 to 5, and 6 and 7.
+fn build_reader_of_three_logs() -> (Run, Vec<Arc<Message>>) {
+    let (mut origin, mut messages) = (Run::start(ORIGIN, 0, MemoryStorage::default()), Vec::new());
+    for (incarnation, numbers) in [(20, 1..3), (30, 3..6), (10, 6..8)] {
+        origin = Run::start(ORIGIN, incarnation, origin.copy_disk());
+        messages.extend(numbers.flat_map(|number| origin.send_text(number)));
+    }
+    let mut reader = Run::start_reader();
+    reader.receive_messages(&messages);
+    // A start loads the logs in the order of their IDs.
+    (Run::start(READER, 2, reader.copy_disk()), messages)
+}
+
+fn describe_sorted_timeline(run: &mut Run) -> String {
+    let mut texts = Vec::from_iter(run.describe_timeline().split(' ').map(str::to_owned));
+    texts.sort();
+    texts.join(" ")
+}
+
+#[test]
+fn backfill_depth_selects_suffix_of_send_order() {
+    for (depth, expected) in [(1, "7"), (2, "6 7"), (4, "4 5 6 7"), (6, "2 3 4 5 6 7"), (7, "1 2 3 4 5 6 7")] {
+        let (mut reader, _) = build_reader_of_three_logs();
+        assert_eq!(reader.logs.start_backfill(&mut reader.store, ServerId(0), depth), depth < 7);
+        assert_eq!(describe_sorted_timeline(&mut reader), expected);
+    }
+}
+
+#[test]
+fn backfill_from_message_includes_later_logs() {
+    let (mut reader, messages) = build_reader_of_three_logs();
+    let first = messages.iter().find(|message| message.payload.bytes == [4]).unwrap().id;
+    reader.logs.start_backfill_after(&mut reader.store, first);
+    assert_eq!(describe_sorted_timeline(&mut reader), "4 5 6 7");
+}
+
+#[test]
+fn short_backfill_continues_unfinished_one_through_later_logs() {
+    let (mut reader, _) = build_reader_of_three_logs();
+    let oldest = reader.find_origin_log(20);
+    reader.logs.edit_state(oldest).backfill = 2..3;
+    reader.logs.start_backfill(&mut reader.store, ServerId(0), 1);
+    assert_eq!(describe_sorted_timeline(&mut reader), "2 3 4 5 6 7");
+}
+
+#[test]
+fn history_that_expired_before_join_is_no_gap() {
+    let (mut reader, (_, messages)) = (Run::start_reader(), run_starts(1));
+    reader.receive_messages(&messages[..1]);
+    let (index, rooms) = (reader.find_origin_log(1), reader.logs.own_rooms.clone());
+    reader.logs.add_coverage(index, 1..50, &rooms);
+    reader.write_timeline();
+    reader.logs.set_membership(&mut reader.store, RoomId::from_seed_index(9), true);
+    reader.logs.start_backfill(&mut reader.store, ServerId(0), 100);
+    reader.logs.mark_unavailable(&mut reader.store, index, &(1..53).into());
+    assert_eq!((reader.describe_timeline().as_str(), reader.logs.is_backfilling()), ("50..53 50..53", false));
+}
