@@ -16,6 +16,8 @@ pub const BYTE_ORDER_MARK: &str = "\u{feff}";
 pub(crate) struct Sheet {
     /// Normalized by [`normalize_column`].
     pub columns: Vec<String>,
+    /// By column: whether its heading has a percent sign.
+    pub has_percent_unit: Vec<bool>,
     pub delimiter: u8,
     /// The data rows below the header, with trimmed cells.
     pub records: Vec<StringRecord>,
@@ -30,13 +32,15 @@ impl Sheet {
             builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
             let mut records = builder.from_reader(text.as_bytes()).into_records();
             let rows = records.by_ref().take(MAX_TITLE_ROWS).flatten();
-            let mut headers = rows.map(|record| Vec::from_iter(record.iter().map(normalize_column)));
-            Some((headers.find(|columns| is_header(columns))?, delimiter, records))
+            let mut headers = rows.map(|record| (Vec::from_iter(record.iter().map(normalize_column)), record));
+            let (columns, header) = headers.find(|(columns, _)| is_header(columns))?;
+            Some((columns, header, delimiter, records))
         });
         let best = candidates.max_by_key(|(columns, ..)| columns.len());
-        best.map(|(columns, delimiter, records)| {
+        best.map(|(columns, header, delimiter, records)| {
             let records = select_data_rows(&columns, records.collect::<Result<_, _>>()?)?;
-            Ok(Self { columns, delimiter, records })
+            let has_percent_unit = header.iter().map(|heading| heading.contains('%')).collect();
+            Ok(Self { columns, has_percent_unit, delimiter, records })
         })
         .transpose()
     }

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 pub use alerts::Alert;
 pub(crate) use alerts::AlertTracker;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{StatusCode, header};
@@ -24,6 +24,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
 pub(crate) use monitor::log_status_changes;
 pub use report::{AdapterStatus, StatusReport};
+use thicket_core::ServerId;
 use tokio::net::TcpListener;
 
 use crate::ServerContext;
@@ -31,7 +32,7 @@ use crate::camps::{CampList, list_camps};
 use crate::config::ServerConfig;
 use crate::driver::NodeHandle;
 use crate::files::read_text;
-use crate::roster::parse_update_file;
+use crate::roster::{Roster, RosterHistory, Update, parse_update_file};
 
 /// In the data directory. It holds the bound address, so that the command line finds a port that the system chose.
 const ADDRESS_FILE_NAME: &str = "operator.address";
@@ -67,7 +68,7 @@ pub(crate) async fn start_operator_listener(context: ServerContext) -> Result<im
         .route("/camps", get(get_camps).with_state(context.clone()))
         .route("/metrics", get(get_metrics))
         .route("/health", get(get_health))
-        .route("/roster", post(post_roster_updates))
+        .route("/roster", post(post_roster_updates).with_state(context.clone()))
         .route("/roster/reload", post(reload_roster_file))
         .layer(middleware::map_request_with_state(context.config.operator.allow_remote, check_host))
         .with_state(context.node);
@@ -119,11 +120,31 @@ async fn reload_roster_file(State(node): State<NodeHandle>) -> HttpResult<()> {
     node.reload_roster_file().await.map_err(|error| (StatusCode::CONFLICT, format!("{error:#}\n")))
 }
 
+/// Fails if `server` is retired in `roster` or by one of `updates`. Its neighbours drop their links at that update, so they would
+/// not get the others.
+fn check_sender(roster: &Roster, server: ServerId, updates: &[(Update, Vec<u8>)]) -> Result<()> {
+    let is_retirement =
+        |update: &Update| matches!(update, Update::Server(update) if update.server == server && update.entry.retired);
+    let is_retired = roster.get_server(server).is_some_and(|entry| entry.retired)
+        || updates.iter().any(|(update, _)| is_retirement(update));
+    let name = roster.get_server_name(server);
+    ensure!(
+        !is_retired,
+        "server {name:?} is retired or about to be, so no update was sent; apply the file at a server that stays"
+    );
+    Ok(())
+}
+
 /// Verifies every update in the body before it sends any.
-async fn post_roster_updates(State(node): State<NodeHandle>, body: String) -> HttpResult<String> {
-    let updates = parse_update_file(&body, &node.get_roster());
-    let updates = updates.map_err(|error| (StatusCode::BAD_REQUEST, format!("{error:#}\n")))?;
-    node.check_roster_updates(&updates).await.map_err(|error| (StatusCode::CONFLICT, format!("{error:#}\n")))?;
+async fn post_roster_updates(State(context): State<ServerContext>, body: String) -> HttpResult<String> {
+    let (node, roster, history) = (&context.node, context.node.get_roster(), RosterHistory::parse_lines(&body));
+    let updates =
+        parse_update_file(&body, &roster).map_err(|error| (StatusCode::BAD_REQUEST, format!("{error:#}\n")))?;
+    node.check_roster_updates(&updates)
+        .await
+        .and_then(|()| updates.iter().try_for_each(|(update, _)| history.check_update(&roster, update)))
+        .and_then(|()| check_sender(&roster, context.server_id, &updates))
+        .map_err(|error| (StatusCode::CONFLICT, format!("{error:#}\n")))?;
     let mut response = String::new();
     for (update, payload) in updates {
         let outcome = match node.publish_roster_update(payload).await {

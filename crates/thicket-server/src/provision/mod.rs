@@ -20,15 +20,16 @@ pub use rebuild::{FEDERATION_FILE_NAME, ServerExport, rebuild_directory, replace
 use thicket_core::{Key, Layout, ServerId, plan_layout};
 
 use crate::config::{LinkConfig, ServerConfig};
-use crate::files::{create_directory, write_text};
+use crate::files::{create_directory, read_text, write_text};
 use crate::keys::{CoalitionKey, PublicKey, ServerKey};
 use crate::problems::Problems;
-use crate::roster::{Roster, RosterRoom, RosterServer, format_update_file};
+use crate::roster::{Roster, RosterHistory, RosterRoom, RosterServer, Update, format_update_file};
 
 pub const COALITION_KEY_FILE_NAME: &str = "coalition.key";
 pub const UPDATE_FILE_NAME: &str = "roster-updates.txt";
 pub const CAMPS_DIRECTORY_NAME: &str = "camps";
-const ROSTER_FILE_NAME: &str = "roster.toml";
+pub const ROSTER_FILE_NAME: &str = "roster.toml";
+const HISTORY_FILE_NAME: &str = "roster-history.txt";
 const CONFIG_FILE_NAME: &str = "thicket.toml";
 const KEY_FILE_NAME: &str = "server.key";
 
@@ -42,6 +43,8 @@ pub struct ProvisionSummary {
     pub changed_rooms: Vec<RosterRoom>,
     /// The camps whose configuration file is new or changed.
     pub changed_camps: Vec<String>,
+    /// The other camps that have a neighbour with a new key. After a disk loss, only their roster file lets them reach it.
+    pub neighbors_of_rekeyed_camps: Vec<String>,
 }
 
 /// Validates everything before it writes anything. Never replaces a key file.
@@ -56,6 +59,10 @@ pub fn provision_federation(
     let previous = roster_path.try_exists()?.then(|| Roster::load(&roster_path)).transpose()?;
     let mut summary = ProvisionSummary { is_new_federation: previous.is_none(), ..ProvisionSummary::default() };
 
+    if summary.is_new_federation {
+        check_no_earlier_federation(file, &camps_directory)?;
+    }
+
     let is_new_key = summary.is_new_federation && !coalition_key_path.try_exists()?;
     let coalition_key = if is_new_key { CoalitionKey::generate() } else { CoalitionKey::load(coalition_key_path)? };
     let mut roster = previous.unwrap_or_else(|| build_empty_roster(file, Some(coalition_key.get_public_key())));
@@ -67,7 +74,7 @@ pub fn provision_federation(
     );
     let conflicts = find_forbidden_changes(file, &roster).into_result();
     conflicts.with_context(|| format!("the file conflicts with {}", roster_path.display()))?;
-    let mut new_keys = Vec::new();
+    let (previous_roster, mut new_keys) = (roster.clone(), Vec::new());
     for camp in &file.camps {
         let public_key = match camp.public_key.or(roster.find_entry(&camp.name).map(|entry| entry.public_key)) {
             Some(public_key) => public_key,
@@ -85,6 +92,12 @@ pub fn provision_federation(
     if summary.is_new_federation {
         roster.layout = plan_roster_layout(&roster, &configs)?;
     }
+    roster.list_updates().iter().try_for_each(Update::check_length)?;
+    let history_path = output_directory.join(HISTORY_FILE_NAME);
+    let history_text = history_path.try_exists()?.then(|| read_text(&history_path)).transpose()?.unwrap_or_default();
+    let mut history = RosterHistory::parse_lines(&history_text);
+    history.record_superseded(&previous_roster, &roster);
+    let history_text = history.format_lines();
 
     for camp in &file.camps {
         create_directory(&camps_directory.join(&camp.name))?;
@@ -93,13 +106,39 @@ pub fn provision_federation(
         coalition_key.save(coalition_key_path)?;
     }
     new_keys.iter().try_for_each(|(path, key)| key.save(path))?;
+    if !history_text.is_empty() {
+        write_text(&history_path, &history_text)?;
+    }
     roster.save(&roster_path)?;
     let updates = format_update_file(&roster, &coalition_key);
     if !updates.is_empty() {
-        write_text(&output_directory.join(UPDATE_FILE_NAME), &updates)?;
+        write_text(&output_directory.join(UPDATE_FILE_NAME), &(updates + &history_text))?;
     }
     summary.changed_camps = write_camp_files(&camps_directory, &configs, &roster)?;
+    let is_rekeyed = |name: &String| {
+        let keys = [&previous_roster, &roster].map(|roster| roster.find_entry(name).map(|entry| entry.public_key));
+        keys[0] != keys[1]
+    };
+    let neighbors = configs.iter().filter(|config| {
+        let stations = config.nets.iter().flat_map(|net| &net.stations);
+        !summary.changed_camps.contains(&config.name)
+            && config.links.iter().map(|link| &link.peer).chain(stations).any(is_rekeyed)
+    });
+    summary.neighbors_of_rekeyed_camps = neighbors.map(|config| config.name.clone()).collect();
     Ok(summary)
+}
+
+/// Fails if a camp's directory belongs to a federation whose roster is lost. No server of it could start with a new one's files.
+fn check_no_earlier_federation(file: &FederationFile, camps_directory: &Path) -> Result<()> {
+    for path in file.camps.iter().map(|camp| camps_directory.join(&camp.name).join(ROSTER_FILE_NAME)) {
+        ensure!(
+            !path.try_exists()?,
+            "{} belongs to an existing federation, but the output directory has no {ROSTER_FILE_NAME}; recover it with \
+             `thicket roster export` and `thicket roster rebuild`, or found a new federation in an empty directory",
+            path.display()
+        );
+    }
+    Ok(())
 }
 
 /// Returns the roster of a new federation whose camps have `configs`, with the keys of `get_public_key` and no coalition key.
@@ -156,6 +195,16 @@ fn find_forbidden_changes(file: &FederationFile, roster: &Roster) -> Problems {
     for camp in file.list_active_camps() {
         if roster.find_entry(&camp.name).is_some_and(|entry| entry.retired) {
             problems.add_problem(format!("camp {:?} is retired permanently; add it under a new name", camp.name));
+        }
+        let is_addressable = !camp.name.contains('@') || roster.find_entry(&camp.name).is_some();
+        problems.check_value(is_addressable, "the name of a camp", &camp.name, "without @, which ends a user's name");
+        let is_current = camp.public_key == roster.find_entry(&camp.name).map(|entry| entry.public_key);
+        let replaced_keys = roster.replaced_keys.get(&camp.name).filter(|_| !is_current);
+        if let Some(key) = camp.public_key.filter(|key| replaced_keys.is_some_and(|keys| keys.contains(key))) {
+            problems.add_problem(format!(
+                "camp {:?}: public_key {key} has been replaced, and may be stolen; use the present key or generate another",
+                camp.name
+            ));
         }
     }
     problems

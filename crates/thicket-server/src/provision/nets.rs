@@ -74,7 +74,9 @@ impl Net {
             let config = self.build_config(station)?;
             config.resolve_properties().map(|_| config.kiss.and_then(|kiss| kiss.callsign))
         };
-        match self.stations.iter().map(build_station).collect::<Result<Vec<_>>>() {
+        // The file does not describe the radio of a camp that keeps its configuration.
+        let is_described = |name: &&String| !camps.iter().any(|camp| camp.name == **name && camp.keep_config);
+        match self.stations.iter().filter(is_described).map(build_station).collect::<Result<Vec<_>>>() {
             Err(error) => problems.add_problem(format!("{error:#}")),
             Ok(callsigns) => {
                 let is_uniform = callsigns.windows(2).all(|pair| pair[0].is_some() == pair[1].is_some());

@@ -114,6 +114,9 @@ fn build_federation_file(roster: &Roster, exports: &[ServerExport]) -> Result<Ta
         administrators = administrators
         restricted = restricted
         signed = signed };
+        if !room.urgent_only_servers.is_empty() {
+            table.insert("urgent_only_camps".to_owned(), room.urgent_only_servers.clone().into());
+        }
         // A room of every camp also gets the camps that are added later.
         if !roster.servers.iter().all(|server| server.retired || camps.contains(&server.name)) {
             table.insert("camps".to_owned(), camps.into());

@@ -19,6 +19,8 @@ const TEXT_FIELDS: [&str; 9] =
 /// In these fields, three digits after a point or comma are not a fraction.
 const INTEGER_SUFFIXES: [&str; 6] = ["bps", "_ms", "bytes", "staff", "window_s", "interval_s"];
 const FRACTIONAL_SUFFIXES: [&str; 6] = ["latitude", "longitude", "jitter", "loss", "bit_error_rate", "duration_s"];
+/// These are below 1,000, so they have no separator of thousands.
+const SMALL_SUFFIXES: [&str; 5] = ["latitude", "longitude", "jitter", "loss", "bit_error_rate"];
 const GROUP_SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '_'];
 
 /// The header is the first row that has all of `key_columns`.
@@ -34,7 +36,7 @@ fn parse_rows<Row: DeserializeOwned>(text: &str, key_columns: &[&str]) -> Result
         })?;
     let mut rows = Vec::new();
     for record in &sheet.records {
-        let table = build_table(&sheet.columns, record, sheet.delimiter).with_context(|| describe_line(record))?;
+        let table = build_table(&sheet, record).with_context(|| describe_line(record))?;
         if !table.is_empty() {
             rows.push(table.try_into().with_context(|| describe_line(record))?);
         }
@@ -42,10 +44,10 @@ fn parse_rows<Row: DeserializeOwned>(text: &str, key_columns: &[&str]) -> Result
     Ok(rows)
 }
 
-fn build_table(columns: &[String], record: &StringRecord, delimiter: u8) -> Result<Table> {
+fn build_table(sheet: &Sheet, record: &StringRecord) -> Result<Table> {
     let mut row = Table::new();
     for (index, cell) in record.iter().enumerate().filter(|(_, cell)| !cell.is_empty()) {
-        let column = columns.get(index).filter(|column| !column.is_empty());
+        let column = sheet.columns.get(index).filter(|column| !column.is_empty());
         let column = column.with_context(|| format!("{cell:?} is in column {}, which has no heading", index + 1))?;
         if IGNORED_COLUMNS.contains(&column.as_str()) {
             continue;
@@ -57,7 +59,9 @@ fn build_table(columns: &[String], record: &StringRecord, delimiter: u8) -> Resu
             let entry = table.entry(parent).or_insert(Table::new().into());
             table = entry.as_table_mut().with_context(|| format!("column {column} conflicts with column {parent}"))?;
         }
-        let value = parse_cell(field, cell, delimiter).with_context(|| format!("{column} is {cell:?}"))?;
+        let unit = if sheet.has_percent_unit[index] && !cell.ends_with('%') { "%" } else { "" };
+        let value = parse_cell(field, &format!("{cell}{unit}"), sheet.delimiter)
+            .with_context(|| format!("{column} is {cell:?}"))?;
         ensure!(table.insert(field.to_owned(), value).is_none(), "there are two columns {column}");
     }
     Ok(row)
@@ -71,7 +75,7 @@ fn parse_cell(field: &str, cell: &str, delimiter: u8) -> Result<Value> {
     Ok(match cell.to_lowercase().as_str() {
         "true" | "yes" => true.into(),
         "false" | "no" => false.into(),
-        _ => match parse_number(cell, is_integer, delimiter)? {
+        _ => match parse_number(field, cell, is_integer, delimiter)? {
             Some(number) if number.fract() == 0.0 && number.abs() < 1e15 => (number as i64).into(),
             Some(number) => number.into(),
             None if is_integer || FRACTIONAL_SUFFIXES.iter().any(|suffix| field.ends_with(suffix)) => {
@@ -83,7 +87,7 @@ fn parse_cell(field: &str, cell: &str, delimiter: u8) -> Result<Value> {
 }
 
 /// Accepts a decimal point or comma, groups of thousands and a percent sign. Returns `None` for other text.
-fn parse_number(cell: &str, is_integer: bool, delimiter: u8) -> Result<Option<f64>> {
+fn parse_number(field: &str, cell: &str, is_integer: bool, delimiter: u8) -> Result<Option<f64>> {
     let (text, divisor) = cell.strip_suffix('%').map_or((cell, 1.0), |text| (text, 100.0));
     let mut text = text.replace(GROUP_SEPARATORS, "").replace('\u{2212}', "-");
     let marks: Vec<char> = text.chars().filter(|character| matches!(character, '.' | ',')).collect();
@@ -102,7 +106,13 @@ fn parse_number(cell: &str, is_integer: bool, delimiter: u8) -> Result<Option<f6
         if marks.len() > 1 || is_integer && (mark == group_mark || is_fraction) || mark == ',' && delimiter == b',' {
             text = text.replace(mark, "");
         } else {
-            ensure!(!is_integer, "{mark:?} may be a decimal mark or separate thousands; write the number without it");
+            // Days decide what is deleted, so the file's delimiter is too weak a sign of its decimal mark.
+            let is_decimal_mark = SMALL_SUFFIXES.iter().any(|suffix| field.ends_with(suffix))
+                || !is_integer && mark != group_mark && !field.ends_with("days");
+            ensure!(
+                is_decimal_mark,
+                "{mark:?} may be a decimal mark or separate thousands; write the number without it, or with more or fewer decimals"
+            );
         }
     }
     Ok(text.replace(',', ".").parse::<f64>().ok().filter(|number| number.is_finite()).map(|number| number / divisor))
@@ -126,6 +136,8 @@ mod tests {
             "The links:\n```csv\na;b;bps;loss;budget.bytes\n1;Jérémie, port;1200;0,025;2000000\n```\n\n",
             "~~~\na;b;bps;loss;budget.bytes\n~~~\n~~~\nA;B;BPS;Loss;Budget.Bytes\n1;Jérémie, port;1200;0,025;2000000\n~~~",
             "sep=;\na;b;bps;loss;budget.bytes;modem\n1;Jérémie, port;1.200;0,025;2.000.000,00;",
+            "a;b;bps;Loss (%);budget.bytes\n1;Jérémie, port;1200;2,5;2000000",
+            "a;b;bps;Loss %;budget.bytes\n1;Jérémie, port;1200;2,5%;2000000",
             "a\tb\tbps\tloss\tbudget.bytes\n1\tJérémie, port\t1\u{202f}200\t2,5 %\t2,000,000",
         ] {
             assert_eq!(parse_links(text).unwrap(), std::slice::from_ref(&expected), "{text}");
@@ -137,6 +149,9 @@ mod tests {
         for (text, expected) in [
             ("from,to\nx,y", "header with the columns"),
             ("a,b,bps\nx,y,300\nx,z,600.000", "line 3: bps is \"600.000\": '.' may be a decimal mark"),
+            ("a;b;retention.days\nx;y;1.095", "retention.days is \"1.095\": '.' may be a decimal mark"),
+            ("a,b,retention.days\nx,y,1.095", "retention.days is \"1.095\": '.' may be a decimal mark"),
+            ("a\tb\tfade.duration_s\nx\ty\t1,200", "',' may be a decimal mark"),
             ("a,b\nx,y,300", "line 2: \"300\" is in column 3, which has no heading"),
             ("a,b,loss\nx,y,n/a", "line 2: loss is \"n/a\": expected a number"),
             ("```\na,b\nx,y\n```\nRegards, Amina", "line 5: \"Regards\" follows the code fence"),

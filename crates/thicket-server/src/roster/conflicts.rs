@@ -71,7 +71,8 @@ impl Roster {
     }
 
     /// Fails if `update`, which this roster has not applied, was signed without knowledge of one that it has.
-    pub fn check_conflicts(&self, RosterUpdate { server, entry }: &RosterUpdate) -> Result<()> {
+    pub fn check_conflicts(&self, update: &RosterUpdate) -> Result<()> {
+        let RosterUpdate { server, entry } = update;
         if let Some(dispute) = self.find_dispute(DisputedNumber::Server(*server)) {
             return if entry.retired { Ok(()) } else { bail!("{entry}: {dispute}") };
         }
@@ -80,6 +81,7 @@ impl Roster {
         });
         let cause = match (self.get_server(*server), duplicate) {
             (Some(current), _) if current.name != entry.name => format!("server ID {} belongs to {current}", server.0),
+            _ if update.is_replaced_key() => return Ok(()),
             (_, Some((other, index))) => format!("{other} has the same name or key, and server ID {index}"),
             (Some(current), _)
                 if current != entry && !entry.retired && (current.retired || current.version >= entry.version) =>

@@ -3,6 +3,7 @@
 mod conflicts;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
+mod history;
 mod room_update;
 mod rooms;
 mod update;
@@ -13,6 +14,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 pub use conflicts::{Dispute, DisputedNumber};
+pub use history::RosterHistory;
 pub use room_update::RoomUpdate;
 pub use rooms::RosterRoom;
 use serde::{Deserialize, Serialize};

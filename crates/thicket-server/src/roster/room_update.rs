@@ -17,8 +17,8 @@ const SIGNED_FLAG: u8 = 4;
 /// and each administrator on a line. The derived order decides between updates of one index.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RoomUpdate {
-    index: u16,
-    version: u16,
+    pub(super) index: u16,
+    pub(super) version: u16,
     name: String,
     flags: u8,
     servers: BTreeSet<ServerId>,

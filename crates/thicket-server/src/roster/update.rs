@@ -8,7 +8,7 @@ use std::fmt;
 
 use anyhow::{Context, Result, ensure};
 use ed25519_dalek::{SIGNATURE_LENGTH, Signature, Signer, VerifyingKey};
-use thicket_core::ServerId;
+use thicket_core::{MAX_DRAFT_BYTES, ServerId};
 
 use super::conflicts::merge_entries;
 use super::{RoomUpdate, Roster, RosterServer};
@@ -27,6 +27,9 @@ pub enum Update {
 impl fmt::Display for Update {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Server(update) if update.is_replaced_key() => {
+                write!(formatter, "replaced key of {}", update.entry.name)
+            }
             Self::Server(update) => update.entry.fmt(formatter),
             Self::Room(update) => update.fmt(formatter),
         }
@@ -34,6 +37,23 @@ impl fmt::Display for Update {
 }
 
 impl Update {
+    pub(super) fn encode_body(&self) -> Vec<u8> {
+        match self {
+            Self::Server(update) => update.encode_body(),
+            Self::Room(update) => update.encode_body(),
+        }
+    }
+
+    /// Fails if the signed update does not fit into a message.
+    pub fn check_length(&self) -> Result<()> {
+        let byte_count = self.encode_body().len() + SIGNATURE_LENGTH;
+        ensure!(
+            byte_count <= MAX_DRAFT_BYTES,
+            "the update of {self} has {byte_count} bytes, but the limit is {MAX_DRAFT_BYTES}; list fewer administrators"
+        );
+        Ok(())
+    }
+
     fn sign_payload(&self, key: &CoalitionKey) -> Vec<u8> {
         match self {
             Self::Server(update) => update.sign_payload(key),
@@ -52,9 +72,18 @@ pub struct RosterUpdate {
 impl RosterUpdate {
     /// Returns the payload of the message that carries this update.
     pub fn sign_payload(&self, key: &CoalitionKey) -> Vec<u8> {
+        sign_body(&self.encode_body(), key)
+    }
+
+    /// Returns whether the update only lists a key that the server had before. Every other update outranks its version.
+    pub(super) fn is_replaced_key(&self) -> bool {
+        self.entry.version == 0
+    }
+
+    fn encode_body(&self) -> Vec<u8> {
         let RosterServer { name, public_key, version, retired } = &self.entry;
         let (server, version) = (self.server.0.to_be_bytes(), version.to_be_bytes());
-        sign_body(&[&server[..], &version, &[u8::from(*retired)], &public_key.0, name.as_bytes()].concat(), key)
+        [&server[..], &version, &[u8::from(*retired)], &public_key.0, name.as_bytes()].concat()
     }
 
     fn parse_body(body: &[u8]) -> Option<Self> {
@@ -122,6 +151,26 @@ impl Roster {
         }
     }
 
+    pub(super) fn build_server_update(&self, server: ServerId) -> Option<RosterUpdate> {
+        Some(RosterUpdate { server, entry: self.get_server(server)?.clone() })
+    }
+
+    /// Lists every entry that changed after the federation was founded.
+    pub fn list_updates(&self) -> Vec<Update> {
+        let servers = (0..=u16::MAX).map_while(|index| self.build_server_update(ServerId(index)));
+        let rooms = (0..=u16::MAX).map_while(|index| self.build_room_update(index));
+        let servers = servers.filter(|update| update.entry.version > 0).map(Update::Server);
+        servers.chain(rooms.filter(|update| update.version > 0).map(Update::Room)).collect()
+    }
+
+    /// A server that trusts a new coalition key ignores the earlier updates that it had not received, and with them the keys that
+    /// verify and decrypt earlier messages. So the new key signs those again.
+    fn list_replaced_key_updates(&self) -> impl Iterator<Item = Update> {
+        let keys = self.replaced_keys.iter().filter(|_| self.founding_key.is_some());
+        keys.flat_map(|(name, keys)| keys.iter().map(move |&key| RosterServer::new(name, key)))
+            .filter_map(|entry| Some(Update::Server(RosterUpdate { server: self.find_server(&entry.name)?, entry })))
+    }
+
     /// Applies the valid updates among `payloads`. One that adds a server has no effect while a lower index is missing.
     pub fn apply_updates(&mut self, payloads: &[Vec<u8>]) {
         let (mut entries, mut room_updates) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
@@ -158,12 +207,8 @@ impl Roster {
 
 /// Returns the text of an update file: every entry of `roster` that changed after the federation was founded.
 pub fn format_update_file(roster: &Roster, key: &CoalitionKey) -> String {
-    let changed_entries = roster.servers.iter().zip(0..=u16::MAX).filter(|(entry, _)| entry.version > 0);
-    let servers = changed_entries
-        .map(|(entry, index)| Update::Server(RosterUpdate { server: ServerId(index), entry: entry.clone() }));
-    let changed_rooms = roster.rooms.iter().zip(0..=u16::MAX).filter(|(room, _)| room.version > 0);
-    let rooms = changed_rooms.filter_map(|(_, index)| roster.build_room_update(index)).map(Update::Room);
-    servers.chain(rooms).map(|update| format!("# {update}\n{}\n", hex::encode(update.sign_payload(key)))).collect()
+    let updates = roster.list_updates().into_iter().chain(roster.list_replaced_key_updates());
+    updates.map(|update| format!("# {update}\n{}\n", hex::encode(update.sign_payload(key)))).collect()
 }
 
 /// Returns each update in `text` with its payload. A line is blank, a `#` comment, or a payload in hexadecimal.
@@ -174,7 +219,10 @@ pub fn parse_update_file(text: &str, roster: &Roster) -> Result<Vec<(Update, Vec
             continue;
         }
         let payload = hex::decode(line.replace(char::is_whitespace, "")).context("the update is not hexadecimal");
-        let update = payload.and_then(|payload| Ok((roster.verify_update(&payload)?, payload)));
+        let update = payload.and_then(|payload| {
+            let update = roster.verify_update(&payload)?;
+            update.check_length().map(|()| (update, payload))
+        });
         updates.push(update.with_context(|| format!("line {}", index + 1))?);
     }
     ensure!(!updates.is_empty(), "the file contains no update");

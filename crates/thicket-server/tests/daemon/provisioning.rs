@@ -1,7 +1,10 @@
 //! What provisioning writes, and which changes it refuses.
 
 use thicket_server::keys::ServerKey;
-use thicket_server::roster::Roster;
+use thicket_server::provision::{
+    FederationFile, ServerExport, provision_federation, rebuild_directory, replace_coalition_key,
+};
+use thicket_server::roster::{Roster, parse_update_file};
 
 use crate::support::*;
 
@@ -121,4 +124,74 @@ fn layout_is_planned_at_founding_and_kept_afterwards() {
     roster.layout.as_mut().unwrap().origin_trees[1] = 1;
     let error = roster.build_federation().unwrap_err().to_string();
     assert_eq!(error, "an entry of layout.origin_trees is 1, but must be below 1, the tree_count");
+}
+
+#[test]
+fn camp_name_with_at_sign_and_oversized_room_are_refused() {
+    let deployment = Deployment::new(FEDERATION);
+    let administrators = Vec::from_iter((0..400).map(|index| format!("deputy.camp.manager.{index}@hq")));
+    for (addition, expected) in [
+        ("[[camps]]\nname = 'team@port'".to_owned(), "without @"),
+        (format!("administrators = {administrators:?}"), "the limit is 8200; list fewer administrators"),
+    ] {
+        assert_contains(deployment.provision_text(&format!("{FEDERATION}{addition}")).unwrap_err(), &[expected]);
+        assert!(!deployment.get_path("roster-updates.txt").exists());
+    }
+}
+
+#[test]
+fn new_key_lists_the_neighbors_and_cannot_be_replaced_by_the_old_one() {
+    let text = format!("{FEDERATION}[[camps]]\nname = 'east'");
+    let deployment = Deployment::new(&text);
+    let set_key = |key| deployment.provision_text(&text.replacen("\"hq\"", &format!("'hq'\npublic_key = '{key}'"), 1));
+    let old_key = ServerKey::load(&deployment.get_path("camps/hq/server.key")).unwrap().get_public_key();
+    assert_eq!(set_key(ServerKey::generate().get_public_key()).unwrap().neighbors_of_rekeyed_camps, ["007"]);
+    assert_contains(set_key(old_key).unwrap_err(), &["has been replaced"]);
+}
+
+#[test]
+fn lost_roster_does_not_found_a_federation_over_the_camps() {
+    let deployment = Deployment::new(FEDERATION);
+    let expected = deployment.read_file("camps/hq/roster.toml");
+    ["coalition.key", "roster.toml"].iter().for_each(|name| std::fs::remove_file(deployment.get_path(name)).unwrap());
+    assert_contains(deployment.provision_text(FEDERATION).unwrap_err(), &["thicket roster rebuild"]);
+    assert_eq!(deployment.read_file("camps/hq/roster.toml"), expected);
+}
+
+#[test]
+fn directory_rebuilt_from_one_export_has_urgent_only_camps_and_callsigns() {
+    let deployment = Deployment::new(
+        "camps = [{ name = 'hq' }, { name = 'ridge' }]
+         rooms = [{ name = 'operations', urgent_only_camps = ['ridge'] }]
+         [[nets]]
+         name = 'valley'
+         stations = ['hq', 'ridge']
+         profile = 'direwolf-300'
+         radios.hq.kiss = { serial = 'tnc', callsign = 'HQ' }
+         radios.ridge.kiss = { serial = 'tnc', callsign = 'RIDGE' }",
+    );
+    let directory = deployment.get_path("rebuilt");
+    let export = ServerExport::read_from_server(&deployment.get_path("camps/hq/thicket.toml")).unwrap();
+    rebuild_directory(&[export], &directory).unwrap();
+    let file = FederationFile::load(&directory.join("federation.toml")).unwrap();
+    let summary = provision_federation(&file, &directory, &deployment.get_path("coalition.key")).unwrap();
+    assert!(summary.changed_rooms.is_empty() && summary.changed_entries.is_empty());
+}
+
+#[test]
+fn new_coalition_key_signs_the_replaced_keys_of_servers() {
+    let deployment = Deployment::new(FEDERATION);
+    let mut cut_off_roster = Roster::load(&deployment.get_path("roster.toml")).unwrap();
+    let keys = [(); 2].map(|()| ServerKey::generate().get_public_key());
+    let texts = keys.map(|key| format!("{FEDERATION}[[camps]]\nname = 'east'\npublic_key = '{key}'"));
+    texts.iter().for_each(|text| drop(deployment.provision_text(text).unwrap()));
+    cut_off_roster.replace_coalition_key(replace_coalition_key(&deployment.get_path(""), None).unwrap()).unwrap();
+    deployment.provision_text(&texts[1]).unwrap();
+
+    let updates = parse_update_file(&deployment.read_file("roster-updates.txt"), &cut_off_roster).unwrap();
+    let (updates, payloads): (Vec<_>, Vec<_>) = updates.into_iter().unzip();
+    cut_off_roster.apply_updates(&payloads);
+    assert_eq!(cut_off_roster.servers[2].public_key, keys[1]);
+    assert_eq!(cut_off_roster.replaced_keys.get("east"), Some(&[keys[0]].into()));
+    updates.iter().for_each(|update| cut_off_roster.check_update(update).unwrap());
 }

@@ -107,3 +107,40 @@ async fn servers_refuse_each_other_if_founding_files_swap_two_servers_or_rooms()
         .await;
     }
 }
+
+#[tokio::test]
+async fn outdated_directory_is_refused_after_any_number_of_edits() {
+    let edit_room = |deployment: &Deployment, user: &str| {
+        deployment
+            .provision_text(&SINGLE_CAMP.replacen(" }", &format!(", administrators = ['{user}@hq'] }}"), 1))
+            .unwrap();
+        deployment.read_file("roster-updates.txt")
+    };
+    let (deployment, outdated) = (Deployment::new(SINGLE_CAMP), Deployment::new_empty());
+    for name in ["roster.toml", "coalition.key"] {
+        std::fs::copy(deployment.get_path(name), outdated.get_path(name)).unwrap();
+    }
+    let hq = deployment.start_server("hq").await;
+    assert_eq!(post_updates(&hq, &edit_room(&deployment, "amina")).await.0, 200);
+    wait_until("the update", async || hq.get_context().node.get_roster().rooms[0].version == 1).await;
+    for user in ["jean", "omar", "fatou"] {
+        let (status, reply) = post_updates(&hq, &edit_room(&outdated, user)).await;
+        assert_eq!(status, 409, "{reply}");
+        assert_contains(reply, &["outdated directory"]);
+    }
+    edit_room(&deployment, "never.applied");
+    assert_eq!(post_updates(&hq, &edit_room(&deployment, "rita")).await.1, "room operations version 3: sent\n");
+}
+
+#[tokio::test]
+async fn server_refuses_the_file_that_retires_it() {
+    let chain = build_chain("");
+    let deployment = Deployment::new(&chain);
+    let hq = deployment.start_server("hq").await;
+    let text = chain.replace("name = 'hq'", "name = 'hq', retired = true");
+    deployment.provision_text(&text.replace("name = 'field'", "name = 'field', retired = true")).unwrap();
+    let (status, reply) = post_updates(&hq, &deployment.read_file("roster-updates.txt")).await;
+    assert_eq!(status, 409);
+    assert_contains(reply, &["apply the file at a server that stays"]);
+    assert!(get_report(&hq).await.retired_servers.is_empty());
+}

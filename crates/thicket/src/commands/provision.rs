@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use thicket_server::provision::{
-    CAMPS_DIRECTORY_NAME, COALITION_KEY_FILE_NAME, FederationFile, UPDATE_FILE_NAME, provision_federation,
+    CAMPS_DIRECTORY_NAME, COALITION_KEY_FILE_NAME, FederationFile, ROSTER_FILE_NAME, UPDATE_FILE_NAME,
+    provision_federation,
 };
 
 use crate::output::print_line;
@@ -32,6 +33,12 @@ impl Command {
             print_line!("Copy each of these directories to its camp, and start or restart that server:")?;
             for name in &summary.changed_camps {
                 print_line!("  {}", directory.join(CAMPS_DIRECTORY_NAME).join(name).display())?;
+            }
+        }
+        if !summary.neighbors_of_rekeyed_camps.is_empty() {
+            print_line!("Copy each of these files to its camp, whose neighbour has a new key. No restart is needed:")?;
+            for name in &summary.neighbors_of_rekeyed_camps {
+                print_line!("  {}", directory.join(CAMPS_DIRECTORY_NAME).join(name).join(ROSTER_FILE_NAME).display())?;
             }
         }
         if !summary.changed_entries.is_empty() || !summary.changed_rooms.is_empty() {

@@ -14,7 +14,7 @@ use crate::output::{print_line, print_text};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// List the servers, with the updates that this server has received
+    /// List the servers and rooms, with the updates that this server has received
     Show(ConfigArgument),
     /// Send signed updates to the whole federation through a running server
     Apply {
@@ -58,6 +58,16 @@ impl Command {
                 let roster = LoadedFiles::load(config.load_config()?)?.read_effective_roster()?;
                 for (index, server) in roster.servers.iter().enumerate() {
                     print_line!("{index:4}  {}  {server}", server.public_key)?;
+                }
+                for room in &roster.rooms {
+                    let flags = [("restricted", room.restricted), ("signed", room.signed), ("urgent", room.urgent)];
+                    let flags =
+                        String::from_iter(flags.iter().filter(|flag| flag.1).map(|flag| format!(", {}", flag.0)));
+                    let (name, version, camps, administrators) =
+                        (&room.name, room.version, &room.servers, &room.administrators);
+                    print_line!(
+                        "room {name:?} version {version}{flags}: camps {camps:?}, administrators {administrators:?}"
+                    )?;
                 }
                 roster.coalition_key.iter().try_for_each(|key| print_line!("coalition_key {key}"))?;
                 roster.disputes.iter().try_for_each(|dispute| print_line!("{dispute}"))?;
