@@ -178,7 +178,9 @@ impl SqliteStorage {
                  SELECT ?, ?, id, ?, is_urgent, ? FROM messages
                  WHERE log = ? AND sequence = ? AND kind = ? AND timeline_position ISNULL",
             )?;
-            let (room, rank) = (message.room.0 as i64, get_last_rank(connection, message.room)?);
+            // With the message's own rank, whatever this server writes after the preview sorts after the message.
+            let (room, rank) =
+                (message.room.0 as i64, get_last_rank(connection, message.room)?.max(message.get_rank() as i64));
             let (log, kind) = (encode_log(message.id.log), encode_kind(message.kind));
             let parameters = params![room, unix_time_ms, PREVIEW_DELIVERY, rank, log, message.id.sequence, kind];
             if find_preview_position(connection, message.id)?.is_some() || statement.execute(parameters)? == 0 {

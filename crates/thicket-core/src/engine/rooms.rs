@@ -23,7 +23,10 @@ impl Engine {
         let invitation = self.directory.check_draft(store, &draft)?;
         self.admit_draft(now, &draft, self.directory.list_room_servers(draft.room).into_iter().flatten().collect())?;
         invitation.into_iter().for_each(|plan| self.directory.commit_plan(now, store, plan));
-        let last_rank = draft.kind.has_room_clock().then(|| self.logs.get_last_rank(store, draft.room));
+        // A target may be held, and so not yet count toward the room's last rank.
+        let target_rank = target.and_then(|id| store.read_message(id)).map_or(0, |message| message.get_rank());
+        let last_rank =
+            draft.kind.has_room_clock().then(|| self.logs.get_last_rank(store, draft.room).max(target_rank));
         let outgoing = Outgoing { target, ..self.directory.prepare_draft(now, store, draft) };
         self.run_directory_actions(now, store);
         let id = self.append_outgoing(store, outgoing, last_rank);
