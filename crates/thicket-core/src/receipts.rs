@@ -78,7 +78,9 @@ impl ReceiptQueries {
         let net_peers = broadcaster.list_peers(view.config).into_iter();
         let pending_neighbors: Vec<_> = links
             .chain(net_peers.map(|(peer, _)| (Neighbor::Net(peer), broadcaster.get_child_rooms(peer))))
-            .filter(|(_, rooms)| rooms.is_none_or(|rooms| rooms.matches_destination(room, recipients)))
+            .filter(|(_, rooms)| {
+                rooms.is_none_or(|rooms| rooms.matches_destination(room, recipients) || rooms.contains_urgent(room))
+            })
             .filter_map(|(neighbor, _)| (Some(neighbor) != source).then_some(neighbor))
             .collect();
         for &neighbor in &pending_neighbors {

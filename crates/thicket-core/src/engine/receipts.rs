@@ -1,5 +1,7 @@
 //! Carries the records of delivery queries over links and nets.
 
+use std::collections::BTreeSet;
+
 use super::Engine;
 use crate::message::{MessageId, Neighbor, RoomId};
 use crate::storage::Store;
@@ -8,19 +10,19 @@ use crate::wire::control::Record;
 use crate::wire::receipt::{ReceiptRecord, encode_net_receipt};
 
 impl Engine {
-    /// Asks the servers that message `id` was sent to, or the subscribers of `room` if it is not stored.
+    /// Asks the servers that message `id` was sent to, or the subscribers of `room` if it is not stored. If only its
+    /// recipients address the message, also asks the servers that were invited after it.
     pub fn request_receipts(&mut self, now: Instant, store: &mut Store, id: MessageId, room: RoomId) -> bool {
         let message = store.read_message(id);
-        let (room, addressing) =
-            message.map(|message| (message.room, message.addressing.clone())).unwrap_or((room, Default::default()));
-        self.receipts.start_query(
-            &build_view!(self, now, store),
-            &self.broadcaster,
-            None,
-            id,
-            room,
-            &addressing.recipients,
-        )
+        let destination = message.as_ref().map_or(room, |message| message.room);
+        let mut recipients =
+            BTreeSet::from_iter(message.iter().flat_map(|message| &message.addressing.recipients).copied());
+        if destination == RoomId::UNDISCLOSED {
+            recipients.extend(self.directory.list_room_servers(room).into_iter().flatten());
+            recipients.remove(&self.config.server);
+        }
+        let (view, recipients) = (build_view!(self, now, store), Vec::from_iter(recipients));
+        self.receipts.start_query(&view, &self.broadcaster, None, id, destination, &recipients)
     }
 
     pub(super) fn handle_receipt_record(

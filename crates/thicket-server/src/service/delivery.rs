@@ -131,15 +131,23 @@ impl Deliveries {
         let updated_at_ms = answers.as_ref().map(|answers| answers.updated_at_ms);
         let (mut answers, roster) = (answers.unwrap_or_default(), self.context.node.get_roster());
         answers.stored.insert(self.context.server_id);
-        let unreachable_servers = self.rooms.list_unreachable_servers(room);
-        answers.missing.extend(answers.stored.extract_if(.., |server| unreachable_servers.contains(server)));
-        let [confirmed, missing] = [answers.stored, answers.missing]
-            .map(|servers| Vec::from_iter(servers.into_iter().map(|id| roster.get_server_name(id))));
-        let mut unanswered = self.rooms.list_room_servers(room);
-        unanswered.retain(|name| !confirmed.contains(name) && !missing.contains(name));
+        let (mut unanswered, mut unreachable) = (self.rooms.list_room_servers(room), Vec::new());
+        for (server, is_intended) in self.rooms.list_unreachable_servers(room) {
+            answers.missing.remove(&server);
+            if answers.stored.remove(&server) || is_intended {
+                unreachable.push(roster.get_server_name(server));
+            }
+        }
+        // A relay answers too if it is or was in the room.
+        let [confirmed, mut missing] = [answers.stored, answers.missing].map(|servers| {
+            let names = servers.into_iter().map(|id| roster.get_server_name(id));
+            Vec::from_iter(names.filter(|name| unanswered.contains(name)))
+        });
+        unanswered.retain(|name| [&confirmed, &missing, &unreachable].iter().all(|names| !names.contains(name)));
         if updated_at_ms.is_some() && !(missing.is_empty() && unanswered.is_empty()) {
             self.repeat_query(id, room).await.ok();
         }
+        missing.append(&mut unreachable);
         Ok(DeliveryView { forwarded: is_forwarded, confirmed, missing, unanswered, in_progress, updated_at_ms })
     }
 }

@@ -59,6 +59,13 @@ impl Rooms {
         )
     }
 
+    /// Returns whether `text` identifies or names `room`, even if `session` cannot see it any more.
+    pub fn has_name(&self, session: &Session, room: RoomId, text: &str) -> bool {
+        let (roster, viewer) = (self.context.node.get_roster(), (session.server, session.user.as_deref()));
+        room_names::format_room(&roster, room) == text
+            || room_names::find_room(&session.table, &roster, viewer, text, |other| other.get_id() == room) == Ok(room)
+    }
+
     pub fn resolve_server(&self, server: &str) -> Result<ServerId> {
         let roster = self.context.node.get_roster();
         let id = roster.find_server(server).or_else(|| roster.find_server(&server.trim().to_lowercase()));
@@ -142,19 +149,20 @@ impl Rooms {
         servers.into_iter().flatten().map(|server| roster.get_server_name(server)).collect()
     }
 
-    /// Returns the other servers that have users in the private room `room`, of whom none can read it.
-    pub(super) fn list_unreachable_servers(&self, room: RoomId) -> BTreeSet<ServerId> {
-        let room = self.find_room(room).filter(|room| room.is_private());
-        let mut has_reader = BTreeMap::<ServerId, bool>::new();
-        for member in room.iter().flat_map(|room| room.list_members()) {
-            *has_reader.entry(member.user.server).or_default() |=
-                member.membership.is_some_and(Membership::is_reachable);
+    /// Returns the other servers that have users in the private room `room`, of whom none can read it. The value tells
+    /// whether one of those users is meant to: an invitee whose account is unknown or disabled, or the peer of a direct room.
+    pub(super) fn list_unreachable_servers(&self, room: RoomId) -> BTreeMap<ServerId, bool> {
+        let Some(room) = self.find_room(room).filter(|room| room.is_private()) else { return BTreeMap::new() };
+        let (mut servers, mut reachable_servers) =
+            (BTreeMap::<_, bool>::new(), BTreeSet::from([self.context.server_id]));
+        for member in room.list_members() {
+            reachable_servers
+                .extend(member.membership.filter(|membership| membership.is_reachable()).map(|_| member.user.server));
+            *servers.entry(member.user.server).or_default() |= room.get_access() == Some(Access::Direct)
+                || matches!(member.membership, Some(Membership::Unknown | Membership::Disabled));
         }
-        has_reader
-            .into_iter()
-            .filter(|&(server, has_reader)| !has_reader && server != self.context.server_id)
-            .map(|entry| entry.0)
-            .collect()
+        servers.retain(|server, _| !reachable_servers.contains(server));
+        servers
     }
 
     /// A gap is shown in each room that its origin is in.

@@ -319,7 +319,7 @@ pub struct DeliveryView {
     pub forwarded: bool,
     /// The room's servers that have the message.
     pub confirmed: Vec<String>,
-    /// The room's servers that lacked it when they answered.
+    /// The room's servers that lacked it when they answered, and those at which none of its users can read it.
     pub missing: Vec<String>,
     pub unanswered: Vec<String>,
     /// Whether the query that a `POST` started still waits for answers.
