@@ -161,6 +161,17 @@ impl Model {
     ///
     /// The code has no redundancy: with another model or `bit_count`, the usual result is a wrong text, not an error.
     pub fn decode(&self, bytes: &[u8], bit_count: usize) -> Result<String, DecodeError> {
+        self.decode_with_limit(bytes, bit_count, usize::MAX)
+    }
+
+    /// Like [`Self::decode`], but fails with [`DecodeError::TextTooLong`] after `max_token_count` tokens. The time of
+    /// decoding depends on their number, which the length of the code does not tell.
+    pub fn decode_with_limit(
+        &self,
+        bytes: &[u8],
+        bit_count: usize,
+        max_token_count: usize,
+    ) -> Result<String, DecodeError> {
         if bit_count > MAX_CODED_BITS {
             return Err(DecodeError::CodeTooLong { bit_count });
         }
@@ -169,7 +180,11 @@ impl Model {
         }
         let mut decoder = Decoder::new(bytes, bit_count);
         let is_modelled = decoder.decode_bit(RAW_PROBABILITY);
-        if is_modelled { self.decode_tokens(decoder) } else { decode_raw_bytes(decoder) }
+        if is_modelled {
+            self.decode_tokens(decoder, max_token_count.min(MAX_TOKEN_COUNT))
+        } else {
+            decode_raw_bytes(decoder)
+        }
     }
 
     /// Returns `None` if `text` has more than [`MAX_TOKEN_COUNT`] tokens.
@@ -195,7 +210,7 @@ impl Model {
         Some(encoder)
     }
 
-    fn decode_tokens(&self, mut decoder: Decoder) -> Result<String, DecodeError> {
+    fn decode_tokens(&self, mut decoder: Decoder, max_token_count: usize) -> Result<String, DecodeError> {
         let sections = self.get_sections();
         let mut predictor = Predictor::new(sections, &[]);
         let mut token_count = 0;
@@ -203,7 +218,7 @@ impl Model {
             token_count += 1;
             predictor
                 .code_token(|_, evidence| decoder.decode_bit(evidence.compute_probability(sections.mixer_weights)));
-            if token_count > MAX_TOKEN_COUNT {
+            if token_count > max_token_count {
                 return Err(DecodeError::TextTooLong);
             }
         }

@@ -77,9 +77,14 @@ impl TextCodec {
 
     /// Decodes `message` with the model that it names, and never with another.
     pub fn decode_text(&self, message: &Message) -> Result<String, TextError> {
+        self.decode_with_limit(message, usize::MAX)
+    }
+
+    /// See [`Model::decode_with_limit`].
+    pub fn decode_with_limit(&self, message: &Message, max_token_count: usize) -> Result<String, TextError> {
         let model = self.find_model(message.text_model).ok_or(TextError::UnknownModel(message.text_model))?;
         let payload = message.get_text().ok_or(TextError::NoText)?;
-        Ok(model.decode(&payload.bytes, payload.bit_count)?)
+        Ok(model.decode_with_limit(&payload.bytes, payload.bit_count, max_token_count)?)
     }
 
     pub(crate) fn find_model(&self, text_model: u32) -> Option<&Model> {
