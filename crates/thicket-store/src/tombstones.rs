@@ -3,7 +3,7 @@
 use rusqlite::{Connection, OptionalExtension, Result, params};
 use thicket_core::{Message, Payload};
 
-use crate::client::messages::WITHDRAWN_REQUEST_HASH;
+use crate::client::messages::hide_request_hash;
 use crate::rows::{MESSAGE_COLUMNS, decode_row, encode_log, update_message};
 use crate::timeline::PREVIEW_DELIVERY;
 
@@ -25,10 +25,5 @@ pub(crate) fn replace_message(connection: &Connection, tombstone: &Message) -> R
     connection.execute("DELETE FROM decoded_bodies WHERE position = ?", [position])?;
     connection
         .execute(&format!("DELETE FROM timeline WHERE delivery = {PREVIEW_DELIVERY} AND message = ?"), [row_id])?;
-    connection
-        .execute(
-            &format!("UPDATE sent_messages SET request_hash = {WITHDRAWN_REQUEST_HASH} WHERE log = ? AND sequence = ?"),
-            key,
-        )
-        .map(drop)
+    hide_request_hash(connection, tombstone.id)
 }

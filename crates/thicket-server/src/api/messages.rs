@@ -5,6 +5,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use serde::{Deserialize, Serialize};
 use thicket_core::{MessageKind, Priority};
+use thicket_store::client::messages::CHECKED_KEY_SCOPE;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
@@ -83,11 +84,11 @@ pub(super) async fn save_message(
         Ok(room) => room,
         // A private room is unknown to a user who has left it since the first attempt.
         Err(error) => {
-            let sent = service.sender.find_sent_message(session, "", idempotency_key.as_deref()).await?;
-            sent.and_then(|(_, room)| room).ok_or(error)?
+            let sent = service.sender.find_sent_message(session, CHECKED_KEY_SCOPE, idempotency_key.as_deref()).await?;
+            sent.and_then(|(_, id)| id).filter(|&id| service.rooms.has_name(session, id, room)).ok_or(error)?
         }
     };
-    let request = SendRequest { room, content, key_scope: String::new(), idempotency_key, must_match_key: true };
+    let request = SendRequest { room, content, key_scope: CHECKED_KEY_SCOPE.to_owned(), idempotency_key };
     let id = service.sender.send_message(session, request).await?;
     Ok((StatusCode::CREATED, Json(MessageReference { message_id: id.to_string() })))
 }

@@ -88,7 +88,8 @@ async fn log_in(
     }
     let name = request.identifier.map_or(request.user, |identifier| identifier.user);
     // The server part is ignored, because clients ask the user to put the server's network address there.
-    let user = parse_address(&name).map_or(name, |address| address.user).to_ascii_lowercase();
+    let user = parse_address(&name).map_or(name, |address| address.user);
+    let user = service.rooms.resolve_user(&user, &service.context.config.name)?.name.to_string();
     let user_id = format_user_id(&user, &service.context.config.name);
     let device = request.device_id.filter(|device| !device.is_empty());
     // An unusable name is no reason to refuse a login, since the user of a client rarely chooses it.

@@ -8,7 +8,8 @@ use serde_json::{Value, json};
 use thicket_core::Priority;
 
 use super::events::{
-    PRIORITY_KEY, format_entry, format_inferred_members, format_message, get_key_scope, get_message_id, list_senders,
+    PREVIEW_ID_PREFIX, PRIORITY_KEY, format_entry, format_inferred_members, format_message, get_key_scope,
+    get_message_id, list_senders,
 };
 use super::ids::{check_own_user_id, parse_room_id};
 use super::sync::token::parse_token_cursor;
@@ -39,6 +40,15 @@ pub(super) fn list_relation_routes() -> Routes {
         .route("/rooms/{room}/relations/{event}/m.replace/m.room.message", get(list_edits))
 }
 
+/// Returns whether `body` starts with the word `@room`, in any case. As in Matrix's push rules, a word consists of ASCII
+/// letters, digits and `_`. Keyboards for right-to-left scripts may put a direction mark in front.
+fn has_room_prefix(body: &str) -> bool {
+    let is_invisible = |character: char| character.is_whitespace() || "\u{61c}\u{200e}\u{200f}".contains(character);
+    let text = body.trim_start_matches(is_invisible).strip_prefix('@').unwrap_or_default();
+    let mut words = text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+    words.next().is_some_and(|word| word.eq_ignore_ascii_case("room"))
+}
+
 /// Returns the text and the priority of an `m.room.message`. `select_text` returns the part of its body to send.
 fn parse_text(content: &Value, select_text: fn(&str) -> &str) -> Result<(String, Priority)> {
     let get_string = |field: &str| {
@@ -52,7 +62,7 @@ fn parse_text(content: &Value, select_text: fn(&str) -> &str) -> Result<(String,
         "m.emote" => format!("/me {}", select_text(get_string("body")?)),
         message_type => return Err(refuse_feature(format_args!("msgtype {message_type:?}"))),
     };
-    let mentions_room = content["m.mentions"]["room"] == true || body.split_whitespace().next() == Some("@room");
+    let mentions_room = content["m.mentions"]["room"] == true || has_room_prefix(&body);
     let priority = Option::deserialize(&content[PRIORITY_KEY])
         .map_err(|error| Error::Invalid(format!("{PRIORITY_KEY}: {error}")))?;
     Ok((body, priority.unwrap_or(if mentions_room { Priority::Urgent } else { Priority::Normal })))
@@ -90,7 +100,7 @@ async fn save_event(
 ) -> Reply {
     let room = parse_room_id(service, session, room_id)?;
     let (key_scope, idempotency_key) = (get_key_scope(session, room), Some(transaction_id));
-    let request = SendRequest { room, content, key_scope, idempotency_key, must_match_key: false };
+    let request = SendRequest { room, content, key_scope, idempotency_key };
     Ok(Json(json!({"event_id": format!("${}", service.sender.send_message(session, request).await?)})))
 }
 
@@ -192,6 +202,7 @@ async fn post_receipt(
         Some(gap_id) => {
             ReadMark::UpToGap(gap_id.rsplit_once('-').map_or(gap_id, |(message_id, _)| message_id).to_owned())
         }
+        None if event_id.starts_with(PREVIEW_ID_PREFIX) => ReadMark::UpToPreview(get_message_id(&event_id).to_owned()),
         None => ReadMark::UpToMessage(get_message_id(&event_id).to_owned()),
     };
     service.unread.mark_read(&session, room, mark).await.map(build_empty_reply)

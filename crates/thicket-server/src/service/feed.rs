@@ -336,7 +336,9 @@ impl Feed {
         let unread_count = feed.notice_count.saturating_sub(position.notice_count) as usize;
         let notices = feed.notices.range(feed.notices.len().saturating_sub(unread_count)..);
         let notices: Vec<_> = notices.filter(|notice| notice.is_visible(session)).cloned().collect();
-        if notices.iter().any(|notice| matches!(notice, Notice::Read { .. })) {
+        // A message that replaces a preview extends the ranges of those who have read it.
+        let is_previewed = |entry: &Arc<Entry>| matches!(&entry.item, Item::Message(message) if message.previewed);
+        if notices.iter().any(|notice| matches!(notice, Notice::Read { .. })) || entries.iter().any(is_previewed) {
             session.read_ranges = None;
         }
         *position = FeedPosition { cursor, notice_count: feed.notice_count };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use thicket_store::rusqlite::{self, Connection};
-use thicket_store::search::{SearchQuery, SearchVisitor, fold_text, scan_timeline};
+use thicket_store::search::{QUOTATION_MARKS, SearchQuery, SearchVisitor, fold_text, scan_timeline};
 use thicket_store::timeline::{self, Cursor};
 use tokio::sync::Semaphore;
 
@@ -18,7 +18,6 @@ const MAX_TERM_COUNT: usize = 16;
 const SCAN_TIMEOUT: Duration = Duration::from_secs(1);
 /// More searches wait, so that they leave threads and cores for sending and reading.
 const MAX_CONCURRENT_SCANS: usize = 2;
-const QUOTATION_MARKS: [char; 8] = ['"', '“', '”', '„', '«', '»', '「', '」'];
 
 pub struct SearchRequest {
     pub text: String,

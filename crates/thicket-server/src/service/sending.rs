@@ -37,11 +37,10 @@ impl Content {
 pub struct SendRequest {
     pub room: RoomId,
     pub content: Content,
-    /// Idempotency keys are unique for one user and scope.
+    /// Idempotency keys are unique for one user and scope. A key that was used for a different message is an error in
+    /// [`messages::CHECKED_KEY_SCOPE`]. In any other scope, the result is that message.
     pub key_scope: String,
     pub idempotency_key: Option<String>,
-    /// Whether a key that was used for a different message is an error. Otherwise the result is that message.
-    pub must_match_key: bool,
 }
 
 impl SendRequest {
@@ -107,18 +106,21 @@ impl Sender {
     /// be refused, as after the user has left the room.
     pub async fn send_message(&self, session: &Session, request: SendRequest) -> Result<MessageId> {
         request.validate()?;
-        let (request_hash, must_match_key) = (request.compute_hash(), request.must_match_key);
+        let request_hash = request.compute_hash();
         let (key_scope, key) = (request.key_scope.clone(), request.idempotency_key.clone());
         let sent = match self.save_message(session, request, request_hash).await {
             Ok(sent) => sent,
             Err(error) => self.find_sent_message(session, &key_scope, key.as_deref()).await?.ok_or(error)?.0,
         };
-        if must_match_key && ![request_hash, messages::WITHDRAWN_REQUEST_HASH].contains(&sent.request_hash) {
-            let key = sent.idempotency_key.unwrap_or_default();
-            return Err(Error::Conflict(format!(
-                "idempotency key {key:?} was used for a different message, {}",
-                sent.id
-            )));
+        if key_scope == messages::CHECKED_KEY_SCOPE && sent.request_hash != request_hash {
+            let (key, id) = (sent.idempotency_key.unwrap_or_default(), sent.id);
+            return Err(match sent.request_hash {
+                messages::WITHDRAWN_REQUEST_HASH => {
+                    Error::Conflict(format!("idempotency key {key:?} was used for message {id}, which was withdrawn"))
+                        .with_reason("withdrawn")
+                }
+                _ => Error::Conflict(format!("idempotency key {key:?} was used for a different message, {id}")),
+            });
         }
         // The message is saved whether or not this succeeds.
         self.feed.publish_unless_backlogged().await.ok();
@@ -136,8 +138,7 @@ impl Sender {
     /// Returns the earlier message instead if the request's key has been used.
     async fn save_message(&self, session: &Session, request: SendRequest, request_hash: i64) -> Result<SentMessage> {
         let kind = request.content.get_kind();
-        let SendRequest { room, content: Content { body, priority, relation }, key_scope, idempotency_key, .. } =
-            request;
+        let SendRequest { room, content: Content { body, priority, relation }, key_scope, idempotency_key } = request;
         let priority = if self.rooms.describe_joined_room(session, room)?.urgent { Priority::Urgent } else { priority };
         let (user, codec) = (session.get_user()?.clone(), self.context.codec.clone());
         let encode_body =
@@ -172,6 +173,8 @@ impl Sender {
                 // A repeated acknowledgement returns the earlier message, which after a disk loss may be another server's.
                 if id.log.origin == server_id && messages::find_by_id(connection, id)?.is_none() {
                     messages::insert_sent_message(connection, &sent)?;
+                } else {
+                    messages::insert_repeated_key(connection, &sent)?;
                 }
                 // Decoding the body for the feed would take as long as encoding it did.
                 let position = timeline::find_position(connection, id)?;

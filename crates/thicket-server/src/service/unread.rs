@@ -1,11 +1,12 @@
 //! What each user has read, and what is unread.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use thicket_core::{RoomId, ServerId};
 use thicket_store::client::unread::{self, MessageSummary, ReadRanges, Reader};
 use thicket_store::rusqlite::{self, Connection};
-use thicket_store::timeline::{self, Cursor, TimelineItem};
+use thicket_store::timeline::{self, Cursor, TimelineItem, TimelineRow};
 
 use super::history::{describe_absent_message, find_row, parse_message_id};
 use super::recent_messages::CACHED_MESSAGE_COUNT;
@@ -26,11 +27,50 @@ pub struct UnreadCount {
 pub enum ReadMark {
     /// A message or its preview, and everything that arrived before it.
     UpToMessage(String),
+    /// A message, and everything that arrived before its preview.
+    UpToPreview(String),
     /// Everything that arrived before the gap that starts with this message ID.
     UpToGap(String),
     UpToCursor(Cursor),
     /// Only these messages. Those that are not in the room's timeline are skipped.
     Messages(Vec<String>),
+}
+
+impl ReadMark {
+    /// Returns the positions that the mark covers in `room`.
+    fn list_positions(&self, connection: &Connection, room: RoomId) -> Result<Vec<Range<u64>>, PositionError> {
+        let find_row = |text: &str| -> Result<Option<TimelineRow>, PositionError> {
+            Ok(find_row(connection, room, parse_message_id(text)?)?)
+        };
+        let describe_absent = |text: &str| parse_message_id(text).map_or_else(|error| error, describe_absent_message);
+        let end = match self {
+            Self::UpToMessage(id) => find_row(id)?.ok_or_else(|| describe_absent(id))?.position + 1,
+            Self::UpToPreview(id) => {
+                // A withdrawal deletes a preview without a record of its position.
+                let row = find_row(id)?.ok_or_else(|| describe_absent(id))?;
+                let is_preview = matches!(row.item, TimelineItem::Preview(_));
+                let end = if is_preview { row.position } else { row.preview_position.unwrap_or(0) };
+                return Ok(vec![0..end, row.position..row.position + 1]);
+            }
+            Self::UpToGap(id) => {
+                timeline::find_gap_position(connection, parse_message_id(id)?)?.ok_or_else(|| describe_absent(id))?
+            }
+            Self::UpToCursor(cursor) if timeline::is_cursor_valid(connection, *cursor)? => cursor.position + 1,
+            Self::UpToCursor(cursor) => return Err(Error::StaleCursor(*cursor).into()),
+            Self::Messages(ids) => {
+                let rows = ids.iter().map(|id| find_row(id)).collect::<Result<Vec<_>, _>>()?;
+                return Ok(rows.into_iter().flatten().map(|row| row.position..row.position + 1).collect());
+            }
+        };
+        Ok(Vec::from_iter(Some(0..end)))
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+enum PositionError {
+    Request(#[from] Error),
+    Database(#[from] rusqlite::Error),
 }
 
 /// Returns `None` if the count depends on messages that are older than `latest`.
@@ -104,12 +144,10 @@ impl Unread {
     /// Returns `message` with its field `unread` set.
     pub fn add_unread_flag(&self, session: &Session, message: MessageView) -> MessageView {
         let find_flag = || {
-            let (user, no_ranges) = (session.user.as_ref()?, ReadRanges::default());
-            let reader =
-                Reader { user, ranges: session.read_ranges.as_ref()?.get(&message.room_id).unwrap_or(&no_ranges) };
+            let ranges = session.read_ranges.as_ref()?.get(&message.room_id);
             let is_counted = !message.withdrawn
                 && (message.shown_at_ms.is_some() || message.priority == thicket_core::Priority::Urgent);
-            let is_read = reader.has_read(message.position?, message.preview_position);
+            let is_read = ranges.unwrap_or(&ReadRanges::default()).contains(message.position?);
             Some(is_counted && !is_read && !self.history.is_own_message(&message, session))
         };
         MessageView { unread: find_flag(), ..message }
@@ -138,35 +176,14 @@ impl Unread {
     pub async fn mark_read(&self, session: &Session, room: RoomId, mark: ReadMark) -> Result<()> {
         self.rooms.describe_joined_room(session, room)?;
         let (user, server_id) = (session.get_user()?.clone(), self.server_id);
-        let find_position =
-            move |connection: &Connection, id| Ok(find_row(connection, room, id)?.map(|row| row.position));
-        let positions = match mark {
-            ReadMark::UpToMessage(message_id) => {
-                let id = parse_message_id(&message_id)?;
-                let position = self.database.read(move |connection| find_position(connection, id)).await?;
-                Vec::from_iter(Some(0..position.ok_or_else(|| describe_absent_message(id))? + 1))
-            }
-            ReadMark::UpToGap(message_id) => {
-                let id = parse_message_id(&message_id)?;
-                let position =
-                    self.database.read(move |connection| timeline::find_gap_position(connection, id)).await?;
-                Vec::from_iter(Some(0..position.ok_or_else(|| describe_absent_message(id))?))
-            }
-            ReadMark::UpToCursor(cursor) => {
-                let is_valid =
-                    self.database.read(move |connection| timeline::is_cursor_valid(connection, cursor)).await?;
-                Vec::from_iter(Some(is_valid.then(|| 0..cursor.position + 1).ok_or(Error::StaleCursor(cursor))?))
-            }
-            ReadMark::Messages(message_ids) => {
-                let ids = message_ids.iter().map(|id| parse_message_id(id)).collect::<Result<Vec<_>>>()?;
-                let query = self.database.read(move |connection| {
-                    ids.into_iter().map(|id| find_position(connection, id)).collect::<rusqlite::Result<Vec<_>>>()
-                });
-                query.await?.into_iter().flatten().map(|position| position..position + 1).collect()
-            }
-        };
         let notice = Notice::Read { room, user: user.clone() };
-        self.database.write(move |connection| unread::mark_read(connection, server_id, &user, room, positions)).await?;
+        // In the same transaction, since a message may replace its preview at any time.
+        let statements = move |connection: &Connection| match mark.list_positions(connection, room) {
+            Ok(positions) => unread::mark_read(connection, server_id, &user, room, positions).map(Ok),
+            Err(PositionError::Request(error)) => Ok(Err(error)),
+            Err(PositionError::Database(error)) => Err(error),
+        };
+        self.database.write(statements).await??;
         self.feed.publish_notice(notice);
         Ok(())
     }

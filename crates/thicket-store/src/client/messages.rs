@@ -1,11 +1,16 @@
 //! Idempotency keys, delivery status and the cache of decoded bodies.
 
 use rusqlite::{Connection, OptionalExtension, Result, Row, params};
+use sha2::{Digest, Sha256};
 use thicket_core::{MessageId, RoomId, ServerId};
 
 use crate::rows::{decode_log, encode_log};
 
-/// Replaces [`SentMessage::request_hash`] once the message is withdrawn, since that would confirm a guess of its text.
+/// The scope of the keys whose reuse for a different request is an error.
+pub const CHECKED_KEY_SCOPE: &str = "";
+/// Replaces [`CHECKED_KEY_SCOPE`] once the message is withdrawn. See [`hide_request_hash`].
+const HIDDEN_KEY_SCOPE: &str = "withdrawn";
+/// The [`SentMessage::request_hash`] of a withdrawn message that no request can be compared with.
 pub const WITHDRAWN_REQUEST_HASH: i64 = 0;
 
 /// What is recorded about a message that a client of this server sent.
@@ -35,9 +40,58 @@ pub fn insert_sent_message(connection: &Connection, message: &SentMessage) -> Re
     connection.prepare_cached("INSERT INTO sent_messages VALUES (?, ?, ?, ?, ?, ?, ?)")?.execute(parameters).map(drop)
 }
 
+/// Records that the request of `message` has resulted in an earlier message.
+pub fn insert_repeated_key(connection: &Connection, message: &SentMessage) -> Result<()> {
+    let SentMessage { id, user, key_scope, idempotency_key: Some(key), request_hash, .. } = message else {
+        return Ok(());
+    };
+    let parameters = params![user, key_scope, key, encode_log(id.log), id.sequence, request_hash];
+    connection.prepare_cached("REPLACE INTO repeated_keys VALUES (?, ?, ?, ?, ?, ?)")?.execute(parameters).map(drop)
+}
+
+/// Returns the stored form of `key` after a withdrawal, and the mask of its request's hash.
+fn derive_hidden_key(key: &str) -> (String, i64) {
+    let digest = Sha256::digest(key);
+    let (mask, rest) = digest.split_first_chunk().expect("a digest has 32 bytes");
+    (String::from_iter(rest.iter().map(|byte| format!("{byte:02x}"))), i64::from_be_bytes(*mask))
+}
+
+/// Keeps the request hash of the withdrawn message `id` from confirming a guess of its text. If a retry has to be
+/// compared with it, it is masked with the idempotency key, of which only a digest stays.
+pub(crate) fn hide_request_hash(connection: &Connection, id: MessageId) -> Result<()> {
+    let Some(sent) = find_by_id(connection, id)?.filter(|sent| sent.key_scope != HIDDEN_KEY_SCOPE) else {
+        return Ok(());
+    };
+    let (key_scope, key, request_hash) = match &sent.idempotency_key {
+        Some(key) if sent.key_scope == CHECKED_KEY_SCOPE => {
+            let (hidden_key, mask) = derive_hidden_key(key);
+            (HIDDEN_KEY_SCOPE, Some(hidden_key), sent.request_hash ^ mask)
+        }
+        key => (&*sent.key_scope, key.clone(), WITHDRAWN_REQUEST_HASH),
+    };
+    let sql = "UPDATE OR REPLACE sent_messages SET (key_scope, idempotency_key, request_hash) = (?, ?, ?)
+               WHERE log = ? AND sequence = ?";
+    connection.execute(sql, params![key_scope, key, request_hash, encode_log(id.log), id.sequence]).map(drop)
+}
+
 pub fn find_by_key(connection: &Connection, user: &str, key_scope: &str, key: &str) -> Result<Option<SentMessage>> {
-    let sql = "SELECT * FROM sent_messages WHERE user = ? AND key_scope = ? AND idempotency_key = ?";
-    connection.prepare_cached(sql)?.query_row([user, key_scope, key], decode_sent_message).optional()
+    let mut statement = connection.prepare_cached(
+        "SELECT * FROM sent_messages WHERE user = ?1 AND key_scope = ?2 AND idempotency_key = ?3
+         UNION ALL SELECT log, sequence, user, key_scope, idempotency_key, request_hash, TRUE FROM repeated_keys
+         WHERE user = ?1 AND key_scope = ?2 AND idempotency_key = ?3",
+    )?;
+    let sent = statement.query_row([user, key_scope, key], decode_sent_message).optional()?;
+    if sent.is_some() || key_scope != CHECKED_KEY_SCOPE {
+        return Ok(sent);
+    }
+    let (hidden_key, mask) = derive_hidden_key(key);
+    let withdrawn = statement.query_row([user, HIDDEN_KEY_SCOPE, &hidden_key], decode_sent_message).optional()?;
+    Ok(withdrawn.map(|sent| SentMessage {
+        key_scope: key_scope.to_owned(),
+        idempotency_key: Some(key.to_owned()),
+        request_hash: sent.request_hash ^ mask,
+        ..sent
+    }))
 }
 
 pub fn find_by_id(connection: &Connection, id: MessageId) -> Result<Option<SentMessage>> {

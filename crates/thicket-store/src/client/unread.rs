@@ -47,12 +47,11 @@ pub fn list_read_ranges(connection: &Connection, user: &str) -> Result<BTreeMap<
 /// What an unread count needs to know of a message or a preview.
 pub struct MessageSummary {
     pub key: OrderKey,
-    preview_position: Option<u64>,
     /// `None` if the sender is a user of another server.
     local_sender: Option<String>,
 }
 
-const SUMMARY_QUERY: &str = "SELECT rank, position, preview_position, iif(log >> 32 = ?1, user, NULL)
+const SUMMARY_QUERY: &str = "SELECT rank, position, iif(log >> 32 = ?1, user, NULL)
     FROM timeline JOIN messages ON messages.id = timeline.message
     WHERE timeline.room = ?2 AND position >= ?3 AND position < ?4 AND has_text AND (delivery != 3 OR timeline.is_urgent)";
 
@@ -79,10 +78,8 @@ impl MessageFilter {
             connection.prepare_cached(&format!("{SUMMARY_QUERY} {condition} ORDER BY position {order}"))?;
         let parameters =
             params![self.server.0, self.room.0 as i64, clamp_integer(positions.start), clamp_integer(positions.end)];
-        let decode_summary = |row: &Row<'_>| {
-            let preview_position = row.get::<_, Option<i64>>(2)?.map(|position| position as u64);
-            Ok(MessageSummary { key: OrderKey::decode(row)?, preview_position, local_sender: row.get(3)? })
-        };
+        let decode_summary =
+            |row: &Row<'_>| Ok(MessageSummary { key: OrderKey::decode(row)?, local_sender: row.get(2)? });
         let summaries = statement.query_map(parameters, decode_summary)?;
         summaries.filter(|summary| summary.as_ref().map_or(true, &predicate)).take(limit).collect()
     }
@@ -111,14 +108,8 @@ pub struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    /// Reading a preview counts as reading its message.
-    pub fn has_read(&self, position: u64, preview_position: Option<u64>) -> bool {
-        [position].into_iter().chain(preview_position).any(|position| self.ranges.contains(position))
-    }
-
     pub fn has_unread(&self, message: &MessageSummary) -> bool {
-        message.local_sender.as_deref() != Some(self.user)
-            && !self.has_read(message.key.position, message.preview_position)
+        message.local_sender.as_deref() != Some(self.user) && !self.ranges.contains(message.key.position)
     }
 }
 

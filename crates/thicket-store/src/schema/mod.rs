@@ -31,6 +31,7 @@ const MIGRATIONS: [&[&str]; 3] = [
     ],
     &[
         // One script for each subject.
+        include_str!("version_4/clients.sql"),
         include_str!("version_4/recovery.sql"),
     ],
 ];

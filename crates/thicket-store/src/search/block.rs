@@ -10,7 +10,7 @@ use super::folding::fold_text;
 /// The triggers of the schema repeat this value.
 pub(super) const BLOCK_SHIFT: u32 = 8;
 
-/// A shown message that has text.
+/// A shown message or a preview that has text.
 pub struct SourceRow {
     pub position: u64,
     pub room: RoomId,
@@ -24,7 +24,8 @@ pub fn list_source_rows(connection: &Connection, block: u64) -> Result<Vec<Sourc
     let mut statement = connection.prepare_cached(
         "SELECT position, timeline.room, sent_minute, body
          FROM timeline JOIN messages ON messages.id = timeline.message LEFT JOIN decoded_bodies USING (position)
-         WHERE position >= ? AND position < ? AND timeline_position = position AND has_text ORDER BY position",
+         WHERE position >= ? AND position < ? AND (timeline_position = position OR delivery = 3) AND has_text
+         ORDER BY position",
     )?;
     let decode_row = |row: &Row<'_>| {
         let (position, room, sent_minute, body): (i64, i64, _, _) = row.try_into()?;

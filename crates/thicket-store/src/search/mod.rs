@@ -16,6 +16,9 @@ use memchr::memmem::Finder;
 use rusqlite::{Connection, Result, Row};
 use thicket_core::RoomId;
 
+/// Each of these starts or ends a phrase in the text of a query.
+pub const QUOTATION_MARKS: [char; 8] = ['"', '“', '”', '„', '«', '»', '「', '」'];
+
 pub struct SearchQuery {
     /// Folded. A message matches if it contains all of them.
     pub terms: Vec<String>,

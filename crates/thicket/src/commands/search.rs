@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 use jiff::Timestamp;
 use jiff::civil::{Date, DateTime};
 use jiff::tz::TimeZone;
+use thicket_store::search::QUOTATION_MARKS;
 
 use super::api_client::ApiArguments;
 use super::message_lines::MessageFormatter;
@@ -64,7 +65,9 @@ impl SearchCommand {
     pub fn run(self) -> Result<()> {
         let agent = self.api.create_agent()?;
         let mut formatter = MessageFormatter::default();
-        let query = String::from_iter(self.terms.iter().map(|term| format!("\"{}\" ", term.replace('"', ""))));
+        // A phrase cannot contain a quotation mark, so the parts around one are separate phrases.
+        let phrases = self.terms.iter().flat_map(|term| term.split(QUOTATION_MARKS));
+        let query = String::from_iter(phrases.map(|phrase| format!("\"{phrase}\" ")));
         let (mut remaining_count, mut unsearched_count, mut cursor) = (self.limit as usize, 0, None);
         loop {
             let mut parameters = vec![("query", query.clone()), ("limit", remaining_count.min(1000).to_string())];

@@ -1,0 +1,57 @@
+//! Status 201 means that this very request is saved, whatever its key was used for.
+
+use serde_json::{Value, json};
+
+use crate::client::*;
+use crate::support::*;
+
+const MESSAGES_PATH: &str = "/v1/rooms/operations/messages";
+
+async fn post_with_key(client: &Client, path: &str, key: &str, body: Value) -> (u16, Value) {
+    read_reply(client.build_request(&format!("POST {path}")).header("Idempotency-Key", key).json(&body)).await
+}
+
+#[tokio::test]
+async fn key_of_a_withdrawn_message_matches_only_its_own_request() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let amina = Client::add_user(&server, "amina");
+    let send_report = async |body| post_with_key(&amina, MESSAGES_PATH, "daily-report-17", body).await;
+    let first_reply = send_report(json!({"body": "casualties: 40"})).await;
+    let id = get_string(&first_reply.1, "message_id");
+    amina.call_api(&format!("POST {MESSAGES_PATH}/{id}/withdrawal"), json!({})).await;
+    assert_eq!(send_report(json!({"body": "casualties: 4"})).await.0, 409);
+    assert_eq!(send_report(json!({"body": "casualties: 40", "priority": "urgent"})).await.0, 409);
+    assert_eq!(send_report(json!({"body": "casualties: 40"})).await, first_reply);
+    // With the key, the disk would confirm a guess of the text.
+    wait_for_erasure(async || !has_bytes_on_disk(&server, b"daily-report-17")).await;
+}
+
+#[tokio::test]
+async fn each_key_of_a_repeated_acknowledgement_is_kept() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let amina = Client::add_user(&server, "amina");
+    let path = format!("{MESSAGES_PATH}/{}/acknowledgements", amina.send_urgent_text("evacuate").await);
+    let first_reply = post_with_key(&amina, &path, "first", json!({})).await;
+    assert_eq!(post_with_key(&amina, &path, "second", json!({})).await, first_reply);
+    assert_eq!(post_with_key(&amina, MESSAGES_PATH, "second", json!({"body": "other"})).await.0, 409);
+    amina.call_api("POST /v1/rooms/operations/leave", json!({})).await;
+    for key in ["first", "second"] {
+        assert_eq!(post_with_key(&amina, &path, key, json!({})).await, first_reply);
+    }
+}
+
+#[tokio::test]
+async fn used_key_does_not_confirm_a_send_to_an_unknown_room() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let amina = Client::add_user(&server, "amina");
+    amina.call_api("POST /v1/rooms", json!({"name": "medical"})).await;
+    let send_order = async |room: &str| {
+        post_with_key(&amina, &format!("/v1/rooms/{room}/messages"), "order-1", json!({"body": "evacuate"})).await.0
+    };
+    assert_eq!(send_order("medical").await, 201);
+    amina.call_api("POST /v1/rooms/medical/leave", json!({})).await;
+    assert_eq!([send_order("Medical").await, send_order("medcal").await, send_order("jean@hq").await], [201, 404, 404]);
+}
