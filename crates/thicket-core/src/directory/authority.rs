@@ -12,9 +12,20 @@ impl Directory {
     /// Returns whether `origin` reports the exit of a local user from `room`, in a record that waits for its authority.
     /// Its messages wait too, since that user would read them.
     pub(super) fn has_unauthorized_exit(&self, room: RoomId, origin: ServerId) -> bool {
+        self.list_unauthorized_exits(room, origin).any(|(_, is_local)| is_local)
+    }
+
+    /// Lists the entries of `unauthorized_exits` for the records of `origin` in `room`.
+    pub(super) fn list_unauthorized_exits(
+        &self,
+        room: RoomId,
+        origin: ServerId,
+    ) -> impl Iterator<Item = (MessageId, bool)> {
         let first_id = MessageId { log: LogId { origin, incarnation: 0 }, sequence: 0 };
-        let entry = self.unauthorized_exits.range((room, first_id)..).next();
-        entry.is_some_and(|&(other, id)| (other, id.log.origin) == (room, origin))
+        let entries = self.unauthorized_exits.range((room, first_id)..);
+        entries.map_while(move |(&(other, id), &is_local)| {
+            ((other, id.log.origin) == (room, origin)).then_some((id, is_local))
+        })
     }
 }
 

@@ -315,6 +315,8 @@ impl Directory {
             Change::SetRole { user, role, is_granted } => {
                 // An author who administers the room only because nobody was named stays an administrator.
                 if (role, is_granted) == (Role::Administrator, true) {
+                    // The new administrator's removals and withdrawals are urgent, and may need this record.
+                    plan.priority = Priority::Urgent;
                     self.set_role(&mut plan.state, &self.get_local_user(&plan.author), role, true);
                 }
                 self.set_role(&mut plan.state, &user, role, is_granted)
@@ -431,11 +433,12 @@ impl Directory {
         for room in self.table.list_user_rooms(name).cloned().collect::<Vec<_>>() {
             let (mut room, mut state) = (Room::clone(&room), room.state.clone());
             let member = state.edit_member(&user);
-            match (change, account.filter(|_| member.is_present())) {
+            let is_present = member.is_present();
+            match (change, account) {
                 (AccountChange::Enabled, Some(account)) if member.belongs_to(account.id) => {
                     member.marks.cancel(&[MarkKind::DISABLED])
                 }
-                (AccountChange::Reclaimed(id), Some(account)) if id.is_none_or(|id| id == room.id) => {
+                (AccountChange::Reclaimed(id), Some(account)) if is_present && id.is_none_or(|id| id == room.id) => {
                     member.bind_account(account.id);
                     member.marks.cancel(&MarkKind::SUSPENSIONS[usize::from(account.is_disabled)..]);
                 }

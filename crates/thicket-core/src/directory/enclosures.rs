@@ -1,113 +1,177 @@
 //! Passes messages of a private room to servers that were not their recipients. An *enclosure* is the message of the kind
-//! [`MessageKind::ROOM_HISTORY`] that holds them.
+//! [`MessageKind::ROOM_HISTORY`] that holds them, as their origins sent them. Its payload is their list and a [`Trailer`].
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::keys::{Encryption, Envelope, Secret};
+use serde::{Deserialize, Serialize};
+
+use super::keys::{Encryption, Envelope};
 use super::record::{decode_value, encode_value};
-use super::{Action, Directory, Outgoing, Room};
-use crate::message::{Draft, Message, MessageKind, Priority, RoomId, ServerId};
+use super::signatures::Verdict;
+use super::{Action, Directory, Outgoing, Room, UserId};
+use crate::message::{Draft, MAX_USER_NAME_BYTES, Message, MessageId, MessageKind, Priority, RoomId, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
 
-/// A server that is invited to an existing room is sent at most this many of its latest messages, and this many bytes.
-const HISTORY_MESSAGE_COUNT: usize = 100;
-const HISTORY_BYTES: usize = 8000;
+/// An enclosure of several messages has at most this many bytes of them, since each withdrawal makes its origin send it again.
+const MAX_ENCLOSED_BYTES: usize = 500;
+/// A longer message takes two enclosures, with consecutive sequence numbers.
+const MAX_FRAGMENT_BYTES: usize = 8100;
+
+#[derive(Serialize, Deserialize)]
+struct Fragment {
+    message: MessageId,
+    is_last: bool,
+    bytes: Vec<u8>,
+}
+
+/// An enclosure of an earlier release has none.
+#[derive(Default, Serialize, Deserialize)]
+struct Trailer {
+    /// A receiver can decrypt a message only if it knows the author's name.
+    authors: BTreeSet<UserId>,
+    fragment: Option<Fragment>,
+}
+
+fn decode_enclosure(plaintext: &Message) -> (Vec<Arc<Message>>, Trailer) {
+    let (messages, rest) = postcard::take_from_bytes(&plaintext.payload.bytes).unwrap_or_default();
+    (messages, decode_value(rest).unwrap_or_default())
+}
 
 impl Directory {
-    /// Sends `servers`, which have just been sent the whole state, the room's latest messages as their origins sent them.
-    pub(super) fn send_history(&mut self, store: &mut Store, room: &mut Room, servers: &[ServerId]) {
-        if servers.is_empty() {
+    /// Sends `servers` the `messages` of `room`. Unless `needs_keys`, they have just been sent the whole state.
+    pub(super) fn send_enclosures(
+        &mut self,
+        room: &mut Room,
+        servers: &[ServerId],
+        messages: &[Arc<Message>],
+        needs_keys: bool,
+    ) {
+        if messages.is_empty() {
             return;
         }
-        let mut messages = store.run_operation(|storage| storage.read_room_history(room.id, HISTORY_MESSAGE_COUNT));
-        let mut byte_count = 0;
-        messages.retain(|message| {
-            let is_missed =
-                |server: &ServerId| *server != message.id.log.origin && !message.addressing.recipients.contains(server);
-            let message_bytes = encode_value(message).len();
-            let is_kept = servers.iter().any(is_missed) && byte_count + message_bytes <= HISTORY_BYTES;
-            byte_count += if is_kept { message_bytes } else { 0 };
-            is_kept
-        });
-        if !messages.is_empty() {
-            messages.reverse();
-            self.send_enclosed_messages(room, servers, &messages);
+        let decrypt =
+            |message: &Arc<Message>| self.decrypt_message(message, &Envelope::parse(message).filter(|_| needs_keys)?);
+        let decrypted = Vec::from_iter(messages.iter().map(decrypt));
+        let key_index = self.choose_key(room).0;
+        let is_needed = |index: &usize| {
+            let key = &room.keys[*index];
+            (*index == key_index || decrypted.iter().flatten().any(|(_, secret)| *secret == key.secret))
+                && servers.iter().any(|&server| !key.has_holder(server))
+        };
+        let needed_indexes = Vec::from_iter((0..room.keys.len()).filter(is_needed));
+        if !needed_indexes.is_empty() {
+            self.send_keys(room, key_index, &needed_indexes, servers, Priority::Normal);
+        }
+
+        let (mut enclosures, mut byte_count) = (Vec::<(Vec<&Arc<Message>>, Trailer)>::new(), 0);
+        for (message, decrypted) in messages.iter().zip(decrypted) {
+            let bytes = encode_value(message);
+            byte_count += bytes.len();
+            if bytes.len() > MAX_FRAGMENT_BYTES {
+                for (bytes, is_last) in bytes.chunks(MAX_FRAGMENT_BYTES).zip([false, true]) {
+                    let fragment = Some(Fragment { message: message.id, is_last, bytes: bytes.to_vec() });
+                    enclosures.push((Vec::new(), Trailer { fragment, ..Trailer::default() }));
+                }
+            } else if let Some((enclosed, _)) = enclosures.last_mut().filter(|_| byte_count <= MAX_ENCLOSED_BYTES) {
+                enclosed.push(message);
+            } else {
+                enclosures.push((vec![message], Trailer::default()));
+                byte_count = bytes.len();
+            }
+            let author = decrypted.map(|(plaintext, _)| UserId { server: message.id.log.origin, name: plaintext.user });
+            enclosures.last_mut().expect("the message is in an enclosure").1.authors.extend(author);
+        }
+        for enclosure in enclosures {
+            let draft = Draft {
+                room: RoomId::UNDISCLOSED,
+                kind: MessageKind::ROOM_HISTORY,
+                priority: Priority::Normal,
+                user: Arc::default(),
+                payload: encode_value(&enclosure).into(),
+            };
+            let encryption =
+                Encryption { secret: room.keys[key_index].secret, wraps_key: false, is_author_known: true };
+            self.actions.push_back(Action::Send(Outgoing::new(room.id, draft, servers.to_vec(), Some(encryption))));
         }
     }
 
-    /// Passes `message`, whose key is `secret`, on to the servers that this one has invited and its origin did not know of.
-    pub(super) fn forward_to_invitees(&mut self, room: &mut Room, message: &Arc<Message>, secret: &Secret) {
-        let is_missed = |&server: &ServerId| room.has_server(server) && !room.is_recipient(server, message);
-        let servers: Vec<_> = room.local.sponsored_servers.iter().copied().filter(is_missed).collect();
-        if servers.is_empty() || !room.has_server(self.server) || encode_value(message).len() > HISTORY_BYTES {
-            return;
-        }
-        let sending_index = self.choose_key(room).0;
-        let key_indexes =
-            [room.keys.iter().position(|key| key.secret == *secret).unwrap_or(sending_index), sending_index];
-        if servers.iter().any(|&server| key_indexes.iter().any(|&index| !room.keys[index].has_holder(server))) {
-            self.send_whole_state(room, &servers, Priority::Normal);
-            servers.iter().for_each(|&server| room.keys[key_indexes[0]].add_holder(server));
-        }
-        self.send_enclosed_messages(room, &servers, std::slice::from_ref(message));
+    fn decrypt_enclosure(&self, enclosure: &Message) -> Option<Message> {
+        let envelope = Envelope::parse(enclosure).filter(|_| enclosure.kind == MessageKind::ROOM_HISTORY)?;
+        self.decrypt_message(enclosure, &envelope).map(|(plaintext, _)| plaintext)
     }
 
     /// Sends the recipients of this server's `enclosure` its messages again, as they are stored now.
     pub fn resend_enclosure(&mut self, now: Instant, store: &mut Store, enclosure: &Message) {
-        let decrypted = Envelope::parse(enclosure).and_then(|envelope| self.decrypt_message(enclosure, &envelope));
-        let Some((plaintext, _)) = decrypted.filter(|_| !self.is_recovering()) else { return };
+        let Some(plaintext) = self.decrypt_enclosure(enclosure).filter(|_| !self.is_recovering()) else { return };
         let (mut room, mut servers) = (self.copy_room(plaintext.room), enclosure.addressing.recipients.clone());
-        servers.retain(|&server| room.has_server(server) && room.has_server(self.server));
-        if servers.is_empty() {
-            return;
+        servers.retain(|&server| room.has_server(server));
+        if !servers.is_empty() {
+            let (enclosed, Trailer { fragment, .. }) = decode_enclosure(&plaintext);
+            let fragment_id = fragment.filter(|fragment| fragment.is_last).map(|fragment| fragment.message);
+            let ids = enclosed.iter().map(|message| message.id).chain(fragment_id);
+            self.send_enclosures(
+                &mut room,
+                &servers,
+                &Vec::from_iter(ids.filter_map(|id| store.read_message(id))),
+                true,
+            );
+            self.save_room(now, store, room);
         }
-        let key_index = self.choose_key(&mut room).0;
-        if servers.iter().any(|&server| !room.keys[key_index].has_holder(server)) {
-            self.send_whole_state(&mut room, &servers, Priority::Normal);
-        }
-        let enclosed: Vec<Message> = decode_value(&plaintext.payload.bytes).unwrap_or_default();
-        let mut messages = Vec::from_iter(enclosed.iter().filter_map(|message| store.read_message(message.id)));
-        // A tombstone names its author, so it can be longer than the text was.
-        messages.retain(|message| message.kind != MessageKind::TOMBSTONE);
-        if !messages.is_empty() {
-            self.send_enclosed_messages(&mut room, &servers, &messages);
-        }
-        self.save_room(now, store, room);
     }
 
-    fn send_enclosed_messages(&mut self, room: &mut Room, servers: &[ServerId], messages: &[Arc<Message>]) {
-        let key_index = self.choose_key(room).0;
-        let draft = Draft {
-            room: RoomId::UNDISCLOSED,
-            kind: MessageKind::ROOM_HISTORY,
-            priority: Priority::Normal,
-            user: Arc::default(),
-            payload: encode_value(&messages).into(),
-        };
-        let encryption = Encryption { secret: room.keys[key_index].secret, wraps_key: false, is_author_known: true };
-        self.actions.push_back(Action::Send(Outgoing::new(room.id, draft, servers.to_vec(), Some(encryption))));
+    /// Returns the message of which the enclosure `id` has the last fragment, `last`.
+    fn join_fragments(&self, store: &mut Store, id: MessageId, last: &Fragment) -> Option<Arc<Message>> {
+        let previous = store.read_message(MessageId { sequence: id.sequence.checked_sub(1)?, ..id })?;
+        let first = decode_enclosure(&self.decrypt_enclosure(&previous)?).1.fragment?;
+        decode_value(&[&first.bytes[..], &last.bytes].concat())
     }
 
-    /// Stores and shows those messages in `history` that belong to its room and are not on their way anyway.
-    pub(super) fn accept_history(&mut self, history: &Message) {
-        let messages: Vec<Arc<Message>> = decode_value(&history.payload.bytes).unwrap_or_default();
-        let text_ids = messages.iter().filter(|message| message.kind.has_text()).map(|message| message.id).collect();
-        for message in messages.into_iter().filter(|_| history.id.log.origin != self.server) {
-            let is_due = message.id.log.origin == self.server || message.addressing.recipients.contains(&self.server);
-            let plaintext = match message.addressing.is_encrypted() {
-                true => self.preview_message(&message),
-                // Only a room of release 0.1.0, whose ID has no flags, has unencrypted history.
-                false => {
-                    Some(message.clone()).filter(|message| message.kind.is_chat() && message.room.get_flags() == 0)
-                }
-            };
-            if let Some(plaintext) =
-                plaintext.filter(|plaintext| plaintext.room == history.room && plaintext.kind.expires() && !is_due)
-            {
-                self.actions.push_back(Action::Store { message, plaintext });
+    /// Stores and shows those messages in the plaintext enclosure `history` that belong to its room and are not on their
+    /// way anyway. Returns `false` if one is not usable yet. The enclosure then stays pending, since storing that message
+    /// unverified would let any member occupy any message ID.
+    pub(super) fn accept_history(&mut self, now: Instant, store: &mut Store, history: &Message) -> bool {
+        let (mut messages, Trailer { authors, fragment }) = decode_enclosure(history);
+        let originals = messages.iter().filter(|message| message.kind != MessageKind::TOMBSTONE);
+        let message_ids =
+            originals.map(|message| message.id).chain(fragment.as_ref().map(|fragment| fragment.message)).collect();
+        messages.extend(
+            fragment.filter(|last| last.is_last).and_then(|last| self.join_fragments(store, history.id, &last)),
+        );
+        messages.retain(|message| {
+            ![history.id.log.origin, message.id.log.origin].contains(&self.server)
+                && !message.addressing.recipients.contains(&self.server)
+        });
+        let mut room = self.copy_room(history.room);
+        for author in authors {
+            let is_valid =
+                (1..=MAX_USER_NAME_BYTES).contains(&author.name.len()) && !author.name.contains(char::is_control);
+            if is_valid && messages.iter().any(|message| message.id.log.origin == author.server) {
+                room.state.edit_member(&author);
             }
         }
-        self.actions.push_back(Action::Enclose { enclosure: history.id, room: history.room, text_ids });
+        self.save_room(now, store, room);
+
+        let mut is_complete = true;
+        for message in messages {
+            let opened = match message.addressing.is_encrypted() {
+                true if message.kind.is_chat() => self.open_message(&message),
+                // Only a room of release 0.1.0, whose ID has no flags, has unencrypted history.
+                false if message.kind.is_chat() && message.room.get_flags() == 0 => {
+                    Some((message.clone(), Verdict::Valid))
+                }
+                _ => continue,
+            };
+            match opened {
+                Some((plaintext, verdict)) if verdict.is_authentic() && plaintext.room == history.room => {
+                    self.actions.push_back(Action::Store { message, plaintext })
+                }
+                Some((plaintext, verdict)) if verdict == Verdict::Unsigned || plaintext.room != history.room => {}
+                _ => is_complete = false,
+            }
+        }
+        self.actions.push_back(Action::Enclose { enclosure: history.id, room: history.room, message_ids });
+        is_complete
     }
 }

@@ -33,6 +33,8 @@ pub(super) type Secret = [u8; SECRET_BYTES];
 pub(super) type Epoch = [u8; 4];
 /// That of a key which is used only to decrypt.
 pub(super) const UNUSABLE_EPOCH: Epoch = [0; 4];
+/// That of a key whose grant has exits that this server has not applied. It passes such a key on to nobody.
+pub(super) const UNAUTHORIZED_EPOCH: Epoch = [0xff; 4];
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RoomKey {

@@ -36,6 +36,20 @@ impl MarkKind {
     pub const EXITS: [Self; 3] = [Self::LEFT, Self::REMOVED, Self::UNKNOWN];
     /// The kinds that interrupt a membership. The user's server goes on receiving the room.
     pub const SUSPENSIONS: [Self; 2] = [Self::DISABLED, Self::ACCOUNT_LOST];
+    /// The kinds that take access or a role away.
+    pub const RESTRICTIONS: [Self; 8] = [
+        Self::LEFT,
+        Self::REMOVED,
+        Self::UNKNOWN,
+        Self::DISABLED,
+        Self::ACCOUNT_LOST,
+        Self::DEMOTED,
+        Self::MUTED,
+        Self::RESTRICTED,
+    ];
+    /// The kinds that decide whether a member is an administrator.
+    pub const AUTHORITY: [Self; 7] =
+        [Self::INVITED, Self::ACCEPTED, Self::LEFT, Self::REMOVED, Self::UNKNOWN, Self::ADMINISTRATOR, Self::DEMOTED];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

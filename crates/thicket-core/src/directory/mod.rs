@@ -14,7 +14,12 @@ mod authority;
 mod changes;
 mod comparison;
 mod decryption;
+mod direct;
 mod enclosures;
+mod frontier;
+mod grants;
+mod held;
+mod history;
 mod keys;
 mod legacy;
 mod marks;
@@ -30,6 +35,7 @@ mod room;
 mod sending;
 mod signatures;
 mod signed_relations;
+mod splitting;
 mod state;
 mod table;
 #[cfg(test)]
@@ -71,8 +77,8 @@ pub(crate) enum Action {
     /// Store `message` of another origin as if a neighbour had sent it. Show `plaintext` as history, unless its log has yet to
     /// release it.
     Store { message: Arc<Message>, plaintext: Arc<Message> },
-    /// The stored [history](crate::MessageKind::ROOM_HISTORY) `enclosure` has a copy of the text of these messages.
-    Enclose { enclosure: MessageId, room: RoomId, text_ids: Vec<MessageId> },
+    /// The stored [history](crate::MessageKind::ROOM_HISTORY) `enclosure` has a copy of these messages, which were no tombstones.
+    Enclose { enclosure: MessageId, room: RoomId, message_ids: Vec<MessageId> },
     /// Add a room to the server's interests, or remove it.
     SetSubscription { room: RoomId, is_subscribed: bool },
     /// Examine the last `depth` sequence numbers of each log of `origin` again, for the rooms subscribed to since.
@@ -98,8 +104,11 @@ pub(crate) struct Directory {
     comparisons: VecDeque<(Instant, RoomId, comparison::StateDigest)>,
     /// The stored messages that this server cannot use yet, by [`pending::Obstacle::get_hint`].
     pending_messages: BTreeMap<(u8, MessageId), pending::PendingMessage>,
-    /// The pending records that would end the membership of a local user.
-    unauthorized_exits: BTreeSet<(RoomId, MessageId)>,
+    /// The pending records that have an exit, and whether it would end the membership of a local user.
+    unauthorized_exits: BTreeMap<(RoomId, MessageId), bool>,
+    held_messages: held::HeldMessages,
+    /// The rooms that have [`room::RoomExtension::unserved_invitees`].
+    unserved_rooms: BTreeSet<RoomId>,
     /// The hints whose pending messages may have become usable.
     stale_hints: BTreeSet<u8>,
     key_request_at: Instant,

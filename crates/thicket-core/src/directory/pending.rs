@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use super::keys::{Envelope, RoomKey, get_fingerprint};
 use super::persistence::{EntryKey, put_entry};
+use super::receiving::Pass;
 use super::record::Record;
 use super::{Action, Directory, Outgoing, Room};
 use crate::message::{Delivery, MessageId, MessageKind, Priority, RoomId};
@@ -85,7 +86,8 @@ impl Directory {
             for id in ids {
                 let delivery = if is_recovered(id) { Delivery::Recovered } else { Delivery::History };
                 let message = store.read_message(id);
-                let obstacle = message.and_then(|message| self.process_message(now, store, &message, delivery).err());
+                let obstacle =
+                    message.and_then(|message| self.process_message(now, store, &message, Pass::First(delivery)).err());
                 if obstacle.is_none_or(|obstacle| obstacle.get_hint() != hint) {
                     self.pending_messages.remove(&(hint, id));
                     put_entry::<()>(store, &EntryKey::PendingMessage(hint, id), None);
@@ -97,6 +99,7 @@ impl Directory {
 
     /// Schedules another attempt at the messages that `room`'s keys may decrypt, or that its state may authorize.
     pub(super) fn mark_hints_stale(&mut self, room: &Room) {
+        self.held_messages.is_stale = true;
         if !self.pending_messages.is_empty() {
             let other_hints = [Obstacle::RequestedKey, Obstacle::Authority(room.id)].map(Obstacle::get_hint);
             self.stale_hints.extend(room.keys.iter().map(RoomKey::get_hint).chain(other_hints));

@@ -28,6 +28,7 @@ pub(super) enum EntryKey {
     CarriedOver,
     Room(RoomId),
     PendingMessage(u8, MessageId),
+    RoomExtension(RoomId),
 }
 
 /// `None` deletes the entry.
@@ -46,7 +47,7 @@ struct StoredDirectory {
 
 impl StoredDirectory {
     fn decode(entries: Vec<StateEntry>) -> Result<Self, StorageError> {
-        let mut stored = Self::default();
+        let (mut stored, mut extensions) = (Self::default(), Vec::new());
         for (key, value) in entries {
             let describe_error =
                 || StorageError::Damaged(format!("the directory entry with key {key:02x?} is invalid"));
@@ -58,7 +59,11 @@ impl StoredDirectory {
                 EntryKey::CarriedOver => stored.is_carried_over = true,
                 EntryKey::Room(id) => drop(stored.rooms.insert(id, decode_value(&value).ok_or_else(describe_error)?)),
                 EntryKey::PendingMessage(hint, id) => stored.pending_messages.push((hint, id)),
+                EntryKey::RoomExtension(id) => extensions.push((id, decode_value(&value).ok_or_else(describe_error)?)),
             }
+        }
+        for (id, extension) in extensions {
+            stored.rooms.entry(id).or_insert_with(|| Room::new(id)).extension = extension;
         }
         Ok(stored)
     }
@@ -109,7 +114,10 @@ pub fn carry_over_entries(
         room.keys.extend(new_keys.map(|key| key.without_holders()).collect::<Vec<_>>());
         room.local.has_skipped_messages |=
             room.local.subscription.is_none() && later.local.subscription.is_some() && room.is_private();
+        room.extension.leave_rank = room.extension.leave_rank.max(later.extension.leave_rank);
+        room.extension.exit_ranks.extend(later.extension.exit_ranks);
         entries.push((encode_value(&EntryKey::Room(id)), encode_value(&room)));
+        entries.push((encode_value(&EntryKey::RoomExtension(id)), encode_value(&room.extension)));
     }
     Ok(entries)
 }
@@ -140,6 +148,8 @@ impl Directory {
         let private_keys = config.list_private_keys();
         let pairwise_keys = PairwiseKeys::new(config.server, &private_keys, config.roster.clone());
         let request_at = now.add_seconds(KEY_REQUEST_DELAY_S);
+        let unserved_rooms = stored.rooms.values().filter(|room| !room.extension.unserved_invitees.is_empty());
+        let unserved_rooms = unserved_rooms.map(|room| room.id).collect();
         let mut directory = Self {
             server: config.server,
             federation: config.federation.clone(),
@@ -159,6 +169,8 @@ impl Directory {
                 .map(|&key| (key, PendingMessage { request_at, is_requested: false }))
                 .collect(),
             unauthorized_exits: Default::default(),
+            held_messages: Default::default(),
+            unserved_rooms,
             stale_hints: Default::default(),
             key_request_at: if stored.pending_messages.is_empty() { Instant::NEVER } else { request_at },
             introduced_authors: Default::default(),

@@ -2,15 +2,40 @@
 
 use std::sync::Arc;
 
-use super::keys::{Envelope, PeerKeys, RoomKey, Secret, UNUSABLE_EPOCH, get_fingerprint};
+use super::history::UnservedInvitee;
+use super::keys::{Envelope, PeerKeys, RoomKey, Secret, UNAUTHORIZED_EPOCH, UNUSABLE_EPOCH, get_fingerprint};
 use super::marks::MarkKind;
 use super::pending::Obstacle;
-use super::record::{KeyGrant, Record};
-use super::state::{RoomState, derive_direct_room};
+use super::record::{Attachment, KeyGrant, Record};
+use super::state::{Member, RoomState, derive_direct_room};
 use super::{Access, Action, Directory, Room, UserId, legacy};
-use crate::message::{Delivery, Hint, HintKind, Message, MessageKind, RoomId};
+use crate::message::{Delivery, Hint, HintKind, Message, MessageId, MessageKind, RoomId, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
+
+/// Why a message is processed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Pass {
+    /// Its log has released it for the first time, or it is pending.
+    First(Delivery),
+    /// Its log has released it again, for a fetch of history or after a repair. It gets no answer.
+    Replay(Delivery),
+    /// It is a held record, which takes effect either in whole or not at all, and gets no answer.
+    Held,
+}
+
+impl Pass {
+    fn get_delivery(self) -> Delivery {
+        match self {
+            Self::First(delivery) | Self::Replay(delivery) => delivery,
+            Self::Held => Delivery::History,
+        }
+    }
+
+    fn is_first(self) -> bool {
+        matches!(self, Self::First(_))
+    }
+}
 
 impl Directory {
     /// Returns whether `message` needs [`Self::receive_message`]. Any other is shown as it is.
@@ -23,7 +48,10 @@ impl Directory {
 
     pub fn receive_message(&mut self, now: Instant, store: &mut Store, message: &Arc<Message>, delivery: Delivery) {
         self.actions.extend((message.kind == MessageKind::Directory).then(|| Action::Show(message.clone(), delivery)));
-        if let Err(obstacle) = self.process_message(now, store, message, delivery) {
+        let is_replay =
+            message.kind == MessageKind::Directory && store.run_operation(|storage| storage.is_shown(message.id));
+        let pass = if is_replay { Pass::Replay(delivery) } else { Pass::First(delivery) };
+        if let Err(obstacle) = self.process_message(now, store, message, pass) {
             self.add_pending_message(now, store, message.id, obstacle);
         }
         // What follows a recovered key in its log was lost with it.
@@ -36,11 +64,12 @@ impl Directory {
         now: Instant,
         store: &mut Store,
         message: &Arc<Message>,
-        delivery: Delivery,
+        pass: Pass,
     ) -> Result<(), Obstacle> {
+        let delivery = pass.get_delivery();
         if !message.addressing.is_encrypted() {
             if message.kind == MessageKind::Directory {
-                return self.apply_unencrypted_record(now, store, message, delivery);
+                return self.apply_unencrypted_record(now, store, message, pass);
             }
             let Some((plaintext, verdict)) = self.open_message(message) else { return Ok(()) };
             self.actions
@@ -56,7 +85,7 @@ impl Directory {
             }
             return Ok(());
         }
-        self.process_room_message(now, store, message, &envelope, delivery)
+        self.process_room_message(now, store, message, &envelope, pass)
     }
 
     /// Decrypts and verifies a message of a private room, and then applies or shows it.
@@ -66,7 +95,7 @@ impl Directory {
         store: &mut Store,
         message: &Arc<Message>,
         envelope: &Envelope,
-        delivery: Delivery,
+        pass: Pass,
     ) -> Result<(), Obstacle> {
         // A grant is unwrapped first, so that a new room's cost does not depend on the number of known keys.
         let current_grant = self.decrypt_grant(message, envelope, PeerKeys::Current);
@@ -77,7 +106,13 @@ impl Directory {
             None => self.decrypt_grant(message, envelope, PeerKeys::All).ok_or(Obstacle::WrappedKey(envelope.hint))?,
         };
         let (origin, is_record) = (message.id.log.origin, message.kind == MessageKind::Directory);
-        let record = is_record.then(|| Record::decode(&plaintext.payload.bytes)).flatten();
+        let (record, attachments) = is_record.then(|| Record::decode(&plaintext.payload.bytes)).flatten().unzip();
+        let attachments = attachments.unwrap_or_default();
+        let is_continuation = attachments.contains(&Attachment::Continuation);
+        if pass == Pass::Held && is_continuation {
+            return Ok(());
+        }
+        let mut new_keys = Vec::new();
         // A request for the invitation behind an exit notice would get another such notice.
         let is_exit_notice = matches!(&record, Some(Record::Grant(grant, _)) if grant.epoch == UNUSABLE_EPOCH);
         let (mut room, state) = match record {
@@ -89,7 +124,7 @@ impl Directory {
                 }
                 let Some(room) = self.find_granted_room(message, &grant, &state) else { return Ok(()) };
                 let obstacle = if is_exit_notice { Obstacle::Authority(room.id) } else { Obstacle::Key(envelope.hint) };
-                (accept_grant(room, message, grant, secret).ok_or(obstacle)?, state)
+                (accept_grant(room, message, grant, secret, &mut new_keys).ok_or(obstacle)?, state)
             }
             _ if plaintext.room == RoomId::UNDISCLOSED => return Ok(()),
             Some(Record::Private(state)) => (self.copy_room(plaintext.room), state),
@@ -99,58 +134,98 @@ impl Directory {
             true => self.verify_message(message, room.id, Some(&secret)),
             false => self.verify_plaintext(message, &plaintext, Some(&secret)),
         };
-        let Some(delivery) = verdict.select_delivery(message, delivery)? else {
+        let Some(delivery) = verdict.select_delivery(message, pass.get_delivery())? else {
             return Ok(());
         };
         if !is_record && self.has_unauthorized_exit(room.id, origin) {
             return Err(Obstacle::Authority(room.id));
         }
 
-        let key =
-            room.keys.iter_mut().find(|key| key.secret == secret).expect("the room has the key or was granted it");
+        let key_index =
+            room.keys.iter().position(|key| key.secret == secret).expect("the room has the key or was granted it");
         if origin != self.server {
-            key.add_holder(origin);
+            room.keys[key_index].add_holder(origin);
+            room.extension.normal_grants.remove(&(key_index, origin));
         }
         if !plaintext.user.is_empty() {
             room.state.edit_member(&UserId { server: origin, name: plaintext.user.clone() });
         }
         let was_local = room.is_local(self.server);
-        let obstacle = self.apply_private_record(&mut room, message, &state);
+        let lacks_invitation = room.get_description().is_none()
+            && state.description.is_none()
+            && !envelope.wrapped_keys.is_empty()
+            && !is_exit_notice;
+        let mut obstacle = self.apply_private_record(&mut room, message, &state, pass);
+        // The exits behind a key can be in this record, or in an earlier part of its state.
+        let is_unauthorized = |(id, _): (MessageId, bool)| {
+            id == message.id || is_continuation && id.log == message.id.log && id.sequence < message.id.sequence
+        };
+        if !new_keys.is_empty() && self.list_unauthorized_exits(room.id, origin).any(is_unauthorized) {
+            new_keys.into_iter().for_each(|index| room.keys[index].epoch = UNAUTHORIZED_EPOCH);
+            obstacle = Some(Obstacle::Authority(room.id));
+        }
+        // If the invitation was destroyed, the answer to a key request replaces it.
+        let obstacle = obstacle.or(lacks_invitation.then_some(Obstacle::Key(envelope.hint)));
+        if let Some(obstacle) = obstacle.filter(|_| pass == Pass::Held) {
+            return Err(obstacle);
+        } else if obstacle.is_none() && !matches!(pass, Pass::Replay(_)) {
+            attachments.iter().for_each(|attachment| self.apply_attachment(&mut room, origin, attachment));
+        }
         // A former member has answered a key request, and knows nothing of what followed its own exit.
         let is_outdated =
             origin != self.server && state.description.is_some() && !was_local && room.is_local(self.server);
         if is_outdated && self.has_unreadable_local_grant(store) {
             self.suspend_users(&mut room);
         }
-        let lacks_invitation = room.get_description().is_none() && !envelope.wrapped_keys.is_empty() && !is_exit_notice;
-        if message.kind.is_chat() && origin != self.server && !self.is_recovering() {
-            self.forward_to_invitees(&mut room, message, &secret);
-        }
         self.save_room(now, store, room);
         if message.kind == MessageKind::ROOM_HISTORY {
-            self.accept_history(&plaintext);
+            // Each change of the room or the roster retries the messages under the room's keys.
+            return self.accept_history(now, store, &plaintext).then_some(()).ok_or(Obstacle::Key(envelope.hint));
         } else if !is_record {
             self.actions.push_back(Action::Show(Arc::new(plaintext), delivery));
         }
-        // If the invitation was destroyed, the answer to a key request replaces it.
-        obstacle.or(lacks_invitation.then_some(Obstacle::Key(envelope.hint))).map_or(Ok(()), Err)
+        obstacle.map_or(Ok(()), Err)
+    }
+
+    fn apply_attachment(&self, room: &mut Room, origin: ServerId, attachment: &Attachment) {
+        match attachment {
+            Attachment::Invitation(invitation) if origin == self.server && self.is_recovering() => {
+                room.local.sponsored_servers.insert(invitation.server);
+                room.extension.recovered_frontier.merge(&invitation.frontier);
+            }
+            Attachment::Invitation(invitation) => room.apply_invitation(self.server, origin, invitation),
+            &Attachment::DirectLeave(rank) if origin == self.server => {
+                room.extension.leave_rank = room.extension.leave_rank.max(Some(rank));
+            }
+            _ => {}
+        }
     }
 
     /// Merges the authorized part of `state`, which is empty unless `message` is a record. Returns what the rest waits for.
-    fn apply_private_record(&mut self, room: &mut Room, message: &Message, state: &RoomState) -> Option<Obstacle> {
+    fn apply_private_record(
+        &mut self,
+        room: &mut Room,
+        message: &Message,
+        state: &RoomState,
+        pass: Pass,
+    ) -> Option<Obstacle> {
         let (origin, was_described) = (message.id.log.origin, room.get_description().is_some());
         let mut difference = state.get_difference(&room.state);
         let obstacle = room
             .remove_unauthorized_changes(self.server, origin, &mut difference)
             .then_some(Obstacle::Authority(room.id));
         self.merge_private_state(room, message, state.description.is_some(), difference);
-        if obstacle.is_some() && room.would_lose_user(self.server, state) {
-            self.unauthorized_exits.insert((room.id, message.id));
+        if pass == Pass::Held {
+            return obstacle;
+        }
+        let has_exit = |member: &Member| member.marks.count(&MarkKind::EXITS) > 0;
+        if obstacle.is_some() && state.get_difference(&room.state).members.iter().any(has_exit) {
+            self.unauthorized_exits.insert((room.id, message.id), room.would_lose_user(self.server, state));
         } else {
             self.unauthorized_exits.remove(&(room.id, message.id));
         }
         // A pending record is processed repeatedly, so it gets no answer.
-        let is_final = obstacle.is_none() && room.get_description().is_some();
+        let is_final = pass.is_first() && obstacle.is_none() && room.get_description().is_some();
         if is_final
             && message.addressing.recipients == [self.server]
             && state.has_server(origin)
@@ -193,13 +268,20 @@ impl Directory {
         // A late invitee has seen no invitation after its own, and would otherwise break the ring of comparisons.
         room.local.is_compared |= is_whole_state && room.get_description().is_some();
         let was_origin_absent = room.get_description().is_some() && !room.has_server(origin);
-        let previous_servers = room.list_servers();
+        let (previous_servers, was_described) = (room.list_servers(), room.get_description().is_some());
         room.merge_difference(&difference);
+        for &server in room.list_servers().difference(&previous_servers) {
+            if was_described && server != self.server && origin != self.server {
+                room.add_unserved_invitee(server, UnservedInvitee::WithoutFrontier);
+            }
+        }
         // Only a room's creation goes to all of its servers, so this one was invited later.
         room.local.is_compared |=
             is_whole_state && room.list_servers().into_iter().any(|server| !room.is_recipient(server, message));
         // The origin has missed what this server sent while it seemed to have left, and no inviter makes up for that.
-        if was_origin_absent && origin != self.server && room.has_server(origin) && room.has_server(self.server) {
+        // In a direct room, that may be this server's own leave.
+        let may_answer = room.has_server(self.server) || room.get_access() == Some(Access::Direct);
+        if was_origin_absent && origin != self.server && room.has_server(origin) && may_answer {
             room.local.outdated_servers.insert(origin);
         }
         // An inviter that took this server for a subscriber sends it no history.
@@ -229,14 +311,18 @@ impl Directory {
         now: Instant,
         store: &mut Store,
         message: &Message,
-        delivery: Delivery,
+        pass: Pass,
     ) -> Result<(), Obstacle> {
         let origin = message.id.log.origin;
-        match Record::decode(&message.payload.bytes) {
+        let (record, attachments) = Record::decode(&message.payload.bytes).unzip();
+        if pass == Pass::Held && attachments.is_none_or(|attachments| attachments.contains(&Attachment::Continuation)) {
+            return Ok(());
+        }
+        match record {
             Some(Record::Public(id, state)) if id.is_created() || id.is_seeded() => {
                 // A fetch of history releases old records again.
                 if origin == self.server
-                    && delivery != Delivery::History
+                    && pass.get_delivery() != Delivery::History
                     && state
                         .find_member(&UserId::from_server(origin))
                         .is_some_and(|member| !member.is_subscription_only())
@@ -245,6 +331,7 @@ impl Directory {
                 }
                 return self.apply_public_record(now, store, message, self.copy_room(id), &state);
             }
+            Some(_) if !pass.is_first() => {}
             Some(Record::KeyRequest { fingerprint, message: id }) if origin != self.server => {
                 let entry = self.roster.get_server(origin);
                 entry
@@ -324,8 +411,15 @@ impl Directory {
     }
 }
 
-/// Adds the keys of `grant` to `room`. Returns `None` unless the room is new, or the origin is or was in it.
-fn accept_grant(mut room: Room, message: &Message, grant: KeyGrant, secret: Secret) -> Option<Room> {
+/// Adds the keys of `grant` to `room`, and their indexes to `new_keys` unless they were usable already.
+/// Returns `None` unless the room is new, or the origin is or was in it.
+fn accept_grant(
+    mut room: Room,
+    message: &Message,
+    grant: KeyGrant,
+    secret: Secret,
+    new_keys: &mut Vec<usize>,
+) -> Option<Room> {
     let keys: Vec<_> =
         grant.other_keys.into_iter().chain([RoomKey { secret, epoch: grant.epoch, holders: Vec::new() }]).collect();
     let is_known = |room: &Room, key: &RoomKey| room.keys.iter().any(|known| known.secret == key.secret);
@@ -338,9 +432,17 @@ fn accept_grant(mut room: Room, message: &Message, grant: KeyGrant, secret: Secr
         room.state = RoomState::default();
     }
     for key in keys {
-        if !is_known(&room, &key) {
-            room.keys.reserve_exact(1);
-            room.keys.push(key.without_holders());
+        match room.keys.iter().position(|known| known.secret == key.secret) {
+            Some(index) if room.keys[index].epoch != UNAUTHORIZED_EPOCH => {}
+            Some(index) => {
+                room.keys[index].epoch = key.epoch;
+                new_keys.push(index);
+            }
+            None => {
+                new_keys.push(room.keys.len());
+                room.keys.reserve_exact(1);
+                room.keys.push(key.without_holders());
+            }
         }
     }
     Some(room)

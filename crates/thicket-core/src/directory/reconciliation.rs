@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::keys::PairwiseKeys;
+use super::keys::{Epoch, PairwiseKeys};
 use super::marks::MarkKind;
 use super::persistence::{EntryKey, put_entry};
 use super::room::{Subscription, Truncation};
@@ -41,6 +41,10 @@ impl Room {
     }
 }
 
+fn list_epochs(room: &Room) -> impl Iterator<Item = Epoch> {
+    room.keys.iter().map(|key| key.epoch)
+}
+
 impl Directory {
     /// Reconciles `room`, and stores it if it has changed.
     pub(super) fn save_room(&mut self, now: Instant, store: &mut Store, mut room: Room) {
@@ -60,10 +64,15 @@ impl Directory {
         self.store_room(store, room, previous);
     }
 
-    fn store_room(&mut self, store: &mut Store, room: Room, previous: Option<Arc<Room>>) {
+    fn store_room(&mut self, store: &mut Store, mut room: Room, previous: Option<Arc<Room>>) {
+        previous.iter().for_each(|previous| room.record_exit_ranks(store, previous));
+        self.unserved_rooms.extend((!room.extension.unserved_invitees.is_empty()).then_some(room.id));
+        if room.extension != *previous.as_ref().map_or(&Default::default(), |previous| &previous.extension) {
+            put_entry(store, &EntryKey::RoomExtension(room.id), Some(&room.extension));
+        }
         if previous
             .as_deref()
-            .is_none_or(|previous| previous.keys.len() != room.keys.len() || previous.state != room.state)
+            .is_none_or(|previous| !list_epochs(previous).eq(list_epochs(&room)) || previous.state != room.state)
         {
             self.mark_hints_stale(&room);
         }
@@ -81,6 +90,7 @@ impl Directory {
         }
         let is_closed = room.is_private() && self.table.are_private_rooms_closed;
         if room.is_private() && !is_closed {
+            self.review_direct_leave(room);
             self.review_local_members(store, room);
         }
         self.update_subscription(now, room, false);
@@ -187,9 +197,9 @@ impl Directory {
         self.store_room(store, room, previous);
     }
 
-    /// Does nothing unless the room [has earlier messages](Room::has_earlier_messages).
+    /// Does nothing unless the room is open and [has earlier messages](Room::has_earlier_messages).
     pub fn fetch_earlier_messages(&mut self, now: Instant, store: &mut Store, id: RoomId) {
-        if self.table.get_room(id).is_some_and(|room| room.has_earlier_messages()) {
+        if self.table.get_room(id).is_some_and(|room| room.local.truncation.is_some()) {
             self.repeat_history_request(now, store, self.copy_room(id));
         }
     }
@@ -276,6 +286,7 @@ impl Directory {
         self.open_private_rooms(now, store);
         self.is_carried_over = false;
         put_entry::<()>(store, &EntryKey::CarriedOver, None);
+        self.review_all_rooms(now, store);
     }
 
     /// Suspends the users of a local room whose records may be unreadable, since nobody can say who has left it.
@@ -308,6 +319,7 @@ impl Directory {
         for room in self.table.clone().list_rooms() {
             self.review_room(now, store, Room::clone(room));
         }
+        self.held_messages.is_stale = true;
         self.stale_hints.extend(self.pending_messages.keys().map(|&(hint, _)| hint));
         self.retry_pending_messages(now, store, |_| false);
     }

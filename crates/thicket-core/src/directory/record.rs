@@ -1,15 +1,16 @@
 //! The payloads of [`MessageKind::Directory`](crate::MessageKind::Directory) messages: a type byte, then postcard.
 //!
-//! A server ignores a type that it does not know, and any bytes after the fields that it knows. Type bytes below 0x40
-//! are those of wire version 6; see `legacy`.
+//! A server ignores a type that it does not know, and any bytes after the fields and attachments that it knows. Type bytes
+//! below 0x40 are those of wire version 6; see `legacy`.
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::comparison::StateDigest;
+use super::frontier::Frontier;
 use super::keys::{Epoch, RoomKey};
 use super::state::RoomState;
-use crate::message::{MAX_USER_NAME_BYTES, MessageId, RoomId};
+use crate::message::{MAX_USER_NAME_BYTES, MessageId, RoomId, ServerId};
 
 const FIRST_TYPE: u8 = 0x40;
 
@@ -39,7 +40,33 @@ pub(super) enum Record {
     StateRequest(StateDigest),
 }
 
+/// What an inviter tells the room's servers, so that the invitee gets every message from then on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Invitation {
+    pub server: ServerId,
+    /// The number of exits of `server` if the inviter took it for absent, and otherwise 0.
+    pub exit_count: u64,
+    /// The messages that the inviter had shown.
+    pub frontier: Frontier,
+    /// Whether the history that the inviter sends leaves out messages that `server` may lack.
+    pub is_truncated: bool,
+}
+
+/// Any number of these follow the fields of a record.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Attachment {
+    /// The record has a later part of a state, and must not take effect before the earlier parts.
+    Continuation,
+    Invitation(Invitation),
+    /// The origin's user leaves a direct room, in which the peer's last shown message has this rank.
+    DirectLeave(u64),
+}
+
 impl Record {
+    pub fn encode_with_attachments(&self, attachments: &[Attachment]) -> Vec<u8> {
+        self.encode().into_iter().chain(attachments.iter().flat_map(encode_value)).collect()
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = encode_value(self);
         bytes[0] += FIRST_TYPE;
@@ -47,17 +74,22 @@ impl Record {
     }
 
     /// Returns `None` for a malformed payload, and for a type of another version.
-    pub fn decode(payload: &[u8]) -> Option<Self> {
+    pub fn decode(payload: &[u8]) -> Option<(Self, Vec<Attachment>)> {
         let (record_type, fields) = payload.split_first()?;
-        let record: Self = decode_value(&[&[record_type.checked_sub(FIRST_TYPE)?], fields].concat())?;
+        let bytes = [&[record_type.checked_sub(FIRST_TYPE)?], fields].concat();
+        let ((record, mut rest), mut attachments) = (postcard::take_from_bytes::<Self>(&bytes).ok()?, Vec::new());
+        while let Ok((attachment, remaining)) = postcard::take_from_bytes(rest) {
+            attachments.push(attachment);
+            rest = remaining;
+        }
         let (Self::Public(_, state) | Self::Private(state) | Self::Grant(_, state)) = &record else {
-            return Some(record);
+            return Some((record, attachments));
         };
         let user_names = state.members.iter().map(|member| &*member.user.name);
         let mut names = user_names.chain(state.description.iter().map(|description| description.name.as_str()));
         let are_names_valid = names.all(|name| name.len() <= MAX_USER_NAME_BYTES && !name.contains(char::is_control));
         drop(names);
-        are_names_valid.then_some(record)
+        are_names_valid.then_some((record, attachments))
     }
 }
 

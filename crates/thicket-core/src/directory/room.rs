@@ -1,10 +1,12 @@
 //! One server's view of a room, and the questions that the application asks of it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::frontier::Frontier;
+use super::history::UnservedInvitee;
 use super::keys::RoomKey;
 use super::marks::MarkKind;
 use super::state::{Member, RoomState};
@@ -54,6 +56,29 @@ pub(super) struct LocalState {
     pub is_comparison_due: bool,
 }
 
+/// Like [`LocalState`], in an entry of its own that most rooms do not have.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RoomExtension {
+    /// Each index in [`Room::keys`] with the servers that were sent that key only at normal priority, and have not used it.
+    pub normal_grants: BTreeSet<(usize, ServerId)>,
+    /// The invited servers that have yet to be sent this server's messages from after their invitation.
+    pub unserved_invitees: BTreeMap<ServerId, UnservedInvitee>,
+    /// The messages that preceded this server's own invitations.
+    pub inherited_frontier: Frontier,
+    /// The messages that preceded the invitations which this server sent and then recovered from a lost disk.
+    pub recovered_frontier: Frontier,
+    /// The highest rank among this server's own messages that it has shown during a recovery.
+    pub recovered_rank: u64,
+    /// For each server that has left, the room's last rank when this one learned of that.
+    pub exit_ranks: BTreeMap<ServerId, u64>,
+    /// Whether the history that came with an invitation left out messages.
+    pub is_history_truncated: bool,
+    /// In a direct room, the rank of the peer's last message that had been shown when the local user left.
+    pub leave_rank: Option<u64>,
+    /// The highest rank among the peer's texts that may have been shown after that.
+    pub peer_text_rank: u64,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Room {
     pub(super) id: RoomId,
@@ -61,6 +86,8 @@ pub struct Room {
     /// In the order in which this server learned them.
     pub(super) keys: Vec<RoomKey>,
     pub(super) local: LocalState,
+    #[serde(skip)]
+    pub(super) extension: RoomExtension,
     #[serde(skip)]
     pub(super) seed: Option<Arc<RoomSeed>>,
 }
@@ -81,7 +108,8 @@ pub struct MemberStatus {
 
 impl Room {
     pub(super) fn new(id: RoomId) -> Self {
-        Self { id, state: RoomState::default(), keys: Vec::new(), local: LocalState::default(), seed: None }
+        let (state, keys, local, extension) = Default::default();
+        Self { id, state, keys, local, extension, seed: None }
     }
 
     pub fn get_id(&self) -> RoomId {
@@ -90,7 +118,7 @@ impl Room {
 
     /// Returns whether other servers may have messages from before the part that this server has fetched.
     pub fn has_earlier_messages(&self) -> bool {
-        self.local.truncation.is_some()
+        self.local.truncation.is_some() || self.extension.is_history_truncated
     }
 
     /// Returns the origins whose earlier messages this server has requested. The requests may be complete.

@@ -7,9 +7,11 @@ use std::sync::Arc;
 use rand::RngExt;
 use rustc_hash::FxBuildHasher;
 
-use super::keys::{Encryption, RoomKey, UNUSABLE_EPOCH, derive_epoch};
+use super::grants::select_exits;
+use super::keys::{Encryption, derive_epoch};
 use super::marks::MarkKind;
-use super::record::{KeyGrant, Record, encode_value};
+use super::record::{Attachment, Record};
+use super::splitting::split_state;
 use super::state::{Member, RoomState};
 use super::{Access, Action, Directory, Plan, Room, RoomError};
 use crate::message::{Draft, Hint, HintKind, Message, MessageId, MessageKind, Priority, RoomId, ServerId};
@@ -17,10 +19,8 @@ use crate::storage::Store;
 use crate::time::Instant;
 use crate::wire::relation::prepend_target;
 
-/// With these limits a record fits in a message: it has at most this many wrapped keys, earlier keys and bytes of members.
-const MAX_GRANT_RECIPIENTS: usize = 128;
-const MAX_GRANTED_KEYS: usize = 64;
-const MAX_PART_BYTES: usize = 4000;
+/// An answer that needs a grant for more servers relies on the grant of the server that drew the key.
+const MAX_ANSWER_GRANT_RECIPIENTS: usize = 8;
 
 /// A message that lacks only its ID.
 pub(crate) struct Outgoing {
@@ -44,9 +44,25 @@ impl Outgoing {
     }
 
     pub(super) fn from_record(room: RoomId, record: &Record, priority: Priority, recipients: Vec<ServerId>) -> Self {
-        let (kind, payload) = (MessageKind::Directory, record.encode().into());
-        Self::new(room, Draft { room, kind, priority, user: Arc::default(), payload }, recipients, None)
+        Self::new(room, build_record_draft(room, record, &[], priority), recipients, None)
     }
+
+    /// Returns `record` of the private `room`, which the message does not name.
+    pub(super) fn from_private_record(
+        room: RoomId,
+        (record, attachments): (&Record, &[Attachment]),
+        priority: Priority,
+        recipients: Vec<ServerId>,
+        encryption: Encryption,
+    ) -> Self {
+        let draft = build_record_draft(RoomId::UNDISCLOSED, record, attachments, priority);
+        Self::new(room, draft, recipients, Some(encryption))
+    }
+}
+
+fn build_record_draft(room: RoomId, record: &Record, attachments: &[Attachment], priority: Priority) -> Draft {
+    let (kind, payload) = (MessageKind::Directory, record.encode_with_attachments(attachments).into());
+    Draft { room, kind, priority, user: Arc::default(), payload }
 }
 
 /// For the protocol log. It shows no user and no text.
@@ -55,22 +71,6 @@ impl std::fmt::Display for Outgoing {
         let record_type = self.draft.payload.bytes.first().filter(|_| self.draft.kind == MessageKind::Directory);
         write!(formatter, "record_type={record_type:x?} room={:x} recipients={:?}", self.real_room.0, self.recipients)
     }
-}
-
-/// Splits `state` into parts that each fit in a record. The description is in the last, so a room is complete once described.
-fn split_state(state: RoomState) -> Vec<RoomState> {
-    let (mut parts, mut part, mut byte_count) = (Vec::new(), RoomState::default(), 0);
-    for member in state.members {
-        let member_bytes = encode_value(&member).len();
-        if byte_count > 0 && byte_count + member_bytes > MAX_PART_BYTES {
-            parts.push(std::mem::take(&mut part));
-            byte_count = 0;
-        }
-        byte_count += member_bytes;
-        part.members.push(member);
-    }
-    parts.push(RoomState { description: state.description, marks: state.marks, ..part });
-    parts
 }
 
 impl Room {
@@ -136,9 +136,10 @@ impl Directory {
                 let is_signed_withdrawal = draft.kind == MessageKind::WITHDRAWAL && room.is_signed();
                 let is_author_known = match draft.kind.is_acknowledgement() || is_signed_withdrawal {
                     true => draft.user.is_empty(),
-                    false => !self.introduce_author(&room, &draft.user),
+                    // An urgent message may overtake the one that has named its author.
+                    false => !self.introduce_author(&room, &draft.user) && draft.priority != Priority::Urgent,
                 };
-                let outgoing = self.encrypt_for_room(&mut room, draft, is_author_known);
+                let outgoing = self.encrypt_for_room(&mut room, draft, is_author_known, false);
                 self.save_room(now, store, room);
                 outgoing
             }
@@ -174,7 +175,7 @@ impl Directory {
         {
             room.apply_own_state(state);
             self.update_subscription(now, &mut room, true);
-            self.send_unsent_state(&mut room, priority);
+            self.send_unsent_state(&mut room, &[], priority);
             return self.save_room(now, store, room);
         }
 
@@ -183,8 +184,12 @@ impl Directory {
         // The servers that were in the room get the change under the old key, so that a removed one learns of it too.
         let previous_servers = room.state.list_servers();
         room.local.unsent.merge(&difference);
+        let history = if is_new { None } else { self.plan_history(store, &room, &difference) };
+        let mut attachments = Vec::from_iter(history.iter().flat_map(|history| history.build_attachment()));
+        let is_answer = !is_new && self.is_answer(&room, &room.local.unsent);
         if !is_new {
-            self.send_unsent_state(&mut room, priority);
+            attachments.extend(self.record_direct_leave(store, &mut room, &difference));
+            self.send_unsent_state(&mut room, &attachments, priority);
         }
         (room.state, room.local.unsent) = (state, RoomState::default());
         let new_servers: Vec<_> =
@@ -195,42 +200,63 @@ impl Directory {
             if is_new {
                 room.local.unsent = RoomState::default();
             }
-            self.send_whole_state(&mut room, &new_servers, priority);
+            self.send_whole_state(&mut room, &new_servers, &attachments, priority);
         }
         if !is_new {
             // In a direct room, the only records that can omit the invitee are those that this server recovers later.
             room.local.sponsored_servers.extend(&new_servers);
         }
-        if !is_new && room.get_access() == Some(Access::InviteOnly) {
-            self.send_history(store, &mut room, &new_servers);
+        if let Some(history) = history {
+            self.send_history(&mut room, history);
         }
-        if difference.find_member(&self.get_local_user(&author)).is_some() {
+        // An answer may arrive long before its key, so it does not introduce its author.
+        if !is_answer && difference.find_member(&self.get_local_user(&author)).is_some() {
             self.introduce_author(&room, &author);
         }
         self.save_room(now, store, room);
     }
 
     pub(super) fn send_deferred_records(&mut self, room: &mut Room, priority: Priority) {
-        self.send_unsent_state(room, priority);
+        self.send_unsent_state(room, &[], priority);
         // A server that seems to have left keeps its entry, since it does not repeat its request.
         let mut servers =
             Vec::from_iter(room.local.outdated_servers.extract_if(.., |&server| room.state.has_server(server)));
         if !servers.is_empty() {
             servers.retain(|&server| server != self.server);
-            self.send_whole_state(room, &servers, priority);
+            self.send_whole_state(room, &servers, &[], priority);
         }
     }
 
-    fn send_unsent_state(&mut self, room: &mut Room, priority: Priority) {
+    /// Returns whether `part` only has answers and joins of this server, which every server of a new room sends.
+    fn is_answer(&self, room: &Room, part: &RoomState) -> bool {
+        let kinds = [MarkKind::ACCOUNT, MarkKind::ACCEPTED, MarkKind::SUBSCRIBED, MarkKind::UNKNOWN];
+        let is_own_answer = |member: &Member| {
+            member.user.server == self.server && member.marks.iter().all(|mark| kinds.contains(&mark.kind))
+        };
+        room.get_access() == Some(Access::InviteOnly) && part.marks.is_empty() && part.members.iter().all(is_own_answer)
+    }
+
+    /// `attachments` go with the last record.
+    fn send_unsent_state(&mut self, room: &mut Room, attachments: &[Attachment], priority: Priority) {
         let unsent = room.local.unsent.clone();
-        for part in if unsent.is_empty() { Vec::new() } else { split_state(unsent.clone()) } {
+        if unsent.is_empty() {
+            return;
+        }
+        let (mut state, mut change) = (room.state.clone(), unsent.clone());
+        state.merge(&unsent);
+        change.add_remaining_administrators(&state);
+        let (is_answer, parts) = (self.is_answer(room, &change), split_state(change));
+        let last_index = parts.len() - 1;
+        for (index, part) in parts.into_iter().enumerate() {
+            let mut part_attachments = Vec::from_iter((index > 0).then_some(Attachment::Continuation));
+            part_attachments.extend_from_slice(if index == last_index { attachments } else { &[] });
             let outgoing = if room.is_private() {
-                let record = Outgoing::from_record(room.id, &Record::Private(part), priority, Vec::new());
-                self.encrypt_for_room(room, record.draft, true)
+                let draft = build_record_draft(room.id, &Record::Private(part), &part_attachments, priority);
+                self.encrypt_for_room(room, draft, true, is_answer)
             } else {
-                let record =
-                    Outgoing::from_record(RoomId::FEDERATION, &Record::Public(room.id, part), priority, Vec::new());
-                Outgoing { real_room: room.id, ..record }
+                let record = Record::Public(room.id, part);
+                let draft = build_record_draft(RoomId::FEDERATION, &record, &part_attachments, priority);
+                Outgoing::new(room.id, draft, Vec::new(), None)
             };
             self.actions.push_back(Action::Send(outgoing));
         }
@@ -246,14 +272,23 @@ impl Directory {
     }
 
     /// Returns `draft` for all servers of the private room `room`, after sending the key to those that may lack it.
-    fn encrypt_for_room(&mut self, room: &mut Room, draft: Draft, is_author_known: bool) -> Outgoing {
+    ///
+    /// If each invitee wrapped the key of its [answer](Self::is_answer) for every other one, the cost of a new room would
+    /// grow with the square of its size.
+    fn encrypt_for_room(&mut self, room: &mut Room, draft: Draft, is_author_known: bool, is_answer: bool) -> Outgoing {
         let (key_index, is_new_key) = self.choose_key(room);
-        let mut servers = self.list_other_servers(room);
-        servers.retain(|&server| !room.keys[key_index].has_holder(server));
+        let (key, mut servers) = (&room.keys[key_index], self.list_other_servers(room));
+        // An urgent message may overtake a grant that is not.
+        let may_overtake =
+            |server| draft.priority == Priority::Urgent && room.extension.normal_grants.contains(&(key_index, server));
+        servers.retain(|&server| !key.has_holder(server) || may_overtake(server));
+        if is_answer && servers.len() > MAX_ANSWER_GRANT_RECIPIENTS && !key.has_holder(self.server) {
+            // One copy is left, so that this server can read its own log after a disk loss.
+            servers =
+                key.holders.iter().find(|&&server| room.has_server(server)).map_or(servers, |&server| vec![server]);
+        }
         if is_new_key || !servers.is_empty() {
-            let state = if room.get_access() == Some(Access::Direct) { room.state.clone() } else { select_exits(room) };
-            // Earlier keys serve only as a proof of membership here.
-            self.send_grant(room, key_index, 1, &servers, state, draft.priority);
+            self.send_keys(room, key_index, &[], &servers, draft.priority);
         }
         let (wire_room, recipients) = self.get_destination(room);
         let encryption = Encryption { secret: room.keys[key_index].secret, wraps_key: false, is_author_known };
@@ -270,95 +305,14 @@ impl Directory {
         for server in servers {
             let mut exits = select_exits(room);
             exits.members.retain(|member| member.user.server == server);
-            self.actions.extend(split_state(exits).into_iter().map(|part| {
-                Action::Send(Outgoing {
-                    real_room: room.id,
-                    encryption: Some(Encryption { is_author_known: true, ..*encryption }),
-                    ..Outgoing::from_record(RoomId::UNDISCLOSED, &Record::Private(part), priority, vec![server])
-                })
-            }));
-        }
-    }
-
-    /// Returns the index of the key to send with, and whether it is new.
-    pub(super) fn choose_key(&mut self, room: &mut Room) -> (usize, bool) {
-        // A key of the present epoch must be unknown to every server that is not in the room, this one included.
-        let epoch = room.has_server(self.server).then(|| derive_epoch(&room.state, &self.roster));
-        // An excluded server that runs modified software may have supplied such a key, so a signed room uses only own ones.
-        let needs_own_key =
-            room.is_signed() && epoch.is_some_and(|epoch| epoch != derive_epoch(&RoomState::default(), &self.roster));
-        let is_usable = |key: &RoomKey| {
-            epoch.map_or(key.epoch != UNUSABLE_EPOCH, |epoch| key.epoch == epoch)
-                && (!needs_own_key || key.has_holder(self.server))
-        };
-        let candidates = room.keys.iter().enumerate().filter(|(_, key)| is_usable(key));
-        if let Some((index, _)) = candidates.max_by_key(|(_, key)| epoch.map(|_| key.holders.len())) {
-            return (index, false);
-        }
-        room.keys.reserve_exact(1);
-        let holders = Vec::from_iter(needs_own_key.then_some(self.server));
-        room.keys.push(RoomKey { secret: self.rng.random(), epoch: epoch.unwrap_or(UNUSABLE_EPOCH), holders });
-        (room.keys.len() - 1, true)
-    }
-
-    /// Sends `servers`, or for an empty list this server's own log, all that a new member needs.
-    pub(super) fn send_whole_state(&mut self, room: &mut Room, servers: &[ServerId], priority: Priority) {
-        let (key_index, state) = (self.choose_key(room).0, room.state.clone());
-        self.send_grant(room, key_index, MAX_GRANTED_KEYS, servers, state, priority);
-    }
-
-    /// Tells `server` that it is no longer in `room`, under a key that decrypts nothing else. It may have missed the records
-    /// of that, or have lost their keys.
-    pub(super) fn send_exit_notice(&mut self, room: &Room, server: ServerId) {
-        let state = match room.get_access() {
-            Some(Access::Direct) => room.state.clone(),
-            _ => {
-                RoomState { members: room.state.list_server_members(server).cloned().collect(), ..RoomState::default() }
-            }
-        };
-        if state.count_exits(server) > 0 {
-            let key = RoomKey { secret: self.rng.random(), epoch: UNUSABLE_EPOCH, holders: Vec::new() };
-            self.send_grant(
-                &mut Room { keys: vec![key], ..Room::new(room.id) },
-                0,
-                0,
-                &[server],
-                state,
-                Priority::Normal,
-            );
-        }
-    }
-
-    /// Sends `servers` the key at `key_index`, up to `other_key_count` other keys starting with the oldest, and `state`.
-    fn send_grant(
-        &mut self,
-        room: &mut Room,
-        key_index: usize,
-        other_key_count: usize,
-        servers: &[ServerId],
-        state: RoomState,
-        priority: Priority,
-    ) {
-        let (secret, epoch) = (room.keys[key_index].secret, room.keys[key_index].epoch);
-        let others = room.keys.iter().filter(|key| key.secret != secret);
-        let other_keys = others.clone().take(1).chain(others.skip(1).collect::<Vec<_>>().into_iter().rev());
-        let grant = KeyGrant {
-            room: room.id.get_direct_generation().map_or(room.id, |generation| RoomId(generation.into())),
-            epoch,
-            other_keys: other_keys.take(other_key_count).map(RoomKey::without_holders).collect(),
-        };
-        let parts = split_state(state);
-        for recipients in servers.chunks(MAX_GRANT_RECIPIENTS).chain(servers.is_empty().then_some(servers)) {
-            for (index, part) in parts.iter().cloned().enumerate() {
-                let record = if index == 0 { Record::Grant(grant.clone(), part) } else { Record::Private(part) };
-                self.actions.push_back(Action::Send(Outgoing {
-                    real_room: room.id,
-                    encryption: Some(Encryption { secret, wraps_key: index == 0, is_author_known: true }),
-                    ..Outgoing::from_record(RoomId::UNDISCLOSED, &record, priority, recipients.to_vec())
-                }));
+            exits.add_remaining_administrators(&room.state);
+            for record in split_state(exits).into_iter().map(Record::Private) {
+                let encryption = Encryption { is_author_known: true, ..*encryption };
+                let outgoing =
+                    Outgoing::from_private_record(room.id, (&record, &[]), priority, vec![server], encryption);
+                self.actions.push_back(Action::Send(outgoing));
             }
         }
-        servers.iter().for_each(|&server| room.keys[key_index].add_holder(server));
     }
 
     /// Returns `hint` as it crosses the links, or `None` if no other server is to get it.
@@ -380,10 +334,4 @@ impl Directory {
     pub fn list_room_servers(&self, room: RoomId) -> Option<BTreeSet<ServerId>> {
         self.table.get_room(room).filter(|_| room.get_configured_index().is_none()).map(|room| room.list_servers())
     }
-}
-
-/// Returns the members that determine the epoch of `room`.
-fn select_exits(room: &Room) -> RoomState {
-    let members = room.state.members.iter().filter(|member| member.marks.count(&MarkKind::EXITS) > 0);
-    RoomState { members: members.cloned().collect(), ..RoomState::default() }
 }

@@ -127,6 +127,11 @@ impl Member {
         }
     }
 
+    /// Returns whether this user has the role and has not left. An open room does not record who is present.
+    pub fn is_named_administrator(&self) -> bool {
+        !self.is_server() && self.has_role(Role::Administrator) && !self.marks.has_active(&MarkKind::EXITS)
+    }
+
     pub fn has_role(&self, role: Role) -> bool {
         let [grant, revocation] = role.get_mark_kinds();
         self.marks.has_active(&[grant]) && !self.marks.has_active(&[revocation, MarkKind::REMOVED])
@@ -192,6 +197,23 @@ impl RoomState {
     /// An administrator whose account is lost or disabled counts, so the room does not pass to everybody.
     pub fn has_named_administrator(&self) -> bool {
         self.list_users().any(|member| member.is_present() && member.has_role(Role::Administrator))
+    }
+
+    /// Adds the administrators of the whole `state` to this part of it, if the part ends a role or the membership of one.
+    /// Its receiver would otherwise take the room for one without administrators, in which every member acts as one.
+    pub fn add_remaining_administrators(&mut self, state: &Self) {
+        let is_former_administrator = |member: &Member| {
+            (member.marks.has_active(&MarkKind::EXITS) || member.marks.has_active(&[MarkKind::DEMOTED]))
+                && state
+                    .find_member(&member.user)
+                    .is_some_and(|known| known.marks.count(&[MarkKind::ADMINISTRATOR]) > 0)
+        };
+        if self.list_users().any(is_former_administrator) {
+            for member in state.members.iter().filter(|member| member.is_named_administrator()) {
+                let marks = member.marks.iter().filter(|mark| MarkKind::AUTHORITY.contains(&mark.kind));
+                self.edit_member(&member.user).marks.merge(&marks.collect());
+            }
+        }
     }
 
     pub fn has_server(&self, server: ServerId) -> bool {

@@ -2,6 +2,8 @@
 
 mod cluster;
 mod concurrency;
+mod grants;
+mod invitations;
 mod signed;
 
 use std::sync::Arc;
@@ -13,7 +15,7 @@ use rand::SeedableRng;
 use super::*;
 use crate::config::Config;
 use crate::message::{Draft, LogId, MessageKind, Payload, Priority};
-use crate::storage::{MemoryStorage, Storage};
+use crate::storage::{MemoryStorage, Relation, Storage};
 use crate::{Hint, HintKind, derive_public_key};
 
 #[test]

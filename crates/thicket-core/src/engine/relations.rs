@@ -115,16 +115,16 @@ impl Engine {
         Some(tombstone)
     }
 
-    /// Records that the history `enclosure`, which an inviter has sent, has copies of the messages `text_ids`.
+    /// Records that the history `enclosure`, which an inviter has sent, has copies of the messages `message_ids`.
     pub(super) fn index_enclosure(
         &mut self,
         store: &mut Store,
         enclosure: MessageId,
         room: RoomId,
-        text_ids: Vec<MessageId>,
+        message_ids: Vec<MessageId>,
     ) {
         let relation = Relation { message: enclosure, kind: MessageKind::ROOM_HISTORY, room };
-        for id in text_ids {
+        for id in message_ids {
             store.run_operation(|storage| storage.put_relation(id, relation));
             if store.read_message(id).is_some_and(|message| message.kind == MessageKind::TOMBSTONE)
                 || list_relations(store, id, MessageKind::WITHDRAWAL).iter().any(|withdrawal| withdrawal.room == room)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::Engine;
 use crate::directory::{Action, Directory, Outgoing, Plan, RoomError};
 use crate::event::{Event, SendError};
-use crate::log::Insertion;
+use crate::log::{Insertion, LogIndex};
 use crate::message::{Delivery, Draft, Hint, Message, MessageId, RoomId, SIGNATURE_BYTES, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
@@ -103,6 +103,7 @@ impl Engine {
         let finish_message = |message: &mut Message| {
             last_rank.into_iter().for_each(|rank| message.sort_after(rank));
             self.directory.finish_message(&outgoing, message);
+            debug_assert!(message.has_valid_size(), "{outgoing} has {} bytes", message.payload.bytes.len());
         };
         self.logs.append_message_with(store, outgoing.draft.clone(), self.minute, finish_message)
     }
@@ -120,13 +121,16 @@ impl Engine {
                 }
                 Action::Show(message, delivery) => self.show_message(now, store, message, delivery),
                 Action::Report(message) => self.events.push(Event::ServerMessage(message)),
+                Action::Store { message, .. } if self.is_expired(store, &message) => {}
                 Action::Store { message, plaintext } => {
                     self.store_forwarded_message(now, store, &message);
                     if !self.logs.find_log(message.id.log).is_some_and(|log| self.logs.is_held(log, &message)) {
                         self.show_message(now, store, plaintext, Delivery::History);
                     }
                 }
-                Action::Enclose { enclosure, room, text_ids } => self.index_enclosure(store, enclosure, room, text_ids),
+                Action::Enclose { enclosure, room, message_ids } => {
+                    self.index_enclosure(store, enclosure, room, message_ids)
+                }
                 Action::SetSubscription { room, is_subscribed } => {
                     let room = room.get_seed_index().map_or(room, RoomId::from_seed_index);
                     self.logs.set_membership(store, room, is_subscribed);
@@ -138,6 +142,21 @@ impl Engine {
                     }
                 }
             }
+        }
+    }
+
+    /// Returns whether retention has deleted the text up to `message`, which must not be shown a second time.
+    fn is_expired(&mut self, store: &mut Store, message: &Message) -> bool {
+        let log = self.logs.find_or_load_log(store, message.id.log);
+        log.is_some_and(|log| message.id.sequence < self.logs[log].state.expired_end)
+    }
+
+    /// Sends invited servers what they have missed, once none of this server's own messages is held.
+    fn serve_invitees(&mut self, now: Instant, store: &mut Store) {
+        let is_complete = |&log: &LogIndex| self.logs[log].state.shown_end == self.logs[log].state.known_end;
+        if self.directory.has_unserved_invitees() && self.logs.list_own_logs().iter().all(is_complete) {
+            self.directory.serve_invitees(now, store);
+            self.publish_written(now, store);
         }
     }
 
@@ -162,6 +181,8 @@ impl Engine {
             self.directory.handle_timeout(now, store, || self.logs.is_backfilling());
         }
         self.publish_written(now, store);
+        self.retry_held_messages(now, store);
+        self.serve_invitees(now, store);
     }
 
     /// Decrypts the previews and the hints among the pending events, and drops those that cannot be decrypted.

@@ -34,7 +34,29 @@ impl Engine {
     /// Shows what the newly stored `message` of `log` releases, or reports it as held.
     pub(super) fn show_or_hold(&mut self, now: Instant, store: &mut Store, log: LogIndex, message: &Arc<Message>) {
         self.write_timeline(now, store);
-        self.events.extend(self.logs.is_held(log, message).then(|| Event::Held(message.clone())));
+        if self.logs.is_held(log, message) {
+            let is_reported = !self.directory.is_urgent_and_relevant(message)
+                || self.directory.apply_held_message(now, store, message);
+            self.events.extend(is_reported.then(|| Event::Held(message.clone())));
+        }
+    }
+
+    /// Applies and reports the urgent held messages that a change of their room has made usable.
+    pub(super) fn retry_held_messages(&mut self, now: Instant, store: &mut Store) {
+        loop {
+            let messages =
+                self.directory.take_unusable_messages(store, |store| self.logs.list_held_messages(store, usize::MAX));
+            if messages.is_empty() {
+                return;
+            }
+            for message in messages {
+                if let Some(log) = self.logs.find_log(message.id.log).filter(|&log| self.logs.is_held(log, &message)) {
+                    let message = self.apply_stored_message(store, &message);
+                    self.show_or_hold(now, store, log, &message);
+                }
+            }
+            self.publish_written(now, store);
+        }
     }
 
     pub(super) fn show_message(&mut self, now: Instant, store: &mut Store, message: Arc<Message>, delivery: Delivery) {
@@ -47,6 +69,9 @@ impl Engine {
         // After a repair, the timeline may have a message whose acknowledgements were lost.
         if message.kind.is_acknowledgement() && (is_new || message.kind != MessageKind::ACKNOWLEDGEMENT_QUERY) {
             self.receive_acknowledgement(now, store, &message);
+        }
+        if is_new && message.kind.is_chat() {
+            self.directory.handle_shown_message(now, store, &message, delivery);
         }
         self.events.extend(is_new.then_some(Event::Shown(message, delivery)));
     }

@@ -18,6 +18,7 @@ const MAX_ADDRESSED_SERVERS: usize = 12;
 /// What the origin of a text knew when it sent it.
 struct SentText {
     room: RoomId,
+    has_text: bool,
     is_private: bool,
     is_signed: bool,
     /// A withdrawal of another server's message takes effect in a signed room only with the record that names its administrator.
@@ -121,6 +122,17 @@ impl RoomChecker {
         self.final_exits.extend(exit.map(|exit| ((room.get_id(), exited_user), exit)));
     }
 
+    /// Ends the leave of the direct `room` that `user` has just made, if a text of the peer is on its way to that user.
+    pub fn record_crossing_texts(&mut self, simulator: &Simulator, room: RoomId, user: &UserId) {
+        let shown_ids = BTreeSet::from_iter(list_shown_messages(simulator, user.server).map(|(id, _)| id));
+        let is_crossing = |(id, text): (&MessageId, &SentText)| {
+            text.room == room && text.has_text && id.log.origin != user.server && !shown_ids.contains(id)
+        };
+        if self.texts.iter().any(is_crossing) {
+            self.record_entry(room, user);
+        }
+    }
+
     pub fn record_new_key(&mut self, server: ServerId) {
         self.has_new_keys = true;
         self.final_exits.values_mut().for_each(|exit| _ = exit.key_holders.remove(&server));
@@ -132,6 +144,7 @@ impl RoomChecker {
             self.record_entry(room.get_id(), peer);
         }
         self.record_message(room, id, false);
+        self.texts.entry(id).and_modify(|text| text.has_text = true);
     }
 
     /// Records a message that is due at all servers of `room`.
@@ -145,6 +158,7 @@ impl RoomChecker {
         let text = SentText {
             reachable_users: reachable_members.into_iter().map(|member| member.user).collect(),
             room: room.get_id(),
+            has_text: false,
             is_private: room.is_private(),
             is_signed: room.is_signed(),
             needs_authority,

@@ -175,7 +175,11 @@ impl RoomDriver<'_, '_> {
                 self.simulator.get_time_us() / 1000,
                 id.0
             );
-            self.checker.record_change(&room, author, change, record);
+            let is_direct_leave = room.get_access() == Some(Access::Direct) && change == Change::Leave;
+            self.checker.record_change(&room, author.clone(), change, record);
+            if is_direct_leave {
+                self.checker.record_crossing_texts(self.simulator, id, &author);
+            }
         }
         Ok(())
     }

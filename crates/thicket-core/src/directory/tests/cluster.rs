@@ -121,13 +121,23 @@ impl Cluster {
     ) -> T {
         let server = &mut self.servers[index];
         let output = call(&mut server.directory, self.now, &mut *server.store);
-        while let Some(action) = self.servers[index].directory.poll_action() {
+        while let Some(action) = self.poll_action(index) {
             let server = &mut self.servers[index];
             match action {
                 Action::Send(outgoing) => drop(self.append_message(index, outgoing)),
                 Action::Show(message, delivery) if message.kind == MessageKind::Text => {
                     let is_new = server.store.storage.show_message(&message, delivery).unwrap();
-                    server.shown.extend(is_new.then_some((message, delivery)));
+                    if is_new {
+                        server.directory.handle_shown_message(self.now, &mut *server.store, &message, delivery);
+                        server.shown.push((message, delivery));
+                    }
+                }
+                Action::Show(message, delivery) if message.kind == MessageKind::Directory => {
+                    server.store.storage.show_message(&message, delivery).unwrap();
+                }
+                Action::Enclose { enclosure, room, message_ids } => {
+                    let relation = Relation { message: enclosure, kind: MessageKind::ROOM_HISTORY, room };
+                    message_ids.into_iter().for_each(|id| server.store.storage.put_relation(id, relation).unwrap());
                 }
                 Action::Store { message, plaintext } => {
                     server.store.storage.insert_message(&message).unwrap();
@@ -139,17 +149,35 @@ impl Cluster {
                     server.backfill_depth = depth;
                     server.skipped.retain(|&other| self.messages[other].id.log.origin != origin)
                 }
-                Action::Show(..) | Action::Report(_) | Action::Enclose { .. } => {}
+                Action::Show(..) | Action::Report(_) => {}
             }
         }
         output
+    }
+
+    /// Like the engine, serves the invitees of server `index` once it has shown all of its own messages.
+    fn poll_action(&mut self, index: usize) -> Option<Action> {
+        let is_own = |&other: &usize| usize::from(self.messages[other].id.log.origin.0) == index;
+        let directory = &self.servers[index].directory;
+        if directory.actions.is_empty()
+            && directory.has_unserved_invitees()
+            && !self.list_missing(index).iter().any(is_own)
+        {
+            let Server { directory, store, .. } = &mut self.servers[index];
+            directory.serve_invitees(self.now, &mut **store);
+        }
+        self.servers[index].directory.poll_action()
     }
 
     pub fn append_message(&mut self, index: usize, outgoing: Outgoing) -> Arc<Message> {
         let log = LogId { origin: ServerId(index as u16), incarnation: self.servers[index].incarnation };
         let mut message =
             outgoing.draft.clone().into_message(MessageId { log, sequence: self.messages.len() as u32 }, 0, 0);
+        if message.kind.is_chat() {
+            message.sort_after(self.servers[index].store.storage.get_last_rank(outgoing.real_room).unwrap());
+        }
         self.servers[index].directory.finish_message(&outgoing, &mut message);
+        assert!(message.has_valid_size(), "{outgoing} has {} bytes", message.payload.bytes.len());
         self.messages.push(Arc::new(message));
         self.messages[self.messages.len() - 1].clone()
     }
@@ -247,6 +275,20 @@ impl Cluster {
 
     pub fn change_room(&mut self, author: &str, room: RoomId, change: Change) -> Result<(), RoomError> {
         self.commit_plan(author, |directory, store, name| directory.plan_change(store, room, name, change)).map(drop)
+    }
+
+    pub fn appoint_administrator(&mut self, author: &str, room: RoomId, user: &str) {
+        let change = Change::SetRole { user: get_user(user), role: Role::Administrator, is_granted: true };
+        self.change_room(author, room, change).unwrap();
+    }
+
+    pub fn invite_user(&mut self, author: &str, room: RoomId, user: &str) {
+        self.change_room(author, room, Change::Invite(get_user(user))).unwrap();
+    }
+
+    /// Makes server `index` receive or skip all that server `origin` has sent.
+    pub fn pass_whole_log(&mut self, index: usize, origin: u16) {
+        self.pass_log(index, ServerId(origin), self.messages.len());
     }
 
     pub fn send_payload(&mut self, author: &str, room: RoomId, payload: Payload) -> Result<Arc<Message>, RoomError> {

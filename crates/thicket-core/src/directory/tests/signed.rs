@@ -6,7 +6,7 @@ use crate::wire::relation::AcknowledgementBody;
 
 impl Cluster {
     /// Returns a signed room of `amina@0` that `members` have joined.
-    fn create_signed_room(&mut self, access: Access, members: &[&str]) -> RoomId {
+    pub(super) fn create_signed_room(&mut self, access: Access, members: &[&str]) -> RoomId {
         let description = Description { name: "orders".to_owned(), access, is_urgent: false };
         let invitees = members.iter().copied().map(get_user).filter(|_| access != Access::Open).collect();
         let room = self.commit_plan("amina@0", |directory, store, name| {

@@ -1,0 +1,63 @@
+//! A text in a direct room ends a leave that its sender did not know of, as it ends one that the sender knew of.
+
+use super::marks::MarkKind;
+use super::record::Attachment;
+use super::state::RoomState;
+use super::{Access, Directory, Room};
+use crate::message::{Delivery, Message};
+use crate::storage::Store;
+
+impl Directory {
+    fn has_own_leave(&self, room: &Room, state: &RoomState) -> bool {
+        room.get_access() == Some(Access::Direct)
+            && state.list_server_members(self.server).any(|member| member.marks.has_active(&[MarkKind::LEFT]))
+    }
+
+    /// If `difference` has the local user's leave of the direct `room`, records which of the peer's messages precede it.
+    pub(super) fn record_direct_leave(
+        &self,
+        store: &mut Store,
+        room: &mut Room,
+        difference: &RoomState,
+    ) -> Option<Attachment> {
+        if !self.has_own_leave(room, difference) {
+            return None;
+        }
+        let history = store.run_operation(|storage| storage.read_room_history(room.id, usize::MAX));
+        let peer_messages = history.iter().filter(|message| message.id.log.origin != self.server);
+        let rank = peer_messages.map(|message| message.get_rank()).max().unwrap_or(0);
+        room.extension.leave_rank = room.extension.leave_rank.max(Some(rank));
+        room.extension.peer_text_rank = 0;
+        Some(Attachment::DirectLeave(rank))
+    }
+
+    /// Returns whether `plaintext`, which has just been shown for the first time, may end a leave of `room`.
+    pub(super) fn may_end_leave(&self, room: &Room, plaintext: &Message) -> bool {
+        // During a recovery, the leave may return after the text.
+        room.get_access() == Some(Access::Direct)
+            && plaintext.kind.has_text()
+            && plaintext.id.log.origin != self.server
+            && (self.is_recovering() || self.has_own_leave(room, &room.state))
+    }
+
+    pub(super) fn record_peer_text(&self, room: &mut Room, plaintext: &Message, delivery: Delivery) {
+        room.extension.peer_text_rank = room.extension.peer_text_rank.max(plaintext.get_rank());
+        // An earlier release has recorded no rank with its leaves.
+        if delivery == Delivery::InOrder && !self.is_recovering() {
+            room.extension.leave_rank.get_or_insert(0);
+        }
+    }
+
+    pub(super) fn review_direct_leave(&self, room: &mut Room) {
+        if room.extension.peer_text_rank == 0 || self.is_recovering() {
+            return;
+        }
+        let text_rank = std::mem::take(&mut room.extension.peer_text_rank);
+        if room.extension.leave_rank.is_some_and(|rank| text_rank > rank) && self.has_own_leave(room, &room.state) {
+            let mut state = room.state.clone();
+            let own_members = state.members.iter_mut().filter(|member| member.user.server == self.server);
+            own_members.for_each(|member| member.marks.cancel(&[MarkKind::LEFT]));
+            room.apply_own_state(state);
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! Applies urgent records that are held, and keeps the urgent held messages that a change of a room may make usable.
+//!
+//! A key, a removal or an appointment would otherwise wait behind its origin's backlog, and with it the previews and the
+//! withdrawals that depend on it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::Directory;
+use super::receiving::Pass;
+use crate::message::{Message, MessageId, MessageKind, Priority};
+use crate::storage::Store;
+use crate::time::Instant;
+
+#[derive(Default)]
+pub(super) struct HeldMessages {
+    unusable_ids: BTreeSet<MessageId>,
+    /// Whether a room or the roster has changed since the last attempt at `unusable_ids`.
+    pub is_stale: bool,
+    /// Whether the held messages of earlier starts have been added.
+    is_loaded: bool,
+}
+
+impl Directory {
+    /// Returns whether `message` needs [`Self::apply_held_message`] while it is held.
+    pub fn is_urgent_and_relevant(&self, message: &Message) -> bool {
+        message.priority == Priority::Urgent
+            && message.id.log.origin != self.server
+            && (message.kind.is_chat() || message.kind == MessageKind::Directory)
+            && self.is_relevant(message)
+    }
+
+    /// Merges a record, and returns whether any other message has a preview. Keeps a message for which that fails.
+    pub fn apply_held_message(&mut self, now: Instant, store: &mut Store, message: &Arc<Message>) -> bool {
+        let is_record = message.kind == MessageKind::Directory;
+        let is_usable = match is_record {
+            true => self.process_message(now, store, message, Pass::Held).is_ok(),
+            false => self.preview_held_message(message).is_some(),
+        };
+        self.held_messages.unusable_ids.extend((!is_usable).then_some(message.id));
+        self.retry_pending_messages(now, store, |_| false);
+        is_usable && !is_record
+    }
+
+    /// Returns the messages to pass to [`Self::apply_held_message`] again if they are still held.
+    /// `list_held_messages` is called once after a start.
+    pub fn take_unusable_messages(
+        &mut self,
+        store: &mut Store,
+        list_held_messages: impl FnOnce(&mut Store) -> Vec<Arc<Message>>,
+    ) -> Vec<Arc<Message>> {
+        if !std::mem::replace(&mut self.held_messages.is_loaded, true) {
+            let mut messages = list_held_messages(store);
+            messages.retain(|message| {
+                self.is_urgent_and_relevant(message)
+                    && (message.kind == MessageKind::Directory || self.preview_held_message(message).is_none())
+            });
+            return messages;
+        } else if !std::mem::take(&mut self.held_messages.is_stale) {
+            return Vec::new();
+        }
+        std::mem::take(&mut self.held_messages.unusable_ids)
+            .into_iter()
+            .filter_map(|id| store.read_message(id))
+            .collect()
+    }
+}

@@ -1,0 +1,281 @@
+//! Decides which messages of a private room an invited server is sent.
+//!
+//! An invitation has a *frontier*: each origin's last message that the inviter had shown. The inviter sends the latest
+//! messages up to it. Each origin sends its own messages after it that did not name the invitee, even if it has left the
+//! room since. The inviter also forwards those, since their origin may never hear of the invitation.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::record::{Attachment, Invitation, encode_value};
+use super::state::RoomState;
+use super::{Access, Directory, Room};
+use crate::message::{Delivery, Message, MessageKind, ServerId};
+use crate::storage::Store;
+use crate::time::Instant;
+
+/// A server that is invited to an invite-only room is sent at most this many of its latest messages, and this many bytes.
+const HISTORY_MESSAGE_COUNT: usize = 100;
+const HISTORY_BYTES: usize = 8000;
+/// A larger frontier may not fit in a record, and is left out.
+const MAX_FRONTIER_ORIGINS: usize = 440;
+
+/// What an origin knows of an invitation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum UnservedInvitee {
+    /// The origin has not seen the frontier, and takes the room's latest messages instead.
+    WithoutFrontier,
+    /// `rank` is the origin's in the frontier. `exit_count` is that of the [`Invitation`].
+    AfterRank { exit_count: u64, rank: u64 },
+}
+
+impl UnservedInvitee {
+    /// Of several invitations, the earliest one since the server's last absence counts.
+    fn get_precedence(self) -> Option<(u64, Reverse<u64>)> {
+        match self {
+            Self::WithoutFrontier => None,
+            Self::AfterRank { exit_count, rank } => Some((exit_count, Reverse(rank))),
+        }
+    }
+}
+
+pub(super) struct PlannedHistory {
+    invitation: Invitation,
+    /// Oldest first.
+    messages: Vec<Arc<Message>>,
+}
+
+impl PlannedHistory {
+    pub fn build_attachment(&self) -> Option<Attachment> {
+        let is_small = self.invitation.frontier.count_origins() <= MAX_FRONTIER_ORIGINS;
+        is_small.then(|| Attachment::Invitation(self.invitation.clone()))
+    }
+}
+
+/// Returns whether `message` names `server`. Whether a subscription has brought it to that server is unknown.
+fn is_addressed(server: ServerId, message: &Message) -> bool {
+    server == message.id.log.origin || message.addressing.recipients.contains(&server)
+}
+
+/// Returns the chat messages of `room`, the last one shown first.
+fn read_history(store: &mut Store, room: &Room) -> Vec<Arc<Message>> {
+    store.run_operation(|storage| storage.read_room_history(room.id, usize::MAX))
+}
+
+/// Sorts `history` by descending rank, and returns how many of its first messages `server` is entitled to. A message thus
+/// comes with all that refer to it.
+fn count_latest_messages(room: &Room, server: ServerId, history: &mut [Arc<Message>]) -> usize {
+    history.sort_by_key(|message| Reverse(message.get_rank()));
+    if room.get_access() == Some(Access::Direct) {
+        return history.len();
+    }
+    let mut byte_count = 0;
+    let is_within_limit = |message: &&Arc<Message>| {
+        byte_count += if is_addressed(server, message) { 0 } else { encode_value(message).len() };
+        byte_count <= HISTORY_BYTES
+    };
+    history.iter().take(HISTORY_MESSAGE_COUNT).take_while(is_within_limit).count()
+}
+
+/// Returns whether an enclosure that this server has sent or received has brought `message` to `server`.
+fn is_enclosed(store: &mut Store, server: ServerId, message: &Message) -> bool {
+    let relations = store.run_operation(|storage| storage.list_relations(message.id));
+    relations.into_iter().filter(|relation| relation.kind == MessageKind::ROOM_HISTORY).any(|relation| {
+        let enclosure = store.read_message(relation.message);
+        enclosure.is_some_and(|enclosure| enclosure.kind == relation.kind && is_addressed(server, &enclosure))
+    })
+}
+
+impl Room {
+    /// Records the rank at which each server that `previous` had has left.
+    pub(super) fn record_exit_ranks(&mut self, store: &mut Store, previous: &Self) {
+        if self.is_private() && self.state != previous.state {
+            for server in previous.list_servers().difference(&self.list_servers()) {
+                self.extension
+                    .exit_ranks
+                    .insert(*server, store.run_operation(|storage| storage.get_last_rank(self.id)));
+            }
+        }
+    }
+
+    pub(super) fn add_unserved_invitee(&mut self, server: ServerId, invitee: UnservedInvitee) {
+        let entry = self.extension.unserved_invitees.entry(server).or_insert(invitee);
+        *entry = std::cmp::max_by_key(*entry, invitee, |invitee| invitee.get_precedence());
+    }
+
+    /// Records what `invitation`, which `inviter` has sent, requires of `own_server`.
+    pub(super) fn apply_invitation(&mut self, own_server: ServerId, inviter: ServerId, invitation: &Invitation) {
+        let &Invitation { server, exit_count, ref frontier, is_truncated } = invitation;
+        if server == own_server {
+            self.extension.inherited_frontier.merge(frontier);
+            self.extension.is_history_truncated |= is_truncated;
+        } else if inviter != own_server {
+            self.add_unserved_invitee(
+                server,
+                UnservedInvitee::AfterRank { exit_count, rank: frontier.get_rank(own_server) },
+            );
+        }
+    }
+}
+
+impl Directory {
+    /// Returns `None` unless `difference`, which is yet to be merged into `room`, invites a user of another server.
+    pub(super) fn plan_history(
+        &self,
+        store: &mut Store,
+        room: &Room,
+        difference: &RoomState,
+    ) -> Option<PlannedHistory> {
+        let mut invitees = difference.list_users().filter(|member| member.has_invitation_mark());
+        let server = invitees.find(|member| member.user.server != self.server)?.user.server;
+        let (mut history, mut frontier) = (read_history(store, room), room.extension.inherited_frontier.clone());
+        frontier.extend(history.iter().map(|message| message.get_rank()));
+        let mut invitation = Invitation { server, exit_count: 0, frontier, is_truncated: false };
+        if room.has_server(server) {
+            return Some(PlannedHistory { invitation, messages: Vec::new() });
+        }
+        invitation.exit_count = room.state.count_exits(server);
+        let latest_count = count_latest_messages(room, server, &mut history);
+        let mut messages = Vec::new();
+        for (index, message) in history.into_iter().enumerate().rev() {
+            if is_addressed(server, &message) {
+                continue;
+            } else if index < latest_count
+                || invitation.exit_count > 0 && self.is_missed_revision(store, room, server, &message)
+            {
+                messages.extend((!is_enclosed(store, server, &message)).then_some(message));
+            } else {
+                invitation.is_truncated = invitation.is_truncated || !is_enclosed(store, server, &message);
+            }
+        }
+        invitation.is_truncated |= room.extension.is_history_truncated;
+        Some(PlannedHistory { invitation, messages })
+    }
+
+    /// The invitee has just been sent the whole state, unless it was in the room already.
+    pub(super) fn send_history(&mut self, room: &mut Room, history: PlannedHistory) {
+        let Invitation { server, exit_count, ref frontier, .. } = history.invitation;
+        self.send_enclosures(room, &[server], &history.messages, false);
+        // This server's latest messages are not in its history while they are held.
+        room.add_unserved_invitee(
+            server,
+            UnservedInvitee::AfterRank { exit_count, rank: frontier.get_rank(self.server) },
+        );
+    }
+
+    /// Returns whether `message` corrects or withdraws, during the absence of `server`, a text that it may have from before.
+    fn is_missed_revision(&self, store: &mut Store, room: &Room, server: ServerId, message: &Arc<Message>) -> bool {
+        if ![MessageKind::CORRECTION, MessageKind::WITHDRAWAL].contains(&message.kind) {
+            return false;
+        }
+        let Some(target) = self.preview_message(message).and_then(|plaintext| plaintext.get_target()) else {
+            return false;
+        };
+        let (target, exit_rank) = (store.read_message(target), room.extension.exit_ranks.get(&server));
+        let is_target_addressed = target.as_ref().is_some_and(|target| is_addressed(server, target));
+        let may_have_target = is_target_addressed
+            || target.is_none_or(|target| exit_rank.map_or(target.room == room.id, |&rank| target.get_rank() <= rank));
+        may_have_target
+            && (exit_rank.is_none_or(|&rank| message.get_rank() > rank)
+                || is_target_addressed && message.room != room.id)
+    }
+
+    /// Returns whether to call [`Self::serve_invitees`].
+    pub fn has_unserved_invitees(&self) -> bool {
+        // A recovering server may have forgotten a removal, and some of its own messages.
+        !self.unserved_rooms.is_empty() && !self.is_recovering()
+    }
+
+    /// Sends the invited servers this server's messages that they have missed. None of those may be held.
+    pub fn serve_invitees(&mut self, now: Instant, store: &mut Store) {
+        while let Some(id) = self.unserved_rooms.pop_first() {
+            let mut room = self.copy_room(id);
+            let mut invitees = std::mem::take(&mut room.extension.unserved_invitees);
+            invitees.retain(|&server, _| room.has_server(server));
+            let history = if invitees.is_empty() { Vec::new() } else { read_history(store, &room) };
+            for (server, invitee) in invitees {
+                let messages = self.list_missed_messages(store, &room, server, invitee, history.clone());
+                self.send_enclosures(&mut room, &[server], &messages, true);
+            }
+            self.save_room(now, store, room);
+        }
+    }
+
+    /// Returns this server's messages in `history` that `server` has to be sent, oldest first.
+    fn list_missed_messages(
+        &self,
+        store: &mut Store,
+        room: &Room,
+        server: ServerId,
+        invitee: UnservedInvitee,
+        mut history: Vec<Arc<Message>>,
+    ) -> Vec<Arc<Message>> {
+        let (rank, latest_count) = match invitee {
+            UnservedInvitee::AfterRank { rank, .. } => (rank, history.len()),
+            UnservedInvitee::WithoutFrontier => (
+                room.extension.inherited_frontier.get_rank(self.server),
+                count_latest_messages(room, server, &mut history),
+            ),
+        };
+        let last = history.iter().enumerate().find(|(_, message)| rank > 0 && message.get_rank() == rank);
+        let mut messages = Vec::new();
+        for (index, message) in history.iter().enumerate().rev() {
+            // After a disk loss, a later message can have a lower rank.
+            let is_later = message.get_rank() > rank
+                || last.is_some_and(|(last_index, last)| {
+                    message.id.log != last.id.log && (index < last_index || message.sent_minute > last.sent_minute)
+                });
+            // The lost disk knew which of these the server's subscription has brought it, and nearly always it was all.
+            let is_subscribed = message.room == room.id && message.get_rank() <= room.extension.recovered_rank;
+            if message.id.log.origin == self.server
+                && !is_addressed(server, message)
+                && !is_subscribed
+                && (is_later && index < latest_count
+                    || room.extension.exit_ranks.contains_key(&server)
+                        && self.is_missed_revision(store, room, server, message))
+                && !is_enclosed(store, server, message)
+            {
+                messages.push(message.clone());
+            }
+        }
+        messages
+    }
+
+    /// Reports that the chat message `plaintext` has been shown for the first time.
+    pub fn handle_shown_message(&mut self, now: Instant, store: &mut Store, plaintext: &Message, delivery: Delivery) {
+        let Some(room) = self.table.get_room(plaintext.room).filter(|room| room.is_private()) else { return };
+        let (origin, rank) = (plaintext.id.log.origin, plaintext.get_rank());
+        let (may_end_leave, is_recovered) =
+            (self.may_end_leave(room, plaintext), origin == self.server && self.is_recovering());
+        let may_forward = origin != self.server
+            && !self.is_recovering()
+            && !room.local.sponsored_servers.is_empty()
+            && (rank == 0 || rank > room.extension.recovered_frontier.get_rank(origin));
+        let message = may_forward.then(|| store.read_message(plaintext.id)).flatten();
+        let mut invitees = Vec::new();
+        if let Some(message) = &message {
+            invitees.extend(room.local.sponsored_servers.iter().copied().filter(|&server| {
+                server != self.server
+                    && room.has_server(server)
+                    && !room.is_recipient(server, message)
+                    && !is_enclosed(store, server, message)
+            }));
+        }
+        if invitees.is_empty() && !may_end_leave && !is_recovered {
+            return;
+        }
+        let mut room = Room::clone(room);
+        if is_recovered {
+            room.extension.recovered_rank = room.extension.recovered_rank.max(rank);
+        }
+        if may_end_leave {
+            self.record_peer_text(&mut room, plaintext, delivery);
+        }
+        if !invitees.is_empty() {
+            self.send_enclosures(&mut room, &invitees, message.as_slice(), true);
+        }
+        self.save_room(now, store, room);
+    }
+}

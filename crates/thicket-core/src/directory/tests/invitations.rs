@@ -1,0 +1,176 @@
+//! An invitee gets every message that its inviter had not shown, and no more of the earlier ones than its history.
+
+use super::*;
+
+/// Returns a room in which server 1 has written "concurrent" without knowledge of what server 0 does next.
+fn create_room_with_concurrent_text(cluster: &mut Cluster, members: &[&str]) -> RoomId {
+    let room = cluster.create_joined_room(members);
+    cluster.send_text("jean@1", room, "concurrent").unwrap();
+    room
+}
+
+#[test]
+fn invitee_of_an_invitee_gets_concurrent_text() {
+    // Either the origin never hears of the invitations, or it does and the inviters never get its text.
+    for reachable in [[0, 2, 3], [1, 2, 3]] {
+        let mut cluster = Cluster::new();
+        let room = create_room_with_concurrent_text(&mut cluster, &["jean@1"]);
+        cluster.invite_user("amina@0", room, "jean@2");
+        cluster.appoint_administrator("amina@0", room, "jean@2");
+        cluster.pass_whole_log(2, 0);
+        cluster.change_room("jean@2", room, Change::Join).unwrap();
+        cluster.invite_user("jean@2", room, "jean@3");
+        cluster.pass_whole_log(reachable[0], 1 - reachable[0] as u16);
+        cluster.synchronize_servers(&reachable);
+        assert_eq!(cluster.list_texts(3), ["concurrent"], "reachable={reachable:?}");
+    }
+}
+
+#[test]
+fn invitee_gets_concurrent_text_although_inviter_and_origin_have_left() {
+    let mut cluster = Cluster::new();
+    let room = create_room_with_concurrent_text(&mut cluster, &["jean@1"]);
+    cluster.change_room("jean@1", room, Change::Leave).unwrap();
+    cluster.invite_user("amina@0", room, "jean@2");
+    cluster.change_room("amina@0", room, Change::Leave).unwrap();
+    (1..3).for_each(|index| cluster.pass_whole_log(index, 0));
+    cluster.synchronize_servers(&[1, 2]);
+    assert_eq!(cluster.list_texts(2), ["concurrent"]);
+}
+
+#[test]
+fn server_gets_text_from_between_one_users_leave_and_anothers_invitation() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1", "amina@2"]);
+    cluster.change_room("amina@2", room, Change::Leave).unwrap();
+    cluster.pass_whole_log(1, 2);
+    cluster.send_text("jean@1", room, "concurrent").unwrap();
+    cluster.invite_user("amina@0", room, "jean@2");
+    cluster.synchronize_all();
+    assert_eq!(cluster.list_texts(2), ["concurrent"]);
+}
+
+#[test]
+fn invitee_of_large_room_gets_text_that_it_passed_before_it_subscribed() {
+    let mut cluster = Cluster::new();
+    let members = Vec::from_iter((1..14).map(|index| format!("jean@{index}")));
+    let room = create_room_with_concurrent_text(&mut cluster, &Vec::from_iter(members.iter().map(String::as_str)));
+    cluster.pass_whole_log(15, 1);
+    cluster.invite_user("amina@0", room, "jean@15");
+    cluster.synchronize_servers(&[0, 15]);
+    cluster.synchronize_all();
+    assert_eq!(cluster.list_texts(15), ["concurrent"]);
+}
+
+#[test]
+fn forwarded_text_of_unknown_author_and_of_maximal_length_is_shown() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1"]);
+    cluster.invite_user("amina@0", room, "jean@2");
+    let texts = ["first".to_owned(), "second".to_owned(), "x".repeat(crate::message::MAX_DRAFT_BYTES)];
+    // The first text, which has named the author, is lost on its way to the invitee.
+    cluster.send_text("service@1", room, &texts[0]).unwrap();
+    cluster.pass_whole_log(0, 1);
+    cluster.servers[2].skipped.insert(cluster.messages.len() - 1);
+    texts[1..].iter().for_each(|text| drop(cluster.send_text("service@1", room, text)));
+    cluster.pass_whole_log(0, 1);
+    cluster.pass_whole_log(2, 0);
+    assert_eq!(cluster.list_texts(2), texts[1..]);
+}
+
+#[test]
+fn history_is_a_suffix_within_its_limits_and_reports_what_it_omits() {
+    for (lengths, expected_count) in [(vec![5; 100], 100), (vec![5; 101], 100), (vec![5, 5000, 5000], 1)] {
+        let mut cluster = Cluster::new();
+        let room = cluster.create_joined_room(&["jean@1"]);
+        lengths.iter().for_each(|&length| drop(cluster.send_text("jean@1", room, &"x".repeat(length))));
+        cluster.synchronize_all();
+        cluster.invite_user("amina@0", room, "jean@2");
+        cluster.appoint_administrator("amina@0", room, "jean@2");
+        cluster.synchronize_all();
+        cluster.change_room("jean@2", room, Change::Join).unwrap();
+        cluster.invite_user("jean@2", room, "jean@3");
+        cluster.synchronize_all();
+        for index in [2, 3] {
+            let actual = (cluster.list_texts(index).len(), cluster.get_room(index, room).has_earlier_messages());
+            assert_eq!(actual, (expected_count, expected_count < lengths.len()), "index={index}");
+        }
+    }
+}
+
+#[test]
+fn history_is_readable_after_many_changes_of_key() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&[]);
+    for index in 0..70 {
+        cluster.invite_user("amina@0", room, "jean@0");
+        cluster.change_room("amina@0", room, Change::Remove(get_user("jean@0"))).unwrap();
+        (index < 3).then(|| cluster.send_text("amina@0", room, "standing order"));
+    }
+    cluster.synchronize_all();
+    cluster.invite_user("amina@0", room, "jean@1");
+    cluster.pass_whole_log(1, 0);
+    assert_eq!(cluster.list_texts(1), ["standing order"; 3]);
+}
+
+#[test]
+fn forwarding_ends_although_two_servers_have_invited_each_other() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@3"]);
+    cluster.send_text("jean@3", room, "concurrent").unwrap();
+    for (inviter, invitee) in [("amina@0", "jean@1"), ("jean@1", "jean@2")] {
+        cluster.invite_user(inviter, room, invitee);
+        cluster.appoint_administrator(inviter, room, invitee);
+        cluster.synchronize_servers(&[0, 1, 2]);
+        cluster.change_room(invitee, room, Change::Join).unwrap();
+    }
+    cluster.change_room("jean@1", room, Change::Leave).unwrap();
+    cluster.synchronize_servers(&[0, 1, 2]);
+    cluster.invite_user("jean@2", room, "jean@1");
+    for _ in 0..50 {
+        (0..4).for_each(|index| (0..4).for_each(|origin| cluster.pass_whole_log(index, origin)));
+    }
+    assert!(cluster.messages.iter().filter(|message| message.kind == MessageKind::ROOM_HISTORY).count() <= 5);
+    assert_eq!(cluster.list_texts(2), ["concurrent"]);
+}
+
+#[test]
+fn direct_text_ends_a_leave_that_its_sender_did_not_know_of() {
+    for has_sender_left in [false, true] {
+        let mut cluster = Cluster::new();
+        let room = cluster.create_room("amina@0", Access::Direct, &["jean@1"]);
+        cluster.send_text("amina@0", room, "hello").unwrap();
+        has_sender_left.then(|| cluster.change_room("amina@0", room, Change::Leave));
+        cluster.synchronize_all();
+        cluster.change_room("jean@1", room, Change::Leave).unwrap();
+        cluster.create_room("amina@0", Access::Direct, &["jean@1"]);
+        cluster.send_text("amina@0", room, "evacuate").unwrap();
+        cluster.synchronize_all();
+        assert_eq!([0, 1].map(|index| cluster.get_membership(index, room, "jean@1")), [Some(Membership::Joined); 2]);
+
+        // Texts that return after a disk loss do not end a later leave.
+        cluster.change_room("jean@1", room, Change::Leave).unwrap();
+        cluster.wipe_server(1);
+        cluster.call_directory(1, |directory, _, store| directory.handle_rollback(store));
+        cluster.pass_whole_log(1, 1);
+        cluster.call_directory(1, |directory, now, store| directory.finish_recovery(now, store));
+        cluster.synchronize_all();
+        assert_eq!(cluster.get_membership(1, room, "jean@1"), Some(Membership::Left));
+    }
+}
+
+#[test]
+fn account_that_is_enabled_after_its_leave_gets_direct_text() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_room("amina@0", Access::Direct, &["jean@1"]);
+    cluster.synchronize_all();
+    for (is_disabled, change) in [(true, AccountChange::Disabled), (false, AccountChange::Enabled)] {
+        cluster.set_account("jean@1", 1, is_disabled);
+        cluster.call_directory(1, |directory, now, store| directory.update_account(now, store, &"jean".into(), change));
+        cluster.change_room("jean@1", room, Change::Leave).unwrap();
+        cluster.synchronize_all();
+    }
+    cluster.send_text("amina@0", room, "welcome back").unwrap();
+    cluster.synchronize_all();
+    assert_eq!(cluster.get_membership(1, room, "jean@1"), Some(Membership::Joined));
+}
