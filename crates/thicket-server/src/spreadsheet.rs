@@ -10,6 +10,8 @@ use serde::Deserialize;
 pub(crate) const MAX_TITLE_ROWS: usize = 20;
 /// The first cell of a row of totals, normalized by [`normalize_column`].
 const TOTAL_LABELS: [&str; 6] = ["total", "totals", "grand_total", "sum", "totaux", "totales"];
+/// An added last row, which is read as one unless a quotation is open.
+const END_MARKER: &str = "#end";
 /// Without it, Excel reads a file in the system's legacy encoding.
 pub const BYTE_ORDER_MARK: &str = "\u{feff}";
 
@@ -26,6 +28,8 @@ pub(crate) struct Sheet {
 impl Sheet {
     /// The header is the first row whose columns satisfy `is_header`, with the delimiter that gives it the most columns.
     pub fn parse(text: &str, is_header: impl Fn(&[String]) -> bool) -> Result<Option<Self>> {
+        // The reader counts a line of CRLF only with the next record, and ends an open quotation at the end of its input.
+        let text = format!("{}\n{END_MARKER}", text.replace("\r\n", "\n"));
         // Of equal candidates the last one wins, which is the comma.
         let candidates = [b'\t', b';', b','].into_iter().filter_map(|delimiter| {
             let mut builder = ReaderBuilder::new();
@@ -38,7 +42,14 @@ impl Sheet {
         });
         let best = candidates.max_by_key(|(columns, ..)| columns.len());
         best.map(|(columns, header, delimiter, records)| {
-            let records = select_data_rows(&columns, records.collect::<Result<_, _>>()?)?;
+            let mut records: Vec<_> = records.collect::<Result<_, _>>()?;
+            let last_record = records.pop().unwrap_or_else(|| header.clone());
+            ensure!(
+                last_record == [END_MARKER][..],
+                "{}: a cell starts with a quotation mark that is never closed",
+                describe_line(&last_record)
+            );
+            let records = select_data_rows(&columns, records)?;
             let has_percent_unit = header.iter().map(|heading| heading.contains('%')).collect();
             Ok(Self { columns, has_percent_unit, delimiter, records })
         })

@@ -4,16 +4,17 @@
 //! [`Scenario::list_links_by_node`], its nets in that of [`Media::list_nets`].
 //! The layout follows from the nominal links, as in provisioning. A node is not told the loss rates, the faults or the workload.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use thicket_core::directory::{Roster, RosterServer};
-use thicket_core::{Config, ConfigError, Federation, Key, ServerId, Station, derive_public_key, plan_layout};
+use thicket_core::directory::{Access, Description, RoomSeed, Roster, RosterServer};
+use thicket_core::{Config, ConfigError, Federation, Key, RoomId, ServerId, Station, derive_public_key, plan_layout};
 use thicket_server::config::{LinkConfig, ModemConfig, NetConfig};
 
-use crate::scenario::{Link, Media, Medium, Scenario};
+use crate::scenario::{Link, Media, Medium, Priority, Room, Scenario};
 
 /// Returns the configuration of every node. The keys are derived from `seed`, so they are not secret.
 pub fn build_node_configs(
@@ -45,7 +46,12 @@ pub fn build_node_configs(
         build_net_config(scenario, &media, net).to_core_config(stations).expect("every required field is set")
     };
     let build_entry = |&public_key: &Key| RosterServer { public_key, version: 0, is_retired: false };
-    let roster = Arc::new(Roster { servers: public_keys.iter().map(build_entry).collect(), ..Roster::default() });
+    let signed_rooms = scenario.list_configured_rooms().enumerate().filter(|(_, room)| room.signed);
+    let roster = Arc::new(Roster {
+        servers: public_keys.iter().map(build_entry).collect(),
+        rooms: signed_rooms.map(|(index, room)| Arc::new(build_signed_seed(index, room))).collect(),
+        ..Roster::default()
+    });
 
     let build_config = |(node, link_indexes): (usize, Vec<usize>)| {
         let modems = &scenario.nodes[node].modems;
@@ -81,6 +87,19 @@ pub fn build_node_configs(
     let federation = Arc::new(Federation::clone(&federation).with_layout(plan_layout(&federation, &links_by_server))?);
     configs.iter_mut().for_each(|config| config.federation = federation.clone());
     Ok(configs)
+}
+
+/// Returns the roster's entry for the configured `room` at `index`. An unsigned room needs none.
+fn build_signed_seed(index: usize, room: &Room) -> RoomSeed {
+    RoomSeed {
+        id: RoomId::from_configured_index(index),
+        description: Description { name: room.name.clone(), access: Access::Open, is_urgent: false },
+        servers: room.list_receivers(Priority::Urgent).map(|node| ServerId(node as u16)).collect(),
+        administrators: BTreeSet::new(),
+        is_restricted: false,
+        is_signed: true,
+        administering_servers: BTreeSet::new(),
+    }
 }
 
 /// Returns the settings of `net` as the configuration file of each station has them, without an adapter.

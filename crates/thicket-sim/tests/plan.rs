@@ -226,3 +226,19 @@ fn switching_the_recommended_room_to_urgent_only_makes_slow_camp_work() {
     let plan = planner.compute_verdict(directory.path()).unwrap();
     assert!(plan.format_verdict().starts_with("WORKS") && plan.format_advice().is_empty(), "{}", plan.format_verdict());
 }
+
+#[test]
+fn signatures_count_against_a_slow_link() {
+    for (is_signed, expected) in [(false, "WORKS"), (true, "FAILS")] {
+        let text = format!("{}{CAMPS}rooms = [{{ name = 'orders', signed = {is_signed} }}]", build_chain("bps = 150"));
+        let (planner, directory) = (build_planner(&text, 0.6), TempDir::new().unwrap());
+        let verdict = planner.compute_verdict(directory.path()).unwrap().format_verdict();
+        assert!(verdict.starts_with(expected), "{verdict}");
+    }
+}
+
+#[test]
+fn plan_without_any_message_is_refused() {
+    let error = load_planner(&(build_chain("bps = 75") + CAMPS), 1e-9).err().unwrap();
+    assert!(error.to_string().contains("no message would be sent"), "{error:#}");
+}

@@ -20,6 +20,7 @@ pub fn build_roster(scenario: &Scenario, keys: &[ServerKey]) -> Roster {
         name: room.name.clone(),
         servers: room.list_receivers(Priority::Urgent).map(get_name).collect(),
         urgent_only_servers: room.urgent_only_nodes.iter().copied().map(get_name).collect(),
+        signed: room.signed,
         ..RosterRoom::default()
     };
     let servers =

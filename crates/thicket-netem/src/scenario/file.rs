@@ -47,6 +47,7 @@ impl ScenarioJson {
             nodes: room.nodes.iter().copied().map(get_name).collect(),
             urgent_only_nodes: room.urgent_only_nodes.iter().copied().map(get_name).collect(),
             created_at_s: room.created_at_s,
+            signed: room.signed,
         };
         Self {
             version: FORMAT_VERSION,
@@ -82,6 +83,7 @@ impl ScenarioJson {
                 urgent_only_nodes: resolve_names("an entry of urgent_only_nodes", &room.urgent_only_nodes)?,
                 name: room.name,
                 created_at_s: room.created_at_s,
+                signed: room.signed,
             })
         })?;
         let Self { name, duration_s, drain_s, tree_count, redundancy, nodes, nets, .. } = self;

@@ -211,12 +211,15 @@ pub struct Room<NodeId = usize> {
     /// node's configuration.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub created_at_s: Option<f64>,
+    /// Whether every message of this configured room carries its origin's signature.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub signed: bool,
 }
 
 impl Room {
     /// Returns a room that is in every node's configuration, and whose messages are all due at all of `nodes`.
     pub fn new(name: String, nodes: Vec<usize>) -> Self {
-        Self { name, nodes, urgent_only_nodes: Vec::new(), created_at_s: None }
+        Self { name, nodes, urgent_only_nodes: Vec::new(), created_at_s: None, signed: false }
     }
 
     /// Lists the nodes at which a message of `priority` is due, beginning with [`Self::nodes`].

@@ -53,6 +53,7 @@ impl Scenario {
             Some(_) if !room.urgent_only_nodes.is_empty() => {
                 Err("urgent_only_nodes is not empty, which is not supported with created_at_s".to_owned())
             }
+            Some(_) if room.signed => Err("signed is true, which is not supported with created_at_s".to_owned()),
             _ => self.check_node_set(&room.nodes).and_then(|()| {
                 let receivers = Vec::from_iter(room.list_receivers(super::Priority::Urgent));
                 self.check_node_set(&receivers).map_err(|error| format!("together with urgent_only_nodes, {error}"))

@@ -165,7 +165,7 @@ fn merge_links(links: &[Link], camps: &[Camp]) -> Result<Net> {
         name: configs[0].modem.as_ref().map_or(links[0].get_name(), |modem| format!("{}-{modem}", links[0].a)),
         hidden: pairs.filter(|pair| !is_linked(pair)).collect(),
         loss: links.iter().map(|link| link.loss).fold(0.0, f64::max),
-        planning: links[0].planning.clone(),
+        planning: LinkPlanning::merge_worst(links.iter().map(|link| &link.planning)),
         stations,
         radios,
         settings,

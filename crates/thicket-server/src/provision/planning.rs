@@ -33,6 +33,20 @@ pub struct LinkPlanning {
     pub hours: Option<Hours>,
 }
 
+impl LinkPlanning {
+    /// Returns the least favourable conditions of `plannings`, for a net that replaces their links.
+    pub(super) fn merge_worst<'a>(plannings: impl Iterator<Item = &'a Self> + Clone) -> Self {
+        let get_share = |fade: &FadeConfig| fade.mean_duration_s / (fade.mean_duration_s + fade.mean_interval_s);
+        let fades = plannings.clone().filter_map(|planning| planning.fade);
+        let count_seconds = |hours: &&Hours| hours.0.iter().map(ExactSizeIterator::len).sum::<usize>();
+        Self {
+            bit_error_rate: plannings.clone().map(|planning| planning.bit_error_rate).fold(0.0, f64::max),
+            fade: fades.max_by(|x, y| get_share(x).total_cmp(&get_share(y))),
+            hours: plannings.filter_map(|planning| planning.hours.as_ref()).min_by_key(count_seconds).cloned(),
+        }
+    }
+}
+
 /// Clear intervals and fades alternate.
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -152,6 +152,10 @@ mod tests {
             ("a;b;retention.days\nx;y;1.095", "retention.days is \"1.095\": '.' may be a decimal mark"),
             ("a,b,retention.days\nx,y,1.095", "retention.days is \"1.095\": '.' may be a decimal mark"),
             ("a\tb\tfade.duration_s\nx\ty\t1,200", "',' may be a decimal mark"),
+            (
+                "a,b,notes\r\nx,y,\"new dish\r\nx,z,\r\n",
+                "line 2: a cell starts with a quotation mark that is never closed",
+            ),
             ("a,b\nx,y,300", "line 2: \"300\" is in column 3, which has no heading"),
             ("a,b,loss\nx,y,n/a", "line 2: loss is \"n/a\": expected a number"),
             ("```\na,b\nx,y\n```\nRegards, Amina", "line 5: \"Regards\" follows the code fence"),

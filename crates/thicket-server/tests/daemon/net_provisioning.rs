@@ -1,7 +1,7 @@
 //! Nets in the federation file, and links that become one.
 
 use thicket_server::config::BudgetConfig;
-use thicket_server::provision::{ServerExport, rebuild_directory};
+use thicket_server::provision::{FederationFile, ServerExport, rebuild_directory};
 
 use crate::support::*;
 
@@ -82,4 +82,20 @@ fn links_that_share_a_kiss_port_become_one_net() {
     let properties = south.nets[0].resolve_properties().unwrap();
     assert_eq!((properties.bps, properties.mtu_bytes, properties.frame_overhead_bytes), (1100, 200, 4 + 55));
     assert_eq!((hq.nets[0].budget, south.nets[0].budget), (Some(BudgetConfig { bytes: 9000, window_s: 60.0 }), None));
+}
+
+#[test]
+fn net_that_replaces_links_has_their_worst_conditions() {
+    let build_link = |peer: &str, station: u8, fields: &str| {
+        format!(
+            "[[links]]\na = 'hq'\nb = '{peer}'\nbps = 1200\nlatency_ms = 300\n{fields}
+             a_kiss = {{ tcp = '127.0.0.1:8001', station = 0, peer_station = {station} }}
+             b_kiss = {{ tcp = '127.0.0.1:8001', station = {station}, peer_station = 0 }}\n"
+        )
+    };
+    let fields = "bit_error_rate = 0.02\nhours = '6-7'\nfade = { mean_interval_s = 600, mean_duration_s = 60 }";
+    let deployment =
+        Deployment::new(&format!("{CAMPS}{}{}", build_link("north", 1, ""), build_link("south", 2, fields)));
+    let planning = &FederationFile::load(&deployment.get_path("federation.toml")).unwrap().nets[0].planning;
+    assert_eq!((planning.bit_error_rate, planning.fade.is_some(), planning.hours.is_some()), (0.02, true, true));
 }

@@ -3,6 +3,7 @@
 use serde_json::json;
 use thicket_core::{Draft, MessageKind, Priority, RoomId};
 use thicket_server::Server;
+use thicket_server::config::RemoteAddress;
 use thicket_server::keys::generate_secret;
 use thicket_server::testing::InjectedFaults;
 use thicket_store::client::open_shared_connection;
@@ -201,4 +202,33 @@ async fn station_reports_its_net_and_warns_when_it_hears_nobody() {
     hq.stop().await.unwrap();
     wait_until("the alert", async || !get_report(&field).await.node.is_connected).await;
     assert_contains(get_report(&field).await, &["cut off from all others", "net valley hears no other station"]);
+}
+
+#[tokio::test]
+async fn link_that_is_heard_but_never_connects_raises_a_warning() {
+    let deployment = Deployment::new(&build_chain(""));
+    let (mut config, unread_socket) = (deployment.load_config("hq"), std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+    let mut relay_config = deployment.load_config("relay");
+    // The relay's datagrams reach hq from the address at which hq's own are discarded.
+    let (hq_address, proxy_address) = (config.links[0].udp.as_ref().unwrap().bind, unread_socket.local_addr().unwrap());
+    config.links[0].udp.as_mut().unwrap().remote = Some(RemoteAddress::Ip(proxy_address));
+    relay_config.links[0].udp.as_mut().unwrap().remote = Some(RemoteAddress::Ip(proxy_address));
+    unread_socket.set_nonblocking(true).unwrap();
+    let proxy = tokio::net::UdpSocket::from_std(unread_socket).unwrap();
+    tokio::spawn(async move {
+        let mut buffer = [0; 2048];
+        while let Ok((length, source)) = proxy.recv_from(&mut buffer).await {
+            if source != hq_address {
+                proxy.send_to(&buffer[..length], hq_address).await.ok();
+            }
+        }
+    });
+    let (hq, _relay) = (Server::start(config).await.unwrap(), Server::start(relay_config).await.unwrap());
+    let mut report = get_report(&hq).await;
+    wait_until("a recent handshake after 6 minutes", async || {
+        report = get_report(&hq).await;
+        report.uptime_s > 360.0 && report.node.links[0].last_heard_s.is_some_and(|age_s| age_s < 100.0)
+    })
+    .await;
+    assert_contains(report, &["link hq-relay to relay is silent"]);
 }

@@ -203,7 +203,7 @@ impl FederationModel {
             let is_urgent_only =
                 |&node: &usize| room.urgent_only_camps.iter().any(|name| names.resolve_name("camps", name) == Ok(node));
             let (urgent_only_nodes, nodes) = list_members(room).into_iter().partition(is_urgent_only);
-            Room { urgent_only_nodes, ..Room::new(room.name.clone(), nodes) }
+            Room { urgent_only_nodes, signed: room.signed, ..Room::new(room.name.clone(), nodes) }
         };
         let mut entries: Vec<_> =
             rooms.iter().map(|room| (build_room(room), room.traffic_share, room.urgent)).collect();

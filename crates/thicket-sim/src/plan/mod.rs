@@ -20,7 +20,7 @@ use thicket_server::provision::FederationFile;
 use crate::baseline::{FullMesh, Measurement, Network, TextEncoding, Workload};
 use crate::progress::create_progress_bar;
 use crate::report::Report;
-use crate::scenario::{MICROSECONDS_PER_SECOND, Scenario, convert_seconds_to_us};
+use crate::scenario::{ActionKind, MICROSECONDS_PER_SECOND, Scenario, convert_seconds_to_us};
 use crate::simulator::{Simulator, SimulatorOptions};
 use federation::FederationModel;
 pub use federation::{DEFAULT_ROOM_NAME, build_topology};
@@ -80,8 +80,15 @@ impl Planner {
         ensure!(limit_s.is_finite() && limit_s > 0.0, "urgent_limit_s is {limit_s}, expected a number above 0");
         ensure!(!options.seeds.is_empty(), "seeds is empty, expected at least one");
         let model = FederationModel::new(&FederationFile::load(path)?, path)?;
-        let scenarios =
+        let scenarios: Vec<Scenario> =
             options.seeds.iter().map(|&seed| model.generate_scenario(&options, seed)).collect::<Result<_>>()?;
+        ensure!(
+            scenarios
+                .iter()
+                .flat_map(|scenario| &scenario.workload)
+                .any(|action| matches!(action.kind, ActionKind::Message { .. })),
+            "no message would be sent, so nothing could be judged; raise the staff, the rate of messages or the duration"
+        );
         Ok(Self { model, options, scenarios })
     }
 

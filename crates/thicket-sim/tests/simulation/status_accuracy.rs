@@ -1,7 +1,7 @@
 //! Compares what each server says about itself with what it has shown.
 
 use thicket_core::{ServerId, Status, TimelineEntry};
-use thicket_sim::scenario::{NodeFault, Scenario};
+use thicket_sim::scenario::{Budget, NodeFault, Scenario};
 use thicket_sim::simulator::Simulator;
 
 use crate::support::*;
@@ -135,4 +135,15 @@ fn record_without_a_time_does_not_count_as_hearing_of_its_origin() {
     run_until_second(&mut simulator, START_S);
     let survey = simulator.get_node(0).unwrap().get_survey(simulator.get_instant(0));
     assert_eq!(survey.servers[2].last_heard_s, None);
+}
+
+#[test]
+fn dead_server_behind_an_idle_metered_link_is_reported_within_an_hour() {
+    let mut scenario = build_chain(3, 1200);
+    scenario.links[1].budget = Some(Budget { bytes: 50_000, window_s: 86_400.0 });
+    scenario.links[1].frame_overhead_bytes = 28;
+    scenario.add_node_fault(7200.0, None, 2, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, 7200.0 + 3600.0);
+    (0..2).for_each(|node| assert_eq!(simulator.get_status(node).unwrap().unreachable_servers, [ServerId(2)]));
 }
