@@ -42,12 +42,13 @@ pub use engine::{NetTransmit, Transmit};
 pub use event::{Event, SendError};
 pub use federation::{DEFAULT_TREE_COUNT, Federation, Layout, MAX_REDUNDANCY, MAX_TREE_COUNT};
 pub use link::derive_public_key;
+pub use log::{StateRepair, StoredLog};
 pub use message::*;
 pub use node::Node;
 pub use status::*;
 pub use storage::{
     AcknowledgementState, MemoryStorage, Order, Relation, SendOrder, StateEntry, Storage, StorageError,
-    StoredAcknowledgement, TimelineEntry, is_log_state_key,
+    StoredAcknowledgement, TimelineEntry, get_followed_rooms_key, parse_log_state_key,
 };
 pub use time::Instant;
 pub use tree::plan_layout;

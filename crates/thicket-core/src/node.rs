@@ -200,6 +200,18 @@ impl<S: Storage + 'static> Node<S> {
         self.apply_input(|engine, store| engine.report_damage(now, store, log, sequences)).ok();
     }
 
+    /// Derives the relations of the stored message `id` again, after a repair has lost them. If `is_released` and the message is
+    /// not held, also derives its room records and acknowledgements.
+    pub fn replay_message(&mut self, now: Instant, id: MessageId, is_released: bool) {
+        self.apply_timed_input(now, |engine, store| engine.replay_message(now, store, id, is_released)).ok();
+    }
+
+    /// Returns whether the neighbours have said what they know of this server's earlier logs, or have had time to. A message that
+    /// is sent before that shortens the wait for them.
+    pub fn has_neighbor_reports(&self) -> bool {
+        self.engine.as_ref().is_ok_and(|engine| engine.has_neighbor_reports())
+    }
+
     /// Makes all inputs so far durable. If it fails, none of them has happened.
     pub fn commit(&mut self, now: Instant) -> Result<(), StorageError> {
         (self.committed_at, self.has_uncommitted_input) = (now, false);

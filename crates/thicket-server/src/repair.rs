@@ -5,18 +5,22 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use thicket_core::StorageError;
-use thicket_store::OpenError;
-use thicket_store::repair::{ChangedRows, PageScan, Repair, list_reports};
+use thicket_store::repair::{ChangedRows, PageScan, PageSet, Repair, find_bad_pages, list_reports};
+use thicket_store::{OpenError, count_read_errors};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::ServerContext;
+use crate::driver::Clock;
 
 /// 100 KB a second, which scans 90 days of peak traffic in half a day.
 const SCAN_BATCH_PAGE_COUNT: u32 = 256;
 const SCAN_BATCH_INTERVAL: Duration = Duration::from_secs(10);
 const SCAN_PASS_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 const DAMAGE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A page that the disk has failed to read for this long counts as damaged.
+const BAD_PAGE_TIMEOUT: Duration = Duration::from_secs(600);
+const READ_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// The least time between two repairs, or two attempts.
 pub(crate) const REPAIR_INTERVAL: Duration = Duration::from_secs(600);
 /// Each repair keeps a whole database, so a failing disk must not be filled with them.
@@ -27,14 +31,19 @@ pub(crate) struct PreparedRepair(Repair, ChangedRows);
 
 impl PreparedRepair {
     /// `changes` tracks the server's writes, if it is running.
-    pub async fn prepare(data_directory: PathBuf, changes: ChangedRows) -> Result<Self> {
+    pub async fn prepare(data_directory: PathBuf, changes: ChangedRows, bad_pages: PageSet) -> Result<Self> {
         let count = list_reports(&data_directory).len();
         ensure!(
             count < MAX_DAMAGED_DATABASES,
             "{} already keeps {count} damaged databases; replace the disk, or delete them to allow another repair",
             data_directory.display()
         );
-        Ok(Self(spawn_blocking(move || Repair::begin(&data_directory)).await??, changes))
+        let begin_repair = move || {
+            let mut repair = Repair::begin(&data_directory)?;
+            repair.set_bad_pages(bad_pages);
+            repair.wait_for_commands().map(|()| repair)
+        };
+        Ok(Self(spawn_blocking(begin_repair).await??, changes))
     }
 
     pub async fn finish(self) -> Result<()> {
@@ -49,20 +58,51 @@ pub(crate) fn is_damage(error: &anyhow::Error) -> bool {
         || matches!(error.downcast_ref(), Some(StorageError::Damaged(_)))
 }
 
-/// Waits until a query or the scan has found damage, but at least until `earliest_start`, and prepares its repair.
+/// Returns the pages that the disk fails to read now, and in every attempt for [`BAD_PAGE_TIMEOUT`]. It returns as soon as
+/// there are none.
+pub(crate) async fn wait_for_bad_pages(data_directory: &Path, clock: &Clock) -> Result<PageSet> {
+    let (deadline, mut candidates) = (Instant::now() + clock.convert_to_real(BAD_PAGE_TIMEOUT), None);
+    loop {
+        let (directory, is_first_attempt) = (data_directory.to_owned(), candidates.is_none());
+        let pages = spawn_blocking(move || find_bad_pages(&directory, candidates)).await??;
+        if pages.is_empty() || !is_first_attempt && Instant::now() >= deadline {
+            return Ok(pages);
+        }
+        if is_first_attempt {
+            tracing::error!(
+                page_count = pages.len(),
+                "the disk fails to read pages; retrying before a repair gives them up"
+            );
+        }
+        candidates = Some(pages);
+        sleep(clock.convert_to_real(READ_RETRY_INTERVAL)).await;
+    }
+}
+
+/// Waits until a query or the scan has found damage or bad sectors, but at least until `earliest_start`, and prepares the repair.
 pub(crate) async fn wait_for_repair(context: &ServerContext, mut earliest_start: Instant) -> PreparedRepair {
+    let (data_directory, clock) = (&context.config.data_directory, context.node.get_clock());
+    let mut error_count = 0;
     loop {
         sleep_until(earliest_start.max(Instant::now() + DAMAGE_POLL_INTERVAL)).await;
-        let Some(cause) = context.readers.find_damage() else { continue };
+        if count_read_errors() == error_count && context.readers.find_damage().is_none() {
+            continue;
+        }
+        let bad_pages = wait_for_bad_pages(data_directory, clock).await.unwrap_or_default();
+        error_count = count_read_errors();
+        let Some(cause) = context.readers.find_damage().or((!bad_pages.is_empty()).then_some("bad sectors")) else {
+            earliest_start = Instant::now() + clock.convert_to_real(READ_RETRY_INTERVAL);
+            continue;
+        };
         tracing::error!(cause, "the database is damaged; copying what is readable");
         let prepare_repair = async {
-            PreparedRepair::prepare(context.config.data_directory.clone(), context.node.track_changes().await?).await
+            PreparedRepair::prepare(data_directory.clone(), context.node.track_changes().await?, bad_pages).await
         };
         match prepare_repair.await {
             Ok(repair) => return repair,
             Err(error) => tracing::error!(error = format!("{error:#}"), "cannot repair the database"),
         }
-        earliest_start = Instant::now() + context.node.get_clock().convert_to_real(REPAIR_INTERVAL);
+        earliest_start = Instant::now() + clock.convert_to_real(REPAIR_INTERVAL);
     }
 }
 

@@ -6,18 +6,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use thicket_core::{ServerId, StorageError};
-use thicket_store::{LogFormat, ReaderPool, SqliteStorage, set_log_format};
+use thicket_store::{LogFormat, ReaderPool, SqliteStorage, count_read_errors, set_log_format};
 use tokio::net::TcpListener;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::{LoadedFiles, ResolvedConfig, ServerConfig};
-use crate::driver::{Driver, NodeHandle};
+use crate::driver::{Clock, Driver, NodeHandle};
 use crate::http::start_client_apis;
 use crate::links::Adapters;
 use crate::operator::{log_status_changes, start_operator_listener};
-use crate::repair::{PreparedRepair, REPAIR_INTERVAL, is_damage, scan_database, wait_for_repair};
+use crate::repair::{PreparedRepair, REPAIR_INTERVAL, is_damage, scan_database, wait_for_bad_pages, wait_for_repair};
 use crate::retention::enforce_retention;
 use crate::text::TextCodec;
 
@@ -51,10 +51,17 @@ impl Server {
     /// Opens the data directory, binds every socket and starts the node. First repairs a database that is too damaged
     /// for that.
     pub async fn start(config: ServerConfig) -> Result<Self> {
+        let read_error_count = count_read_errors();
         match Self::start_parts(config.clone()).await {
-            Err(error) if is_damage(&error) => {
+            Err(error) if is_damage(&error) || count_read_errors() > read_error_count => {
+                let bad_pages =
+                    wait_for_bad_pages(&config.data_directory, &Clock::new(config.testing.time_scale)).await?;
+                if bad_pages.is_empty() && !is_damage(&error) {
+                    return Self::start_parts(config).await;
+                }
                 tracing::error!(%error, "cannot start; copying what is readable");
-                let repair = PreparedRepair::prepare(config.data_directory.clone(), Default::default()).await;
+                let repair =
+                    PreparedRepair::prepare(config.data_directory.clone(), Default::default(), bad_pages).await;
                 repair.with_context(|| error.to_string())?.finish().await?;
                 Self::start_parts(config).await
             }

@@ -3,10 +3,11 @@
 use std::path::Path;
 use std::{fs, io};
 
-use rusqlite::{Connection, OpenFlags};
+use rusqlite::{Connection, ErrorCode, OpenFlags};
 
-use crate::directory::{DATABASE_FILE_NAME, create_temporary_file, persist_file};
-use crate::integrity::{check_write_ahead_log, open_connection, reserve_page_trailer};
+use crate::directory::{DATABASE_FILE_NAME, create_temporary_file, get_parent_directory, persist_file};
+use crate::error::is_read_error;
+use crate::integrity::{check_integrity, check_write_ahead_log, open_connection, reserve_page_trailer};
 use crate::reader::open_read_only;
 use crate::rows::{MESSAGE_COLUMNS, decode_message};
 use crate::{OpenError, schema};
@@ -38,18 +39,22 @@ pub(crate) fn copy_database(source_path: &Path, copy_path: &Path) -> Result<u64,
     check_write_ahead_log(source_path)?;
     let source = open_read_only(source_path).map_err(convert_error)?;
     let version = schema::check_version(&source, source_path)?;
-    let run_check = |connection: &Connection, sql| {
-        connection.pragma_update(None, "cache_size", -CHECK_CACHE_KIB).map_err(convert_error)?;
-        let report: String = connection.query_row(sql, [], |row| row.get(0)).map_err(convert_error)?;
-        if report == "ok" { Ok(()) } else { Err(OpenError::from_damage(source_path, report)) }
+    let run_check = |connection: &Connection, compares_indexes| {
+        connection.pragma_update(None, "cache_size", -CHECK_CACHE_KIB)?;
+        check_integrity(connection, compares_indexes)
     };
-    // This compares each index with its table. The copy rebuilds some indexes, and would hide their damage.
-    run_check(&source, "PRAGMA integrity_check(1)")?;
+    // The copy rebuilds some indexes, and would hide their damage.
+    run_check(&source, true).map_err(convert_error)?;
     reserve_page_trailer(&source).map_err(convert_error)?;
-    source.execute("VACUUM INTO ?", [copy_path.to_string_lossy()]).map_err(convert_error)?;
+    // The copy inherits this. Without it, a page that is split keeps copies of rows, which no deletion would overwrite.
+    source.pragma_update(None, "secure_delete", true).map_err(convert_error)?;
+    source.execute("VACUUM INTO ?", [copy_path.to_string_lossy()]).map_err(|cause| {
+        let is_source_error = is_read_error(&cause) || cause.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt);
+        OpenError::from_sqlite(if is_source_error { source_path } else { get_parent_directory(copy_path) }, cause)
+    })?;
 
     let copy = open_connection(copy_path, OpenFlags::SQLITE_OPEN_READ_WRITE).map_err(convert_error)?;
-    run_check(&copy, "PRAGMA quick_check(1)")?;
+    run_check(&copy, false).map_err(convert_error)?;
     // The messages are decoded from the current schema, and dropping the transaction undoes the upgrade.
     let transaction = copy.unchecked_transaction().map_err(convert_error)?;
     schema::apply_migrations(&transaction, version).and_then(|()| verify_messages(&transaction)).map_err(convert_error)

@@ -26,6 +26,7 @@ const RESERVE_FILE_NAME: &str = "reserve";
 /// Twice the index of the write-ahead log.
 const RESERVE_BYTES: u64 = 1 << 19;
 const OPENING_LOCK_FILE_NAME: &str = "opening.lock";
+const COMMAND_LOCK_FILE_NAME: &str = "commands.lock";
 
 fn create_private_directory(path: &Path) -> io::Result<()> {
     if !path.is_dir() {
@@ -40,11 +41,25 @@ fn create_private_directory(path: &Path) -> io::Result<()> {
 /// Waits until no other process is opening the database. One that creates it holds the directory's lock meanwhile, and
 /// would otherwise be taken for a running server.
 pub(crate) fn lock_opening(data_directory: &Path) -> Result<File, OpenError> {
-    let path = data_directory.join(OPENING_LOCK_FILE_NAME);
+    lock_file(data_directory, OPENING_LOCK_FILE_NAME, File::lock)
+}
+
+/// Keeps the database from being replaced until the result is dropped. It comes before [`lock_opening`].
+fn lock_for_command(data_directory: &Path) -> Result<File, OpenError> {
+    lock_file(data_directory, COMMAND_LOCK_FILE_NAME, File::lock_shared)
+}
+
+/// Waits for the holders of [`lock_for_command`], and makes later ones wait. It comes before [`lock_opening`].
+pub(crate) fn exclude_commands(data_directory: &Path) -> Result<File, OpenError> {
+    lock_file(data_directory, COMMAND_LOCK_FILE_NAME, File::lock)
+}
+
+fn lock_file(data_directory: &Path, name: &str, lock: fn(&File) -> io::Result<()>) -> Result<File, OpenError> {
+    let path = data_directory.join(name);
     // An administrator's command may have created the file, which the server can then only read.
     create_private_directory(data_directory)
         .and_then(|()| File::open(&path).or_else(|_| File::create(&path)))
-        .and_then(|file| file.lock().map(|()| file))
+        .and_then(|file| lock(&file).map(|()| file))
         .map_err(|cause| OpenError::from_io(data_directory, cause))
 }
 
@@ -99,6 +114,16 @@ pub(crate) fn use_reserved_space<T>(data_directory: &Path, open: impl FnOnce() -
     let value = open();
     File::create(path).map(|file| rustix::fs::fallocate(file, FallocateFlags::empty(), 0, RESERVE_BYTES)).ok();
     value
+}
+
+/// Opens a writing connection for a command. No repair or restore replaces the database until it is closed.
+pub(crate) fn open_command_connection(data_directory: &Path) -> Result<Connection, OpenError> {
+    let (command_lock, _opening_lock) = (lock_for_command(data_directory)?, lock_opening(data_directory)?);
+    let connection = open_database(data_directory, None)?;
+    // SAFETY: No callback of rusqlite has this name, and the returned pointer is not used.
+    let result = unsafe { connection.set_clientdata(c"thicket-command-lock", Some(command_lock)) };
+    result.map_err(|cause| OpenError::from_sqlite(&data_directory.join(DATABASE_FILE_NAME), cause))?;
+    Ok(connection)
 }
 
 /// Opens the database for writing. Creates it only if `data_directory` holds no part of an earlier one.

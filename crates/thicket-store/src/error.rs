@@ -54,6 +54,10 @@ impl OpenError {
     }
 }
 
+pub(crate) fn is_read_error(cause: &rusqlite::Error) -> bool {
+    cause.sqlite_error().is_some_and(|error| error.extended_code.get() == rusqlite::ffi::SQLITE_IOERR_READ)
+}
+
 pub(crate) fn convert_error(cause: rusqlite::Error) -> StorageError {
     let description = cause.to_string();
     match cause.sqlite_error_code() {

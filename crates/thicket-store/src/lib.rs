@@ -4,6 +4,7 @@
 //! [`ReaderPool`].
 
 mod backup;
+mod carry_over;
 pub mod client;
 mod compact_log;
 mod directory;
@@ -32,7 +33,7 @@ pub use compact_log::{LogFormat, set_log_format};
 pub use directory::{DATABASE_FILE_NAME, get_parent_directory};
 pub use error::OpenError;
 pub use identity::ServerIdentity;
-pub use integrity::write_page_checksum;
+pub use integrity::{count_read_errors, write_page_checksum};
 pub use reader::ReaderPool;
 pub use restore::{RestoreSummary, UnsentPolicy, restore_backup};
 pub use rows::{MESSAGE_COLUMNS, decode_message, encode_log, has_roster_message, list_roster_payloads};

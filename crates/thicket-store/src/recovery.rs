@@ -1,93 +1,151 @@
 //! Keeps a database that has gone back in time from returning access that was taken away.
+//!
+//! The transaction that reveals lost commits also stores all their consequences, so no crash can separate the two.
 
 use rusqlite::{Connection, Result};
+use thicket_core::LogId;
 
-use crate::client::accounts::{advance_access_version, get_access_version};
+use crate::client::accounts::{advance_access_version, lock_all_passwords};
 use crate::client::rooms::carry_over_rooms;
-use crate::list_roster_payloads;
 use crate::repair::RepairReport;
-use crate::table_copy::TableCopy;
+use crate::rows::encode_log;
 
-/// The tables whose rows in a replaced database supersede all those of the backup.
-const REPLACED_TABLES: [&str; 4] = ["tokens", "room_members", "room_requests", "access_version"];
-/// The tables whose rows in a replaced database supersede those of the backup with the same key.
-const MERGED_TABLES: [&str; 3] = ["users", "account_data", "sent_messages"];
-
-/// Gives a new database its ID. It may stand in for a lost disk.
+/// Starts the history of a new database. It may stand in for a lost disk.
 pub(crate) fn initialize_database(connection: &Connection) -> Result<()> {
-    connection.execute("UPDATE recovery SET database_id = random(), expects_rollback = 1", []).map(drop)
+    restart_access_history(connection)?;
+    mark_rewritten(connection)?;
+    begin_recovery(connection, false)
 }
 
-pub(crate) fn begin_recovery(connection: &Connection) -> Result<()> {
-    connection.execute("UPDATE recovery SET expects_rollback = 1", []).map(drop)
+/// Makes the accounts a later state of those in no backup, so that a restore does not keep them.
+fn restart_access_history(connection: &Connection) -> Result<()> {
+    connection.execute("DELETE FROM access_history", [])?;
+    advance_access_version(connection)
 }
 
-/// Returns whether the database was created, restored or repaired, and its server has not caught up since.
+/// Records that the whole file was written with `secure_delete`.
+pub(crate) fn mark_rewritten(connection: &Connection) -> Result<()> {
+    connection.execute("UPDATE recovery SET needs_rewrite = 0", []).map(drop)
+}
+
+/// Unless the database `knows_lost_logs`, the return of any own log is expected until the server has caught up.
+pub(crate) fn begin_recovery(connection: &Connection, knows_lost_logs: bool) -> Result<()> {
+    let knows_lost_logs = knows_lost_logs && !expects_any_log(connection)?;
+    connection.execute("UPDATE recovery SET expects_rollback = 1, knows_lost_logs = ?", [knows_lost_logs]).map(drop)
+}
+
+fn read_flag(connection: &Connection, expression: &str) -> Result<bool> {
+    connection.prepare_cached(&format!("SELECT {expression} FROM recovery"))?.query_row([], |row| row.get(0))
+}
+
+pub(crate) fn expects_any_log(connection: &Connection) -> Result<bool> {
+    read_flag(connection, "expects_rollback AND NOT knows_lost_logs")
+}
+
+/// Returns whether the database was created, restored, repaired or rolled back, and its server has not caught up since.
 pub fn is_recovering(connection: &Connection) -> Result<bool> {
-    connection.prepare_cached("SELECT expects_rollback FROM recovery")?.query_row([], |row| row.get(0))
+    read_flag(connection, "expects_rollback")
 }
 
 /// Records that the server has caught up. The idempotency keys of discarded messages are deleted, so that a retry
 /// saves the message again.
 pub fn finish_recovery(connection: &Connection) -> Result<()> {
     connection.execute_batch(
-        "UPDATE recovery SET expects_rollback = 0;
+        "UPDATE recovery SET expects_rollback = 0, has_sent_loss_notice = 0;
          DELETE FROM sent_messages AS sent WHERE NOT is_forwarded
-             AND NOT EXISTS (SELECT 1 FROM messages WHERE log = sent.log AND sequence = sent.sequence)",
+             AND NOT EXISTS (SELECT 1 FROM messages WHERE log = sent.log AND sequence = sent.sequence);
+         DELETE FROM repeated_keys AS sent
+             WHERE NOT EXISTS (SELECT 1 FROM messages WHERE log = sent.log AND sequence = sent.sequence)",
     )
 }
 
-/// Handles a neighbour's proof that the server once had a later state. Returns the number of revoked tokens, or `None`
-/// if the rollback was expected.
-pub fn handle_rollback(connection: &Connection) -> Result<Option<usize>> {
-    if is_recovering(connection)? { Ok(None) } else { revoke_all_tokens(connection).map(Some) }
-}
-
-pub(crate) fn revoke_all_tokens(connection: &Connection) -> Result<usize> {
-    advance_access_version(connection)?;
-    connection.execute("DELETE FROM tokens", [])
-}
-
-pub(crate) fn keep_roster_updates(connection: &Connection, payloads: Vec<Vec<u8>>) -> Result<()> {
-    let mut insertion = connection.prepare("INSERT OR IGNORE INTO restored_roster_updates VALUES (?)")?;
-    payloads.into_iter().try_for_each(|payload| insertion.execute([payload]).map(drop))
-}
-
-/// Makes the tables of a repaired database agree with each other.
-pub(crate) fn secure_repaired_database(connection: &Connection, report: &RepairReport) -> Result<()> {
-    if report.incomplete_tables.contains("users") {
-        // A new account must not inherit from a lost one with its name.
-        for table in ["tokens", "room_members", "account_data"] {
-            connection.execute(&format!("DELETE FROM {table} WHERE user NOT IN (SELECT name FROM users)"), [])?;
-        }
-        // These accounts are no longer a later state of those in any backup, so a restore must not keep them.
-        initialize_database(connection)?;
-    }
-    if report.is_rolled_back {
-        revoke_all_tokens(connection)?;
-    }
-    if report.is_rolled_back || report.incomplete_tables.contains("directory") {
-        carry_over_rooms(None, connection)?;
-    }
-    begin_recovery(connection)
-}
-
-/// Copies the accounts, tokens, memberships, idempotency keys and roster updates of `replaced` to `restored`. Returns
-/// `false`, and copies only the roster updates, unless `replaced` is a later state of the same database.
-pub(crate) fn carry_over_state(replaced: &Connection, restored: &Connection) -> Result<bool> {
-    keep_roster_updates(restored, list_roster_payloads(replaced)?)?;
-    let get_id = |connection: &Connection| -> Result<i64> {
-        connection.query_row("SELECT database_id FROM recovery", [], |row| row.get(0))
-    };
-    if get_id(replaced)? != get_id(restored)? || get_access_version(replaced)? < get_access_version(restored)? {
+/// See [`Storage::record_rollback`](thicket_core::Storage::record_rollback).
+pub(crate) fn record_rollback(connection: &Connection, log: LogId) -> Result<bool> {
+    if connection.prepare("SELECT 1 FROM expected_logs WHERE log = ?")?.exists([encode_log(log)])? {
         return Ok(false);
     }
-    for table in MERGED_TABLES.into_iter().chain(REPLACED_TABLES) {
-        if REPLACED_TABLES.contains(&table) {
-            restored.execute(&format!("DELETE FROM {table}"), [])?;
-        }
-        TableCopy::new(replaced, restored, table)?.copy_all_rows()?;
+    if expects_any_log(connection)? {
+        connection
+            .execute("UPDATE recovery SET needs_loss_notice = needs_loss_notice OR NOT has_sent_loss_notice", [])?;
+    } else {
+        revoke_access(connection)?;
+        request_loss_notice(connection)?;
+        begin_recovery(connection, false)?;
+        connection.execute("UPDATE recovery SET has_unreported_rollback = 1", [])?;
     }
-    carry_over_rooms(Some(replaced), restored)?;
     Ok(true)
+}
+
+/// Revokes every token and locks every password, since its user may have changed it or been disabled in a lost commit.
+pub(crate) fn revoke_access(connection: &Connection) -> Result<()> {
+    advance_access_version(connection)?;
+    connection.execute("DELETE FROM tokens", [])?;
+    lock_all_passwords(connection).map(drop)
+}
+
+pub fn count_locked_passwords(connection: &Connection) -> Result<u32> {
+    let sql = "SELECT count(*) FROM users WHERE password_hash LIKE '!%' AND NOT is_disabled";
+    connection.prepare_cached(sql)?.query_row([], |row| row.get(0))
+}
+
+/// Returns whether an unexpected rollback has revoked all access since the last [`mark_rollback_reported`].
+pub fn has_unreported_rollback(connection: &Connection) -> Result<bool> {
+    read_flag(connection, "has_unreported_rollback")
+}
+
+pub fn mark_rollback_reported(connection: &Connection) -> Result<()> {
+    connection.execute("UPDATE recovery SET has_unreported_rollback = 0", []).map(drop)
+}
+
+pub(crate) fn request_loss_notice(connection: &Connection) -> Result<()> {
+    connection.execute("UPDATE recovery SET needs_loss_notice = 1", []).map(drop)
+}
+
+/// Returns whether users have yet to be told that messages which had not left this server may be lost.
+pub fn needs_loss_notice(connection: &Connection) -> Result<bool> {
+    read_flag(connection, "needs_loss_notice")
+}
+
+/// Follows the notice, so a crash can repeat that but not drop it.
+pub fn mark_loss_notice_sent(connection: &Connection) -> Result<()> {
+    connection
+        .execute("UPDATE recovery SET needs_loss_notice = 0, has_sent_loss_notice = expects_rollback", [])
+        .map(drop)
+}
+
+pub(crate) fn keep_roster_updates(connection: &Connection, payloads: &[Vec<u8>]) -> Result<()> {
+    let mut insertion = connection.prepare("INSERT OR IGNORE INTO restored_roster_updates VALUES (?)")?;
+    payloads.iter().try_for_each(|payload| insertion.execute([payload]).map(drop))
+}
+
+/// Stores the consequences of what a repair has lost.
+pub(crate) fn secure_repaired_database(connection: &Connection, report: &RepairReport) -> Result<()> {
+    let is_incomplete = |table| report.incomplete_tables.contains(table);
+    if is_incomplete("users") {
+        // A new account must not inherit from a lost one with its name.
+        for table in ["tokens", "room_members", "account_data", "read_ranges"] {
+            connection.execute(&format!("DELETE FROM {table} WHERE user NOT IN (SELECT name FROM users)"), [])?;
+        }
+        restart_access_history(connection)?;
+    } else if is_incomplete("access_version") || is_incomplete("access_history") {
+        let sql = "UPDATE access_version SET version = 1 + max(version, (SELECT coalesce(max(version), 0) FROM access_history))";
+        connection.execute(sql, [])?;
+    }
+    if report.is_rolled_back {
+        revoke_access(connection)?;
+    }
+    if report.has_lost_rows("directory") {
+        carry_over_rooms(None, connection)?;
+    }
+    // A lost message that can be named becomes a gap.
+    let has_unknown_losses = report.lost_message_count.is_none();
+    if has_unknown_losses {
+        request_loss_notice(connection)?;
+    }
+    // The protocol's state names every own log. The table `recovery` may have expected others.
+    let may_have_lost_logs = has_unknown_losses && report.has_lost_rows("state")
+        || is_incomplete("recovery")
+        || is_incomplete("expected_logs");
+    mark_rewritten(connection)?;
+    begin_recovery(connection, !may_have_lost_logs)
 }

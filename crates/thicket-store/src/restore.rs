@@ -7,7 +7,12 @@ use rusqlite::{Connection, OpenFlags};
 use thicket_core::{LogId, MessageKind, ServerId};
 
 use crate::backup::copy_database;
-use crate::directory::{DATABASE_FILE_NAME, has_database, lock_directory, lock_opening, open_existing_database};
+use crate::carry_over::carry_over_state;
+use crate::client::rooms::carry_over_rooms;
+use crate::directory::{
+    DATABASE_FILE_NAME, exclude_commands, has_database, lock_directory, lock_opening, open_existing_database,
+};
+use crate::error::is_read_error;
 use crate::identity::claim_database;
 use crate::integrity::open_connection;
 use crate::replacement::{
@@ -43,13 +48,14 @@ pub fn restore_backup(
     identity: &ServerIdentity,
     unsent_policy: UnsentPolicy,
 ) -> Result<RestoreSummary, OpenError> {
-    let _locks = (lock_opening(data_directory)?, lock_directory(data_directory)?);
+    let _locks = (exclude_commands(data_directory)?, lock_opening(data_directory)?, lock_directory(data_directory)?);
     complete_replacement(data_directory)?;
     let path = data_directory.join(DATABASE_FILE_NAME);
     let copy = create_copy_file(data_directory)?;
     let message_count = copy_database(backup_path, copy.path())?;
     let convert_error = |cause| OpenError::from_sqlite(backup_path, cause);
-    let mut restored = open_connection(copy.path(), OpenFlags::SQLITE_OPEN_READ_WRITE).map_err(convert_error)?;
+    let restored = open_connection(copy.path(), OpenFlags::SQLITE_OPEN_READ_WRITE).map_err(convert_error)?;
+    restored.pragma_update(None, "secure_delete", true).map_err(convert_error)?;
     schema::upgrade_schema(&restored, schema::check_version(&restored, backup_path)?).map_err(convert_error)?;
     claim_database(&restored, backup_path, identity)?;
 
@@ -63,13 +69,25 @@ pub fn restore_backup(
         Ok(replaced) => (newer_count(&replaced), replaced),
         Err(cause) => (Err(cause), None),
     };
+    let has_lost_nothing = replaced.is_some() && matches!(newer_count, Ok(0));
     match (unsent_policy, newer_count) {
         // Damage is the usual reason for a restore.
         (UnsentPolicy::Discard, _) | (_, Ok(0) | Err(OpenError::Damaged { .. })) => {}
         (_, Ok(count)) => return Err(OpenError::UnsentMessages { path, count }),
         (_, Err(cause)) => return Err(OpenError::ComparisonFailed { cause: cause.into() }),
     }
-    let has_current_accounts = secure_restored_database(replaced, &mut restored).map_err(convert_error)?;
+    let carry_over = |replaced| {
+        let transaction = restored.unchecked_transaction()?;
+        let is_current = carry_over_state(&replaced, &transaction, identity.id)?;
+        transaction.commit().map(|()| is_current)
+    };
+    let has_current_accounts = match replaced.map_or(Ok(false), carry_over) {
+        Err(cause) if is_read_error(&cause) && unsent_policy == UnsentPolicy::Protect => {
+            return Err(OpenError::ComparisonFailed { cause: OpenError::from_sqlite(&path, cause).into() });
+        }
+        result => result.unwrap_or(false),
+    };
+    secure_restored_database(&restored, has_current_accounts, has_lost_nothing).map_err(convert_error)?;
     drop(restored);
 
     let archive_directory =
@@ -87,22 +105,21 @@ fn open_replaced_database(data_directory: &Path) -> Result<Connection, OpenError
     Ok(connection)
 }
 
-/// Returns whether the accounts of `replaced` were carried over. If they cannot be, every token is revoked and
-/// every password is locked, since its user may have changed it or been disabled since the backup.
-fn secure_restored_database(replaced: Option<Connection>, restored: &mut Connection) -> rusqlite::Result<bool> {
-    let mut carry_over = |replaced: Connection| {
-        let transaction = restored.transaction()?;
-        let is_current = recovery::carry_over_state(&replaced, &transaction)?;
-        transaction.commit().map(|()| is_current)
-    };
-    let is_current = replaced.is_some_and(|replaced| carry_over(replaced).unwrap_or(false));
-    if !is_current {
-        recovery::revoke_all_tokens(restored)?;
-        crate::client::accounts::lock_all_passwords(restored)?;
-        crate::client::rooms::carry_over_rooms(None, restored)?;
+/// Unless `restored` `has_current_accounts`, nobody can sign in.
+fn secure_restored_database(
+    restored: &Connection,
+    has_current_accounts: bool,
+    has_lost_nothing: bool,
+) -> rusqlite::Result<()> {
+    if !has_current_accounts {
+        recovery::revoke_access(restored)?;
+        carry_over_rooms(None, restored)?;
+        recovery::begin_recovery(restored, false)?;
     }
-    recovery::begin_recovery(restored)?;
-    Ok(is_current)
+    if !(has_current_accounts && has_lost_nothing) {
+        recovery::request_loss_notice(restored)?;
+    }
+    recovery::mark_rewritten(restored)
 }
 
 /// Counts the messages of `origin`, other than lineage records, that are in `replaced` and not in `restored`.

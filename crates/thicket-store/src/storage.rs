@@ -232,9 +232,10 @@ fn build_archive_key(log: LogId) -> [u8; 8] {
     (0xff << 56 | u64::from(log.origin.0) << 32 | u64::from(log.incarnation)).to_be_bytes()
 }
 
-fn parse_archive_key(key: [u8; 8]) -> LogId {
-    let bits = u64::from_be_bytes(key);
-    LogId { origin: ServerId((bits >> 32) as u16), incarnation: bits as u32 }
+/// Returns `None` for any other key of the table `state`.
+pub(crate) fn parse_archive_key(key: &[u8]) -> Option<LogId> {
+    let bits = u64::from_be_bytes(key.try_into().ok()?);
+    (bits >> 56 == 0xff).then_some(LogId { origin: ServerId((bits >> 32) as u16), incarnation: bits as u32 })
 }
 
 /// See [`Storage::show_message`].
@@ -261,6 +262,8 @@ fn append_to_timeline(
     if let Some(position) = lost_messages::fill_gap(connection, message.id, row_id)? {
         return set_position(position).map(|_| false);
     }
+    let is_late = delivery == Delivery::InOrder && lost_messages::was_passed(connection, message.id)?;
+    let delivery = if is_late { Delivery::Recovered } else { delivery };
     let preview_position = find_preview_position(connection, message.id)?.map(|position| position as i64);
     if let Some(position) = preview_position {
         connection.prepare_cached("DELETE FROM timeline WHERE position = ?")?.execute([position])?;
@@ -317,7 +320,9 @@ impl Storage for SqliteStorage {
             let mut statement =
                 connection.prepare_cached("SELECT key, value FROM state WHERE key BETWEEN ? AND ? ORDER BY key")?;
             let keys = [*logs.start(), *logs.end()].map(build_archive_key);
-            statement.query_map(keys, |row| Ok((parse_archive_key(row.get(0)?), row.get(1)?)))?.collect()
+            let rows = statement
+                .query_map(keys, |row| Ok(parse_archive_key(row.get_ref(0)?.as_blob()?).zip(Some(row.get(1)?))))?;
+            rows.filter_map(Result::transpose).collect()
         })
     }
 
@@ -422,7 +427,7 @@ impl Storage for SqliteStorage {
             "DELETE FROM messages WHERE log = ? AND sequence < ? AND is_expiring",
         ];
         self.write(|connection| {
-            lost_messages::delete_gaps(connection, log, end)?;
+            lost_messages::record_expiry(connection, log, end)?;
             let parameters = params![encode_log(log), end];
             statements.iter().try_for_each(|sql| connection.prepare_cached(sql)?.execute(parameters).map(drop))
         })
@@ -490,6 +495,10 @@ impl Storage for SqliteStorage {
             ))?;
             statement.query_map([server.0], decode_wire_message)?.collect()
         })
+    }
+
+    fn record_rollback(&mut self, log: LogId) -> Result<bool, StorageError> {
+        self.write(|connection| crate::recovery::record_rollback(connection, log))
     }
 
     fn commit(&mut self) -> Result<(), StorageError> {

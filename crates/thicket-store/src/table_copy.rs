@@ -1,6 +1,6 @@
 //! Copies the rows of a table between two databases of the same schema version.
 
-use rusqlite::{Connection, Error, Params, Result, Statement};
+use rusqlite::{Connection, Error, ErrorCode, Params, Result, Statement};
 
 pub(crate) struct TableCopy<'a> {
     source: &'a Connection,
@@ -42,7 +42,13 @@ impl<'a> TableCopy<'a> {
             for index in 0..self.insertion.parameter_count() {
                 self.insertion.raw_bind_parameter(index + 1, row.get_ref(index)?)?;
             }
-            self.insertion.raw_execute()?;
+            match self.insertion.raw_execute() {
+                // The page belongs to another table.
+                Err(error) if error.sqlite_error_code() == Some(ErrorCode::ConstraintViolation) => {
+                    return Ok(Progress { source_error: Some(error), ..progress });
+                }
+                result => result?,
+            };
             progress.last_key = row.get(0).ok();
         }
         Ok(progress)

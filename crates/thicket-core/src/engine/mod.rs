@@ -26,6 +26,7 @@ mod maintenance;
 mod nets;
 mod receipts;
 mod receiving;
+mod recovery;
 mod relations;
 mod replicating;
 mod rooms;
@@ -104,6 +105,8 @@ pub(crate) struct Engine {
     outdated_enclosures: BTreeMap<MessageId, RoomId>,
     spreading: Spreading,
     start_recovery: StartRecovery,
+    /// Whether the store has the consequences of every rollback that this run can learn of.
+    has_recorded_rollback: bool,
     pub receipts: ReceiptQueries,
     pub admission: Admission,
     reachability: Reachability,
@@ -145,6 +148,7 @@ impl Engine {
             directory: Directory::load(now, &config, store, ChaCha12Rng::from_rng(&mut rng))?,
             admission: Admission::load(now, &config, &logs, store),
             start_recovery: StartRecovery::new(now),
+            has_recorded_rollback: false,
             catch_up: CatchUp::default(),
             completeness: Completeness::new(&logs),
             collection: Collection::new(now),
@@ -244,6 +248,7 @@ impl Engine {
     }
 
     pub fn save_logs(&mut self, store: &mut Store) {
+        self.record_rollback(store);
         self.logs.save(store, |tree| self.forest.get_subtree_rooms(tree));
     }
 

@@ -59,6 +59,16 @@ impl Logs {
         }
     }
 
+    pub(super) fn load_archived_logs(&mut self, store: &mut Store) {
+        let [first, last] =
+            [(0, 0), (u16::MAX, u32::MAX)].map(|(origin, incarnation)| LogId { origin: ServerId(origin), incarnation });
+        for (id, archived) in store.read_archived_logs(first..=last) {
+            if self.find_log(id).is_none() {
+                self.restore_archived_log(store, id, archived);
+            }
+        }
+    }
+
     fn restore_archived_log(
         &mut self,
         store: &mut Store,

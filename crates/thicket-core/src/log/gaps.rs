@@ -47,8 +47,9 @@ impl Logs {
     }
 
     pub(super) fn release_gaps(&mut self, index: LogIndex, sequences: &RangeSet) {
-        // The loss of a header does not concern users.
-        let (log, sequences) = (self[index].id, sequences.get_difference(&(0..1).into()));
+        // The loss of a header does not concern users, nor does that of text which has expired here.
+        let (log, sequences) =
+            (self[index].id, sequences.get_difference(&(0..self[index].state.expired_end.max(1)).into()));
         self.releases.extend(sequences.iter().map(|Range { start, end }| Release::Gap(Gap { log, start, end })));
     }
 

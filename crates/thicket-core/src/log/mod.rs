@@ -11,6 +11,7 @@ mod gaps;
 mod ordering;
 mod origin;
 mod persistence;
+mod repair;
 mod send_order;
 #[cfg(test)]
 mod tests;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use coverage::Coverage;
 pub use ordering::Release;
 pub use origin::WrittenMessage;
+pub use repair::{StateRepair, StoredLog};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -149,6 +151,7 @@ pub struct Logs {
     /// By server index.
     by_origin: Vec<SmallVec<[LogIndex; 2]>>,
     writer: origin::Writer,
+    repaired: repair::RepairedLogs,
     /// What the server has subscribed to without interruption since the founding.
     configured_rooms: Arc<RoomSet>,
     joined_rooms: BTreeSet<RoomId>,
@@ -259,6 +262,7 @@ impl Logs {
                 waiters: Vec::new(),
             });
             self.changed.push(index);
+            self.repaired.record_new_log(id, index);
             index
         })
     }
@@ -284,6 +288,7 @@ impl Logs {
             self.edit_state(index).known_end = end;
             self.writer.is_rolled_back |= self[index].is_own;
             self.writer.has_new_rollback |= self[index].is_own;
+            self.writer.revealed_logs.extend(self.logs[index].is_own.then_some(self.logs[index].id));
             self.writer.is_current_outdated |= self.is_current(index);
         }
     }

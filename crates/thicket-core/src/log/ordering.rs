@@ -28,6 +28,7 @@ impl Logs {
     /// No log advances past a directory record until the next call, so the caller can join the room that it announces.
     pub fn poll_release(&mut self, store: &mut Store) -> Option<Release> {
         while self.releases.is_empty() {
+            self.reconcile_logs(store);
             if let Some(index) = self.ready.pop() {
                 self.advance_backfill(store, index);
                 self.advance_log(store, index, false);
@@ -48,6 +49,19 @@ impl Logs {
             && (message.id.log.origin == self.server || self.own_rooms.matches(message))
     }
 
+    /// After a repair, the timeline can pass sequence numbers again whose text it has shown and deleted.
+    fn has_expired(&self, index: LogIndex, message: &Message) -> bool {
+        message.kind.expires() && message.id.sequence < self[index].state.expired_end
+    }
+
+    /// Releases the stored `message` as history, if the timeline has passed it.
+    pub fn release_again(&mut self, message: Arc<Message>) {
+        let is_passed = |index| !self.is_held(index, &message) && !self.has_expired(index, &message);
+        if self.is_visible(&message) && self.find_log(message.id.log).is_none_or(is_passed) {
+            self.releases.push_back(Release::Message(message, Delivery::History));
+        }
+    }
+
     /// Returns whether the stored `message` of log `index` is for this server, and waits for earlier ones.
     pub fn is_held(&self, index: LogIndex, message: &Message) -> bool {
         message.id.sequence >= self[index].state.shown_end && self.is_visible(message)
@@ -59,6 +73,7 @@ impl Logs {
         if sequence < state.shown_end
             && state.gaps.iter().any(|gap| gap.contains(&sequence))
             && self.is_visible(message)
+            && !self.has_expired(index, message)
         {
             self.mark_log_shown(store, index);
             self.releases.push_back(Release::Message(message.clone(), Delivery::Recovered));
@@ -96,7 +111,7 @@ impl Logs {
                 end = message.id.sequence;
                 break;
             }
-            if self.is_visible(message) {
+            if self.is_visible(message) && !self.has_expired(index, message) {
                 let delivery = self.record_shown_message(store, index);
                 self.releases.push_back(Release::Message(message.clone(), delivery));
             }

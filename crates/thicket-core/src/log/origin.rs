@@ -47,6 +47,8 @@ pub(super) struct Writer {
     stored_ranks: FxHashMap<RoomId, u64>,
     /// Set whenever it learns of another one, until [`Logs::take_new_rollback`].
     pub has_new_rollback: bool,
+    /// The logs of those messages, until [`Logs::take_revealed_logs`].
+    pub revealed_logs: Vec<LogId>,
     written: VecDeque<WrittenMessage>,
 }
 
@@ -108,6 +110,10 @@ impl Logs {
 
     pub fn take_new_rollback(&mut self) -> bool {
         std::mem::take(&mut self.writer.has_new_rollback)
+    }
+
+    pub fn take_revealed_logs(&mut self) -> Vec<LogId> {
+        std::mem::take(&mut self.writer.revealed_logs)
     }
 
     pub fn poll_written(&mut self) -> Option<WrittenMessage> {

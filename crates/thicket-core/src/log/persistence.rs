@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{LogExtension, LogIndex, LogState, Logs, take_sorted};
+use super::{LogExtension, LogIndex, LogState, Logs, StateRepair, take_sorted};
 use crate::config::Config;
 use crate::message::{LogId, RoomId, ServerId};
 use crate::range_set::{OPEN_END, RangeSet};
@@ -42,6 +42,7 @@ impl Logs {
             by_id: Default::default(),
             by_origin: Vec::new(),
             writer: Default::default(),
+            repaired: Default::default(),
             own_rooms: configured_rooms.clone(),
             configured_rooms,
             joined_rooms: stored.get_value(StateKey::JoinedRooms)?.unwrap_or_default(),
@@ -68,6 +69,7 @@ impl Logs {
             return Err(describe_damage(format!("joined room {} was not created at run time", room.0)));
         }
         logs.rebuild_own_rooms();
+        logs.apply_state_repair(stored, store)?;
         logs.start_log(
             store,
             LogDescriptor { text_model: config.text_model, ..LogDescriptor::default() },
@@ -105,6 +107,12 @@ impl Logs {
     /// Restores the coverage for the rooms of a subtree, if they are those of `tree_rooms` for the log's first tree. Without it,
     /// the node would have to request the end of each log again for its children.
     pub fn restore_relay_coverage(&mut self, stored: &StoredState, tree_rooms: &[Arc<RoomSet>]) {
+        if stored
+            .get_value(StateKey::Repair)
+            .is_ok_and(|repair| repair.is_some_and(|repair: StateRepair| repair.needs_refetch))
+        {
+            return;
+        }
         let digests = Vec::from_iter(tree_rooms.iter().map(|rooms| rooms.compute_digest()));
         for log in &mut self.logs {
             let tree = log.get_tree(&self.federation, 0);

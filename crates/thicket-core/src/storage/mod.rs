@@ -16,8 +16,8 @@ pub(crate) use latched::Store;
 pub use memory::{MemoryStorage, TimelineEntry};
 pub use relations::{AcknowledgementState, Order, Relation, StoredAcknowledgement};
 pub use send_order::SendOrder;
-pub use state::is_log_state_key;
 pub(crate) use state::{StateKey, StoredState, describe_damage};
+pub use state::{get_followed_rooms_key, parse_log_state_key};
 
 use crate::message::{Delivery, Gap, LogId, Message, MessageId, RoomId, ServerId};
 
@@ -131,6 +131,12 @@ pub trait Storage {
     /// Returns the directory records that an earlier release stored for `server`, without those that it only relayed.
     fn read_legacy_records(&mut self, _server: ServerId) -> Result<Vec<Message>, StorageError> {
         Ok(Vec::new())
+    }
+
+    /// Called in the transaction that learns of messages in this server's `log` that the disk has lost, so that the application
+    /// can store its own consequences. Returns whether those cover any further loss that this run of the node learns of.
+    fn record_rollback(&mut self, _log: LogId) -> Result<bool, StorageError> {
+        Ok(true)
     }
 
     /// Makes all writes of the open transaction durable, or none. Does nothing if no transaction is open.

@@ -33,12 +33,23 @@ pub(crate) enum StateKey {
     LogExtension(LogId),
     Tree(usize),
     UrgentOnlyOverrides,
+    Repair,
 }
 
-/// Returns whether `key` holds the progress of one log. A node that has lost only such keys fetches those logs again,
-/// and can go on using the rest of its state.
-pub fn is_log_state_key(key: &[u8]) -> bool {
-    matches!(postcard::from_bytes(key), Ok(StateKey::Log(_)))
+impl StateKey {
+    pub fn encode(self) -> Vec<u8> {
+        postcard::to_extend(&self, Vec::new()).expect("the key is serializable")
+    }
+}
+
+/// Returns the log whose progress `key` holds, if any.
+pub fn parse_log_state_key(key: &[u8]) -> Option<LogId> {
+    if let Ok(StateKey::Log(log)) = postcard::from_bytes(key) { Some(log) } else { None }
+}
+
+/// Returns the key of the operator's choices to follow all messages of a room, or only the urgent ones.
+pub fn get_followed_rooms_key() -> Vec<u8> {
+    StateKey::UrgentOnlyOverrides.encode()
 }
 
 /// The stored values at a node's start.
@@ -83,7 +94,7 @@ impl Store {
     pub fn archive_log(&mut self, log: LogId, value: &impl Serialize) {
         self.run_operation(|storage| {
             for key in [StateKey::Log(log), StateKey::LogExtension(log)] {
-                storage.delete_state(&postcard::to_extend(&key, Vec::new()).map_err(describe_damage)?)?;
+                storage.delete_state(&key.encode())?;
             }
             storage.put_archived_log(log, &postcard::to_extend(value, Vec::new()).map_err(describe_damage)?)
         });

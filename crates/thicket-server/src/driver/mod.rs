@@ -59,8 +59,8 @@ pub(crate) struct Driver {
     next_search_at: std::time::Instant,
     /// Set until `node` knows which messages a repair has lost. It must not answer a neighbour before that.
     has_unreported_losses: bool,
-    /// Set from [`Event::RolledBack`] until its revocations are durable.
-    has_unhandled_rollback: bool,
+    /// Set at the start and by [`Event::RolledBack`], until the database has been asked.
+    may_have_unreported_rollback: bool,
     was_rolled_back: bool,
     trace: Option<TraceWriter>,
     faults: InjectedFaults,
@@ -95,7 +95,7 @@ impl Driver {
             is_roster_stale: true,
             next_search_at: std::time::Instant::now(),
             has_unreported_losses: true,
-            has_unhandled_rollback: false,
+            may_have_unreported_rollback: true,
             was_rolled_back: false,
             trace: trace.context("cannot open testing.trace_file")?,
             faults: InjectedFaults::default(),
@@ -119,8 +119,8 @@ impl Driver {
                 }
                 return Ok(());
             }
-            if self.has_unhandled_rollback {
-                self.handle_rollback();
+            if self.may_have_unreported_rollback {
+                self.report_rollback();
             }
             if self.is_roster_stale {
                 self.refresh_roster()?;
@@ -234,7 +234,7 @@ impl Driver {
                 tracing::warn!(message_id = %id, "received a message that differs from the stored one with its ID");
                 (self.conflict_count, self.last_conflict_id) = (self.conflict_count + 1, Some(id));
             }
-            self.has_unhandled_rollback |= event == Event::RolledBack;
+            self.may_have_unreported_rollback |= event == Event::RolledBack;
             if let Event::GapDeclared(gap) = event {
                 let (first_id, count) = (MessageId { log: gap.log, sequence: gap.start }, gap.end - gap.start);
                 tracing::warn!(%first_id, count, "no reachable server has these messages; declared them lost");

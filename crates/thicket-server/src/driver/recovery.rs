@@ -1,8 +1,10 @@
 //! The node's part in the recovery from a damaged or outdated database.
 
 use anyhow::Result;
-use thicket_store::recovery::handle_rollback;
-use thicket_store::repair::{ChangedRows, list_unreported_losses, mark_losses_reported};
+use thicket_store::recovery::{count_locked_passwords, has_unreported_rollback, mark_rollback_reported};
+use thicket_store::repair::{
+    ChangedRows, list_unreported_losses, mark_losses_reported, needs_replay, take_replay_batch,
+};
 
 use super::{Driver, NodeHandle};
 
@@ -13,7 +15,7 @@ impl Driver {
         self.has_unreported_losses || self.node.get_storage().has_found_damage()
     }
 
-    /// Makes the node stop vouching for the messages that a repair lost, and fetch them again.
+    /// Makes the node stop vouching for the messages that a repair lost and fetch them again, and derive again what else it lost.
     pub(super) fn report_lost_messages(&mut self) {
         let (node, now) = (&mut self.node, self.clock.get_now());
         let mut report_losses = || {
@@ -25,28 +27,42 @@ impl Driver {
                 node.commit(now)?;
                 node.get_storage_mut().write(mark_losses_reported)?;
             }
+            while node.get_storage_mut().read(needs_replay)? {
+                let messages = node.get_storage_mut().write(take_replay_batch)?;
+                messages.into_iter().for_each(|(id, is_released)| node.replay_message(now, id, is_released));
+                node.commit(now)?;
+            }
             node.commit(now)
         };
         self.has_unreported_losses = report_losses().is_err();
     }
 
-    /// Revokes every token, since the disk may have forgotten a revocation.
-    pub(super) fn handle_rollback(&mut self) {
-        let result = self.node.get_storage_mut().write(handle_rollback);
-        let result = self.node.commit(self.clock.get_now()).and(result);
-        self.has_unhandled_rollback = result.is_err();
-        if let Ok(Some(token_count)) = result {
-            tracing::warn!(token_count, "the disk has gone back to an earlier state; revoked every token");
+    /// Warns the operator if a rollback has revoked all access, also before a crash.
+    pub(super) fn report_rollback(&mut self) {
+        let result = self.node.get_storage_mut().read(has_unreported_rollback);
+        self.may_have_unreported_rollback = result.is_err();
+        if result == Ok(true) {
+            tracing::warn!("the disk has gone back to an earlier state; revoked every token and locked every password");
             self.was_rolled_back = true;
+            // After a failure, the next start warns again.
+            self.node.get_storage_mut().write(mark_rollback_reported).ok();
+            self.node.commit(self.clock.get_now()).ok();
         }
     }
 
     pub(super) fn list_recovery_warnings(&self) -> Vec<String> {
-        let mut warnings =
-            crate::repair::list_warnings(&self.files.config.data_directory, self.node.get_storage().find_damage());
+        let storage = self.node.get_storage();
+        let mut warnings = crate::repair::list_warnings(&self.files.config.data_directory, storage.find_damage());
         warnings.extend(self.was_rolled_back.then(|| {
             "the disk has gone back to an earlier state, so every token was revoked. Repeat any recent `thicket user disable`, \
              `reset` or `leave`, and restart the server to clear this warning".to_owned()
+        }));
+        let locked_count = storage.get_reader_pool().read(count_locked_passwords).unwrap_or(0);
+        warnings.extend((locked_count > 0).then(|| {
+            format!(
+                "{locked_count} passwords are locked, because the accounts have gone back to an earlier state. Repeat any recent \
+                 `thicket user disable`, `reset` or `leave`, and then run `thicket user reset-all` or `thicket user unlock-passwords`"
+            )
         }));
         warnings
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use thicket_core::{Event, Message, MessageId};
 use thicket_store::client::messages;
-use thicket_store::recovery::{finish_recovery, is_recovering};
+use thicket_store::recovery::{finish_recovery, is_recovering, mark_loss_notice_sent, needs_loss_notice};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::MissedTickBehavior;
@@ -32,8 +32,6 @@ struct Follower {
     cached_position: u64,
     /// Whether the database may have changed since the feed last read it.
     is_feed_stale: bool,
-    /// Whether the other servers have yet to be told that this one lost its disk.
-    has_unreported_disk_loss: bool,
     /// The held messages that need a preview. `None` after a start and after a lag, when the node is asked for them.
     held_messages: Option<Vec<Arc<Message>>>,
     /// The state of the accounts and rooms for which no request of the operator is left.
@@ -48,7 +46,6 @@ pub(super) async fn follow_node(service: Arc<Service>, mut events: Receiver<Even
         scan_start: Some(MessageId::MIN),
         cached_position: 0,
         is_feed_stale: true,
-        has_unreported_disk_loss: false,
         held_messages: None,
         reconciled_version: None,
     };
@@ -101,7 +98,6 @@ impl Follower {
                 }
             }
             Event::Forwarded(id) => drop(self.forwarded_ids.insert(id)),
-            Event::RolledBack => self.has_unreported_disk_loss = true,
             Event::ServerMessage(message) => self.service.user_lists.receive_message(message),
             Event::Hint(hint) => self.service.hints.receive_hint(&hint),
             _ => {}
@@ -143,14 +139,23 @@ impl Follower {
         }
         self.service.feed.set_catching_up(is_catching_up);
         self.service.deliveries.store_answers().await?;
-        if self.has_unreported_disk_loss {
-            self.has_unreported_disk_loss = self.service.sender.report_disk_loss().await.is_err();
-        }
+        self.send_loss_notice().await?;
         let access_version = Some(self.service.feed.get_access_version());
         if self.reconciled_version != access_version && self.service.room_changes.reconcile_local_users().await? {
             self.reconciled_version = access_version;
         }
         self.scan_unforwarded_messages().await
+    }
+
+    async fn send_loss_notice(&self) -> Result<()> {
+        let Service { database, context, sender, .. } = &*self.service;
+        if database.read(needs_loss_notice).await?
+            && context.node.inspect(|node, _| node.has_neighbor_reports()).await?
+            && sender.report_disk_loss().await.is_ok()
+        {
+            database.write(mark_loss_notice_sent).await?;
+        }
+        Ok(())
     }
 
     /// Only sets flags, because the node's answer can revert to false after a restart.

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use futures_util::{StreamExt, stream};
 use serde_json::json;
-use thicket_core::{Storage, is_log_state_key};
+use thicket_core::{Storage, parse_log_state_key};
 use thicket_server::Server;
 use thicket_server::config::{ServerConfig, UdpConfig};
 use thicket_server::files::create_private_file;
@@ -146,7 +146,7 @@ async fn server_continues_without_state_of_either_log() {
         fs::write(&path, &field_database).unwrap();
         let mut storage = SqliteStorage::open(directory.path()).unwrap();
         let keys = storage.load_state().unwrap().into_iter().map(|(key, _)| key);
-        let key = keys.filter(|key| is_log_state_key(key)).nth(index).unwrap();
+        let key = keys.filter(|key| parse_log_state_key(key).is_some()).nth(index).unwrap();
         storage.write(|connection| connection.execute("DELETE FROM state WHERE key = ?", [key])).unwrap();
         storage.commit().unwrap();
         storage.close().unwrap();

@@ -13,7 +13,7 @@ use std::path::Path;
 
 use rusqlite::Connection;
 
-use crate::directory::{lock_opening, open_database};
+use crate::directory::open_command_connection;
 use crate::identity::claim_database;
 use crate::{DATABASE_FILE_NAME, OpenError, ServerIdentity};
 
@@ -22,8 +22,7 @@ use crate::{DATABASE_FILE_NAME, OpenError, ServerIdentity};
 ///
 /// The server waits for each transaction on this connection, so keep them short.
 pub fn open_shared_connection(data_directory: &Path, identity: &ServerIdentity) -> Result<Connection, OpenError> {
-    let _opening_lock = lock_opening(data_directory)?;
-    let connection = open_database(data_directory, None)?;
+    let connection = open_command_connection(data_directory)?;
     claim_database(&connection, &data_directory.join(DATABASE_FILE_NAME), identity)?;
     Ok(connection)
 }

@@ -18,7 +18,9 @@ use std::io;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 
+pub(crate) use file::LogFile;
 pub(crate) use methods::open_log_file;
+pub(crate) use record::read_padded;
 
 use crate::directory::{lock_directory, lock_opening, open_database};
 use crate::{DATABASE_FILE_NAME, OpenError};
@@ -88,7 +90,7 @@ fn create_log_file(path: &Path, database: &fs::Metadata) -> io::Result<()> {
 
 /// Empties the log, if there is one, whose frames are all in the database at `database_path`.
 pub(crate) fn clear_log(database_path: &Path) -> io::Result<()> {
-    match file::LogFile::open(database_path) {
+    match LogFile::open(database_path) {
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(()),
         log => log?.clear(),
     }

@@ -3,7 +3,7 @@
 pub const PAGE_BYTES: usize = 4096;
 /// Three 32-bit words: the CRC-32 of the rest of the page, and two that cancel it in a WAL frame's checksum.
 pub const TRAILER_BYTES: usize = 12;
-const CONTENT_BYTES: usize = PAGE_BYTES - TRAILER_BYTES;
+pub const CONTENT_BYTES: usize = PAGE_BYTES - TRAILER_BYTES;
 
 pub type Page = [u8; PAGE_BYTES];
 

@@ -7,6 +7,7 @@ use std::ffi::{CStr, OsStr, c_char, c_int, c_void};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::{ptr, slice};
 
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
@@ -15,11 +16,19 @@ use rusqlite::{Connection, OpenFlags};
 use super::page::{PAGE_BYTES, Page, TRAILER_BYTES, has_valid_checksum, write_checksum};
 use super::wal::{FRAME_BYTES, FRAME_HEADER_BYTES};
 use crate::compact_log;
+use crate::error::create_damage_error;
 
 const VFS_NAME: &CStr = c"thicket-checksum";
-const DATABASE_HEADER_BYTES: usize = 100;
+pub const DATABASE_HEADER_BYTES: usize = 100;
 /// The offset of a field of the database header.
 const RESERVED_BYTES_OFFSET: usize = 20;
+
+static READ_ERROR_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// Counts the reads of any database that the disk has failed in this process.
+pub fn count_read_errors() -> u64 {
+    READ_ERROR_COUNT.load(Ordering::Relaxed)
+}
 
 /// Calls `$method` of the default VFS's file within `$file`.
 macro_rules! call_inner {
@@ -47,16 +56,35 @@ pub fn reserve_page_trailer(connection: &Connection) -> rusqlite::Result<()> {
     })
 }
 
-/// Returns whether the page at `index` of the database file matches its checksum, or lies beyond the end of the file.
+/// Returns the page at `index` of the database file, or `None` if it fails its checksum. A page beyond the end of the file is
+/// zeros. Fails if the disk does.
 ///
 /// This uses SQLite's descriptor, because closing another one would release the process's locks on the file.
-pub fn is_page_readable(connection: &Connection, index: u32) -> rusqlite::Result<bool> {
+pub fn read_file_page(connection: &Connection, index: u32) -> rusqlite::Result<Option<Page>> {
     let (file, mut length, mut page) = (get_database_file(connection)?, 0, [0u8; PAGE_BYTES]);
     let offset = i64::from(index) * PAGE_BYTES as i64;
     // SAFETY: `file` is open through this VFS for as long as `connection`.
-    unsafe {
+    let code = unsafe {
         check_code(call_inner!(file, xFileSize, &raw mut length))?;
-        Ok(offset >= length || read_file(file, page.as_mut_ptr().cast(), PAGE_BYTES as c_int, offset) == ffi::SQLITE_OK)
+        if offset < length {
+            read_file(file, page.as_mut_ptr().cast(), PAGE_BYTES as c_int, offset)
+        } else {
+            ffi::SQLITE_OK
+        }
+    };
+    if code == ffi::SQLITE_CORRUPT { Ok(None) } else { check_code(code).map(|()| Some(page)) }
+}
+
+/// Fails if a page in use is damaged, or, if `compares_indexes`, if an index disagrees with its table.
+pub fn check_integrity(connection: &Connection, compares_indexes: bool) -> rusqlite::Result<()> {
+    let sql = if compares_indexes { "PRAGMA integrity_check(1)" } else { "PRAGMA quick_check(1)" };
+    let error_count = count_read_errors();
+    let result = connection.query_row(sql, [], |row| row.get::<_, String>(0));
+    match result {
+        Ok(report) if report == "ok" => Ok(()),
+        // SQLite reports a page that the disk fails to read like a damaged one.
+        _ if count_read_errors() > error_count => check_code(ffi::SQLITE_IOERR_READ),
+        result => Err(result.map_or_else(|error| error, create_damage_error)),
     }
 }
 
@@ -219,6 +247,11 @@ fn is_buffer_filled(read_code: c_int) -> bool {
 unsafe extern "C" fn read_file(file: *mut sqlite3_file, buffer: *mut c_void, length: c_int, offset: i64) -> c_int {
     unsafe {
         let code = call_inner!(file, xRead, buffer, length, offset);
+        // The default VFS gives `EIO` a code that SQLite turns into `SQLITE_CORRUPT`, although the next read may succeed.
+        if matches!(code, ffi::SQLITE_IOERR_CORRUPTFS | ffi::SQLITE_IOERR_READ) {
+            READ_ERROR_COUNT.fetch_add(1, Ordering::Relaxed);
+            return ffi::SQLITE_IOERR_READ;
+        }
         let length = length as usize;
         let is_page = match get_kind(file) {
             // A damaged header may give any page size.

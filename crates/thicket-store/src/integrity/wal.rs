@@ -7,7 +7,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
 
-use super::page::{PAGE_BYTES, has_valid_checksum};
+use super::page::{PAGE_BYTES, Page, has_valid_checksum};
 use crate::{OpenError, compact_log};
 
 const MAGIC_PREFIX: [u8; 3] = [0x37, 0x7f, 0x06];
@@ -50,6 +50,40 @@ pub fn check_write_ahead_log(database_path: &Path) -> Result<(), OpenError> {
     Ok(())
 }
 
+/// Verifies the frames of a log, in order.
+struct FrameChain {
+    header: [u8; HEADER_BYTES],
+    is_header_valid: bool,
+    is_big_endian: bool,
+    previous_checksum: [u32; 2],
+}
+
+impl FrameChain {
+    fn new(header: [u8; HEADER_BYTES]) -> Self {
+        let (has_big_endian_flag, previous_checksum) = (header[3] & 1 == 1, decode_checksum(&header[24..]));
+        let is_header_valid = header.starts_with(&MAGIC_PREFIX)
+            && extend_checksum([0, 0], &header[..24], has_big_endian_flag) == previous_checksum;
+        let is_big_endian = if is_header_valid { has_big_endian_flag } else { cfg!(target_endian = "big") };
+        Self { header, is_header_valid, is_big_endian, previous_checksum }
+    }
+
+    /// Returns whether `frame` continues the previous one.
+    fn add_frame(&mut self, frame: &[u8; FRAME_BYTES]) -> bool {
+        let checksum = extend_checksum(self.previous_checksum, &frame[..8], self.is_big_endian);
+        let checksum = extend_checksum(checksum, &frame[FRAME_HEADER_BYTES..], self.is_big_endian);
+        self.previous_checksum = decode_checksum(&frame[16..]);
+        let has_current_salt = !self.is_header_valid || frame[8..16] == self.header[16..24];
+        has_current_salt
+            && frame[..4] != [0; 4]
+            && checksum == self.previous_checksum
+            && has_valid_checksum(&frame[FRAME_HEADER_BYTES..])
+    }
+}
+
+fn is_commit_frame(frame: &[u8]) -> bool {
+    frame[4..8] != [0; 4]
+}
+
 /// Fails with `UnexpectedEof` if the log ends without damage.
 fn find_damage(path: &Path) -> io::Result<Damage> {
     let mut file = File::open(path)?;
@@ -57,23 +91,12 @@ fn find_damage(path: &Path) -> io::Result<Damage> {
     file.read_exact(&mut header)?;
     // Recovery accepts a transaction whose process was killed before its fsync, and the next one then follows it.
     file.sync_data()?;
-    let has_big_endian_flag = header[3] & 1 == 1;
-    let mut previous_checksum = decode_checksum(&header[24..]);
-    let is_header_valid = header.starts_with(&MAGIC_PREFIX)
-        && extend_checksum([0, 0], &header[..24], has_big_endian_flag) == previous_checksum;
-    let is_big_endian = if is_header_valid { has_big_endian_flag } else { cfg!(target_endian = "big") };
-    let mut invalid_offset = (!is_header_valid).then_some(0);
+    let mut chain = FrameChain::new(header);
+    let mut invalid_offset = (!chain.is_header_valid).then_some(0);
     let (mut frame_offset, mut follows_commit) = (HEADER_BYTES, false);
     loop {
         file.read_exact(&mut frame)?;
-        let checksum = extend_checksum(previous_checksum, &frame[..8], is_big_endian);
-        let checksum = extend_checksum(checksum, &frame[FRAME_HEADER_BYTES..], is_big_endian);
-        previous_checksum = decode_checksum(&frame[16..]);
-        let has_current_salt = !is_header_valid || frame[8..16] == header[16..24];
-        let is_valid = has_current_salt
-            && frame[..4] != [0; 4]
-            && checksum == previous_checksum
-            && has_valid_checksum(&frame[FRAME_HEADER_BYTES..]);
+        let is_valid = chain.add_frame(&frame);
         match invalid_offset {
             Some(offset) if is_valid && follows_commit => return Ok(Damage { header, offset }),
             None if !is_valid => invalid_offset = Some(frame_offset),
@@ -81,8 +104,61 @@ fn find_damage(path: &Path) -> io::Result<Damage> {
         }
         // A frame header in two sectors may combine an old commit field with a new checksum.
         let is_header_atomic = frame_offset % SECTOR_BYTES + FRAME_HEADER_BYTES <= SECTOR_BYTES;
-        follows_commit = frame[4..8] != [0; 4] && (is_valid || is_header_atomic);
+        follows_commit = is_commit_frame(&frame) && (is_valid || is_header_atomic);
         frame_offset += FRAME_BYTES;
+    }
+}
+
+enum LogReader {
+    Absent,
+    Standard(File),
+    Compact(Box<compact_log::LogFile>),
+}
+
+/// The frames of a log, in either format, that SQLite's recovery accepts.
+pub struct CommittedFrames {
+    reader: LogReader,
+    /// By frame.
+    pub page_numbers: Vec<u32>,
+}
+
+impl CommittedFrames {
+    pub fn open(database_path: &Path) -> io::Result<Self> {
+        let standard_path = compact_log::get_standard_log_path(database_path);
+        let reader = match compact_log::LogFile::open(database_path) {
+            Err(cause) if cause.kind() != io::ErrorKind::NotFound => return Err(cause),
+            Ok(log) => LogReader::Compact(log.into()),
+            Err(_) if standard_path.is_file() => LogReader::Standard(File::open(standard_path)?),
+            Err(_) => LogReader::Absent,
+        };
+        let (mut log, mut header, mut frame) =
+            (Self { reader, page_numbers: Vec::new() }, [0; HEADER_BYTES], [0; FRAME_BYTES]);
+        log.read_bytes(&mut header, 0)?;
+        let (mut chain, mut committed_count) = (FrameChain::new(header), 0);
+        while chain.is_header_valid {
+            log.read_bytes(&mut frame, HEADER_BYTES + log.page_numbers.len() * FRAME_BYTES)?;
+            if !chain.add_frame(&frame) {
+                break;
+            }
+            log.page_numbers.push(u32::from_be_bytes(frame.as_chunks().0[0]));
+            committed_count = if is_commit_frame(&frame) { log.page_numbers.len() } else { committed_count };
+        }
+        log.page_numbers.truncate(committed_count);
+        Ok(log)
+    }
+
+    pub fn read_page(&mut self, frame: u32) -> io::Result<Page> {
+        let mut page = [0; PAGE_BYTES];
+        self.read_bytes(&mut page, HEADER_BYTES + frame as usize * FRAME_BYTES + FRAME_HEADER_BYTES).map(|()| page)
+    }
+
+    /// Reads zeros beyond the end.
+    fn read_bytes(&mut self, buffer: &mut [u8], offset: usize) -> io::Result<()> {
+        match &mut self.reader {
+            LogReader::Absent => Ok(()),
+            LogReader::Standard(file) => compact_log::read_padded(file, buffer, offset as u64),
+            LogReader::Compact(log) => log.read(buffer, offset as u64).map(drop),
+        }
     }
 }
 

@@ -6,45 +6,47 @@ use std::ops::Range;
 use rusqlite::{Connection, OptionalExtension, Result, params};
 use thicket_core::{Gap, LogId, MessageId};
 
-use super::salvage::KeyRanges;
 use crate::rows::{MESSAGE_COLUMNS, decode_log, decode_message, encode_log};
 use crate::timeline::PREVIEW_DELIVERY;
 
 /// The log and the sequence number of each lost message, by row ID.
-type LostIds = BTreeMap<i64, (i64, u32)>;
+pub(super) type LostIds = BTreeMap<i64, (i64, u32)>;
 
-/// Records the messages that `source` has within `unreadable`, and those in `target` that fail their checksum. Returns
-/// their number, or `None` if the index that names them is damaged too.
-pub(super) fn record_losses(source: &Connection, target: &Connection, unreadable: &KeyRanges) -> Result<Option<usize>> {
-    let mut lost = delete_invalid_messages(target)?;
-    let is_known = unreadable.is_empty() || find_unreadable_ids(source, unreadable, &mut lost).is_ok();
-    let mut insertion = target.prepare("INSERT OR IGNORE INTO lost_messages (log, sequence) VALUES (?, ?)")?;
+/// Adds `lost` to the losses of earlier repairs, and turns the timeline rows of all lost messages into gaps. Returns whether
+/// it has deleted the row of a shown message whose ID is unknown.
+pub(super) fn record_losses(connection: &Connection, lost: &LostIds) -> Result<bool> {
+    let mut insertion = connection
+        .prepare("INSERT INTO lost_messages (log, sequence) VALUES (?, ?) ON CONFLICT DO UPDATE SET is_reported = 0")?;
     lost.values().try_for_each(|&id| insertion.execute(id).map(drop))?;
-    if is_known && lost.is_empty() {
-        return Ok(Some(0));
-    }
     // A preview is written again when its message returns.
     let sql = "DELETE FROM timeline WHERE delivery = ? AND NOT EXISTS (SELECT 1 FROM messages WHERE id = message)";
-    target.execute(sql, [PREVIEW_DELIVERY])?;
+    connection.execute(sql, [PREVIEW_DELIVERY])?;
     let sql = "SELECT position, message FROM timeline
                WHERE gap_log IS NULL AND NOT EXISTS (SELECT 1 FROM messages WHERE id = message)";
-    let rows: Vec<(i64, i64)> = target.prepare(sql)?.query_map([], |row| row.try_into())?.collect::<Result<_>>()?;
+    let rows: Vec<(i64, i64)> = connection.prepare(sql)?.query_map([], |row| row.try_into())?.collect::<Result<_>>()?;
+    let mut has_deleted_rows = false;
     for (position, row_id) in rows {
-        let Some(&(log, sequence)) = lost.get(&row_id) else {
-            target.execute("DELETE FROM timeline WHERE position = ?", [position])?;
-            continue;
-        };
-        let parameters = params![log, sequence, position];
-        let sql = "UPDATE timeline SET (gap_log, gap_start, gap_end) = (?1, ?2, ?2 + 1) WHERE position = ?3";
-        target.prepare_cached(sql)?.execute(parameters)?;
-        target
-            .prepare_cached("UPDATE lost_messages SET position = ?3 WHERE log = ?1 AND sequence = ?2")?
-            .execute(parameters)?;
+        if let Some(&(log, sequence)) = lost.get(&row_id) {
+            let sql = "UPDATE timeline SET (gap_log, gap_start, gap_end) = (?1, ?2, ?2 + 1) WHERE position = ?3";
+            connection.prepare_cached(sql)?.execute(params![log, sequence, position])?;
+        } else {
+            has_deleted_rows = true;
+            connection.execute("DELETE FROM timeline WHERE position = ?", [position])?;
+        }
     }
-    Ok(is_known.then_some(lost.len()))
+    // The pages of two tables may be of different ages, and `lost_messages` may have lost rows itself.
+    connection.execute_batch(
+        "INSERT INTO lost_messages (log, sequence, position)
+         SELECT gap_log, gap_start, position FROM marked_timeline WHERE gap_log NOT NULL AND message NOT NULL
+         ON CONFLICT DO UPDATE SET position = excluded.position;
+         UPDATE messages SET timeline_position = position FROM timeline
+         WHERE message = id AND timeline_position ISNULL AND gap_log ISNULL AND delivery != 3",
+    )?;
+    Ok(has_deleted_rows)
 }
 
-fn delete_invalid_messages(connection: &Connection) -> Result<LostIds> {
+/// Deletes the messages that fail their checksum, and returns them.
+pub(super) fn delete_invalid_messages(connection: &Connection) -> Result<LostIds> {
     let mut statement = connection.prepare(&format!("SELECT {MESSAGE_COLUMNS}, id FROM messages"))?;
     let rows = statement.query_map([], |row| match decode_message(row) {
         Ok(_) => Ok(None),
@@ -53,18 +55,6 @@ fn delete_invalid_messages(connection: &Connection) -> Result<LostIds> {
     let invalid: LostIds = rows?.filter_map(Result::transpose).collect::<Result<_>>()?;
     invalid.keys().try_for_each(|id| connection.execute("DELETE FROM messages WHERE id = ?", [id]).map(drop))?;
     Ok(invalid)
-}
-
-fn find_unreadable_ids(source: &Connection, unreadable: &KeyRanges, lost: &mut LostIds) -> Result<()> {
-    let mut statement = source.prepare("SELECT id, log, sequence FROM messages INDEXED BY messages_by_log")?;
-    for row in statement.query_map([], |row| row.try_into())? {
-        let (row_id, log, sequence) = row?;
-        let index = unreadable.partition_point(|range| *range.end() < row_id);
-        if unreadable.get(index).is_some_and(|range| range.contains(&row_id)) {
-            lost.insert(row_id, (log, sequence));
-        }
-    }
-    Ok(())
 }
 
 /// Returns the lost messages that the protocol has not been told of.
@@ -100,9 +90,16 @@ pub(crate) fn fill_gap(connection: &Connection, id: MessageId, row_id: i64) -> R
     Ok(position.filter(|_| row_count == 1))
 }
 
-/// Deletes the gaps of the lost messages of `log` below sequence number `end`, which have expired.
-pub(crate) fn delete_gaps(connection: &Connection, log: LogId, end: u32) -> Result<()> {
+/// Returns whether the timeline had passed the message `id` before a repair made the protocol fetch its log again.
+pub(crate) fn was_passed(connection: &Connection, id: MessageId) -> Result<bool> {
+    let mut statement = connection.prepare_cached("SELECT 1 FROM log_ends WHERE log = ? AND repaired_end > ?")?;
+    statement.exists(params![encode_log(id.log), id.sequence])
+}
+
+/// Records that the text of `log` below sequence number `end` has expired, and deletes the gaps of its lost messages.
+pub(crate) fn record_expiry(connection: &Connection, log: LogId, end: u32) -> Result<()> {
     let statements = [
+        "INSERT INTO log_ends (log, expired_end) VALUES (?1, ?2) ON CONFLICT DO UPDATE SET expired_end = max(expired_end, ?2)",
         "DELETE FROM timeline WHERE position IN (SELECT position FROM lost_messages WHERE log = ? AND sequence < ?)",
         "DELETE FROM lost_messages WHERE log = ? AND sequence < ?",
     ];

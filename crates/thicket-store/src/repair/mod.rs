@@ -1,33 +1,50 @@
 //! Replaces a damaged database by a copy of what is readable in it.
 //!
 //! SQLite can neither delete nor overwrite the rows of a damaged page, so a repair builds a new file. [`Repair::begin`]
-//! copies the large tables while the server runs. [`Repair::finish`] adds the rest while it is stopped, which is brief.
+//! copies the large tables with SQL while the server runs. [`Repair::finish`] reads the rest from the pages themselves while
+//! it is stopped, and reconciles the tables.
 
+mod btree;
 mod changes;
+mod layout;
+mod losses;
 pub(crate) mod lost_messages;
+mod page_salvage;
+mod pages;
+mod read_errors;
+mod reconciliation;
+mod replay;
 mod report;
 mod salvage;
 mod scan;
 
-use std::fs;
+use std::collections::BTreeSet;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 pub use changes::ChangedRows;
+use layout::Layout;
+use losses::find_losses;
+use lost_messages::{LostIds, delete_invalid_messages};
 pub use lost_messages::{list_unreported_losses, mark_losses_reported};
+use page_salvage::PageSalvage;
+pub use pages::PageSet;
+use pages::Pages;
+pub use read_errors::find_bad_pages;
+use reconciliation::reconcile_tables;
+pub use replay::{needs_replay, take_replay_batch};
 use report::REPORT_FILE_NAME;
 pub use report::{RepairReport, list_reports};
 use rusqlite::{Connection, OpenFlags, Result};
-use salvage::{KeyRanges, salvage_key_range, salvage_table};
+use salvage::salvage_key_range;
 pub use scan::PageScan;
 use tempfile::NamedTempFile;
-use thicket_core::is_log_state_key;
-use thicket_core::{RANK_CLOCK_SHIFT, RANK_ORIGIN_SHIFT};
 
-use crate::directory::{lock_directory, lock_opening};
+use crate::directory::{exclude_commands, lock_directory, lock_opening};
 use crate::integrity::{check_write_ahead_log, open_connection, reserve_page_trailer};
 use crate::replacement::{DAMAGED_PREFIX, create_archive_directory, create_copy_file, replace_database};
 use crate::table_copy::TableCopy;
-use crate::{DATABASE_FILE_NAME, OpenError, SCHEMA_VERSION, list_roster_payloads, recovery, schema};
+use crate::{DATABASE_FILE_NAME, OpenError, SCHEMA_VERSION, schema};
 
 /// The tables that grow with the history. The first column of each is its row ID.
 const LARGE_TABLES: [&str; 3] = ["messages", "timeline", "decoded_bodies"];
@@ -41,187 +58,154 @@ pub struct Repair {
     data_directory: PathBuf,
     target: Connection,
     target_file: NamedTempFile,
-    /// Whether only [`LARGE_TABLES`] have been copied.
-    lacks_small_tables: bool,
-    report: RepairReport,
+    /// The statements that create the triggers of `target`, once it has a schema.
+    triggers: Option<String>,
+    /// The large tables that SQLite has read whole, and that agree with their indexes.
+    copied_tables: BTreeSet<&'static str>,
+    invalid_messages: LostIds,
+    bad_pages: PageSet,
+    command_lock: Option<File>,
 }
 
 impl Repair {
-    /// The server may be running, if it tracks its changes and its database has the current schema.
+    /// The server may be running, if it tracks its changes.
     pub fn begin(data_directory: &Path) -> Result<Self, OpenError> {
-        let path = data_directory.join(DATABASE_FILE_NAME);
-        let is_rolled_back = match check_write_ahead_log(&path) {
-            Err(OpenError::Damaged { .. }) => true,
-            result => result.map(|()| false)?,
-        };
-        let (source, version) = open_source(&path)?;
         let target_file = create_copy_file(data_directory)?;
         let target_path = target_file.path().to_owned();
         let convert_error = |cause| OpenError::from_sqlite(&target_path, cause);
-        let target = open_connection(target_file.path(), OpenFlags::SQLITE_OPEN_READ_WRITE).map_err(convert_error)?;
-        let report = RepairReport { is_rolled_back, ..RepairReport::default() };
-        let mut repair =
-            Self { data_directory: data_directory.to_owned(), target, target_file, lacks_small_tables: true, report };
-        repair.copy_history(&source, version).map_err(convert_error)?;
+        let target = open_connection(&target_path, OpenFlags::SQLITE_OPEN_READ_WRITE).map_err(convert_error)?;
+        reserve_page_trailer(&target).and_then(|()| target.execute_batch(COPY_SETTINGS)).map_err(convert_error)?;
+        let (triggers, copied_tables, invalid_messages, bad_pages, command_lock) = Default::default();
+        let data_directory = data_directory.to_owned();
+        let mut repair = Self {
+            data_directory,
+            target,
+            target_file,
+            triggers,
+            copied_tables,
+            invalid_messages,
+            bad_pages,
+            command_lock,
+        };
+        if let Some(source) = repair.open_source() {
+            repair.copy_large_tables(&source).map_err(convert_error)?;
+        }
         // The server is stopped during the last fsync, which should have little left to write.
         repair.target_file.as_file().sync_all().map_err(|cause| OpenError::from_io(&target_path, cause))?;
         Ok(repair)
     }
 
+    /// Lets the repair give up the result of [`find_bad_pages`]. Any other read error makes it fail.
+    pub fn set_bad_pages(&mut self, pages: PageSet) {
+        self.bad_pages = pages;
+    }
+
+    /// Waits until no command has the database open, and makes later ones wait for the repair. Their changes would otherwise go
+    /// to the damaged file. Calling this while the server still runs shortens its stop.
+    pub fn wait_for_commands(&mut self) -> Result<(), OpenError> {
+        if self.command_lock.is_none() {
+            self.command_lock = Some(exclude_commands(&self.data_directory)?);
+        }
+        Ok(())
+    }
+
     /// Installs the copy, and moves the damaged database to a subdirectory. `changes` are those since before
     /// [`Self::begin`]. The server must be stopped.
     pub fn finish(mut self, changes: ChangedRows) -> Result<RepairReport, OpenError> {
+        self.wait_for_commands()?;
         let data_directory = self.data_directory.clone();
         let _locks = (lock_opening(&data_directory)?, lock_directory(&data_directory)?);
-        let (source, _) = open_source(&data_directory.join(DATABASE_FILE_NAME))?;
-        let result = self.copy_remaining_rows(source, changes);
-        result.map_err(|cause| OpenError::from_sqlite(self.target_file.path(), cause))?;
+        let report = self.complete_copy(changes)?;
         drop(self.target);
         let archive_directory = create_archive_directory(&data_directory, DAMAGED_PREFIX)
             .and_then(|directory| {
-                fs::write(directory.join(REPORT_FILE_NAME), format!("{}\n", self.report)).map(|()| directory)
+                fs::write(directory.join(REPORT_FILE_NAME), format!("{report}\n")).map(|()| directory)
             })
             .map_err(|cause| OpenError::from_io(&data_directory, cause))?;
         replace_database(&data_directory, &archive_directory, self.target_file)?;
-        Ok(self.report)
+        Ok(report)
     }
 
-    fn copy_history(&mut self, source: &Connection, version: u32) -> Result<()> {
-        reserve_page_trailer(&self.target)?;
-        self.target.execute_batch(COPY_SETTINGS)?;
+    /// Returns one snapshot of the database, if SQLite can open it and it has the current schema.
+    fn open_source(&self) -> Option<Connection> {
+        let path = self.data_directory.join(DATABASE_FILE_NAME);
+        // SQLite would delete the write-ahead log of an empty file.
+        fs::metadata(&path).ok().filter(|metadata| metadata.len() > 0)?;
+        let connection = open_connection(&path, OpenFlags::SQLITE_OPEN_READ_ONLY).ok()?;
+        connection.execute_batch("BEGIN").ok()?;
+        (schema::check_version(&connection, &path).ok()? == SCHEMA_VERSION).then_some(connection)
+    }
+
+    /// The copied rows already include the effects of the triggers, so those are created last.
+    fn create_tables(&mut self, version: u32) -> Result<()> {
         schema::migrate_schema(&self.target, 0, version)?;
-        let [unreadable_messages, unreadable_positions, _] = self.run_without_triggers(|repair| {
-            let [messages, timeline, bodies] = LARGE_TABLES.map(|table| repair.copy_large_table(source, table));
-            if version < SCHEMA_VERSION {
-                repair.copy_small_tables(source)?;
-            }
-            Ok([messages?, timeline?, bodies?])
-        })?;
-        schema::apply_migrations(&self.target, version)?;
-        if !unreadable_positions.is_empty() {
-            rebuild_timeline(&self.target)?;
-        }
-        self.report.lost_message_count = lost_messages::record_losses(source, &self.target, &unreadable_messages)?;
-        Ok(())
-    }
-
-    fn copy_remaining_rows(&mut self, source: Connection, changes: ChangedRows) -> Result<()> {
-        self.run_without_triggers(|repair| {
-            for (table, row_id) in changes.into_rows() {
-                repair.target.execute(&format!("DELETE FROM {table} WHERE rowid = ?"), [row_id])?;
-                let mut copy = TableCopy::new(&source, &repair.target, table)?;
-                if !salvage_key_range(&mut copy, row_id..=row_id)?.is_empty() {
-                    repair.report.incomplete_tables.insert(table.to_owned());
-                    repair.report.lost_message_count = repair.report.lost_message_count.filter(|_| table != "messages");
-                }
-            }
-            if repair.lacks_small_tables { repair.copy_small_tables(&source) } else { Ok(()) }
-        })?;
-        // These are read from an index, so they outlive their messages.
-        recovery::keep_roster_updates(&self.target, list_roster_payloads(&source).unwrap_or_default())?;
-        // The protocol must not vouch for a message that is gone. Without its state, it starts as on an empty disk.
-        if self.report.incomplete_tables.contains("state") && !has_lost_only_log_states(&source) {
-            self.report.lost_message_count = None;
-        }
-        // A lost message is indexed again when it returns, under a new row ID.
-        self.target.execute_batch(
-            "DELETE FROM relations WHERE message NOT IN (SELECT id FROM messages);
-             DELETE FROM acknowledgements WHERE carrier NOT IN (SELECT id FROM messages)",
-        )?;
-        // It then also releases every message again, from which it derives these tables.
-        let is_incomplete = |table| self.report.incomplete_tables.contains(table);
-        if self.report.lost_message_count.is_none()
-            || ["directory", "relations", "acknowledgements"].into_iter().any(is_incomplete)
-        {
-            self.target.execute("DELETE FROM state", [])?;
-        }
-        recovery::secure_repaired_database(&self.target, &self.report)?;
-        self.target.execute_batch("COMMIT")
-    }
-
-    fn copy_large_table(&mut self, source: &Connection, table: &str) -> Result<KeyRanges> {
-        let find_number = |sql: &str| source.query_row(sql, [], |row| row.get::<_, i64>(0)).ok();
-        let counter = if table == "messages" { table } else { "timeline" };
-        let last_key = find_number(&format!("SELECT coalesce(max(rowid), 0) FROM {table} NOT INDEXED"))
-            .or_else(|| find_number(&format!("SELECT seq FROM sqlite_sequence WHERE name = '{counter}'")));
-        let mut copy = TableCopy::new(source, &self.target, table)?;
-        let unreadable = salvage_key_range(&mut copy, 0..=last_key.unwrap_or(u32::MAX.into()))?;
-        if !unreadable.is_empty() {
-            self.report.incomplete_tables.insert(table.to_owned());
-        }
-        Ok(unreadable)
-    }
-
-    fn copy_small_tables(&mut self, source: &Connection) -> Result<()> {
-        let sql = "SELECT name FROM pragma_table_list WHERE type = 'table' AND name NOT LIKE 'sqlite%'";
-        let tables: Vec<String> = self.target.prepare(sql)?.query_map([], |row| row.get(0))?.collect::<Result<_>>()?;
-        for table in
-            tables.into_iter().filter(|table| !LARGE_TABLES.contains(&table.as_str()) && table != DERIVED_TABLE)
-        {
-            if !salvage_table(source, &self.target, &table)? {
-                self.report.incomplete_tables.insert(table);
-            }
-        }
-        // A position must not be assigned again even if its row has expired.
-        let counters = source.prepare("SELECT name, seq FROM sqlite_sequence").and_then(|mut query| {
-            query.query_map([], |row| <(String, i64)>::try_from(row))?.collect::<Result<Vec<_>>>()
-        });
-        for (table, counter) in counters.unwrap_or_default() {
-            self.target.execute("DELETE FROM sqlite_sequence WHERE name = ?", [&table])?;
-            self.target.execute("INSERT INTO sqlite_sequence VALUES (?, ?)", (table, counter))?;
-        }
-        self.lacks_small_tables = false;
-        Ok(())
-    }
-
-    /// The copied rows already include the effects of the triggers.
-    fn run_without_triggers<T>(&mut self, copy_rows: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let sql = "SELECT group_concat('DROP TRIGGER ' || name, ';'), group_concat(sql, ';') FROM sqlite_schema WHERE type = 'trigger'";
         let (deletion, creation): (String, String) = self.target.query_row(sql, [], |row| row.try_into())?;
-        self.target.execute_batch(&deletion)?;
-        let value = copy_rows(self)?;
-        self.target.execute_batch(&creation).map(|()| value)
+        self.triggers = Some(creation);
+        self.target.execute_batch(&deletion)
     }
-}
 
-/// Returns one snapshot of the database and its schema version, or an empty database if its first page is unreadable.
-fn open_source(path: &Path) -> Result<(Connection, u32), OpenError> {
-    let convert_error = |cause| OpenError::from_sqlite(path, cause);
-    let open_snapshot = || {
-        // SQLite would delete the write-ahead log of an empty file.
-        if !path.exists() || fs::metadata(path).is_ok_and(|metadata| metadata.len() == 0) {
-            return Err(OpenError::from_damage(path, "the file is missing or empty"));
+    fn copy_large_tables(&mut self, source: &Connection) -> Result<()> {
+        self.create_tables(SCHEMA_VERSION)?;
+        for table in LARGE_TABLES {
+            let last_key = source.query_row(&format!("SELECT max(rowid) FROM {table}"), [], |row| row.get(0));
+            let mut copy = TableCopy::new(source, &self.target, table)?;
+            let is_complete = salvage_key_range(&mut copy, 0..=last_key.unwrap_or(u32::MAX.into()))?;
+            let check_table = || source.query_row(&format!("PRAGMA integrity_check({table})"), [], |row| row.get(0));
+            self.copied_tables.extend((is_complete && check_table() == Ok("ok".to_owned())).then_some(table));
         }
-        let connection = open_connection(path, OpenFlags::SQLITE_OPEN_READ_ONLY).map_err(convert_error)?;
-        // This accepts a truncated file and an incomplete schema.
-        connection.execute_batch("PRAGMA writable_schema = ON; BEGIN").map_err(convert_error)?;
-        schema::check_version(&connection, path).map(|version| (connection, version))
-    };
-    match open_snapshot() {
-        Err(OpenError::Damaged { .. }) => Ok((Connection::open_in_memory().map_err(convert_error)?, SCHEMA_VERSION)),
-        result => result,
+        self.invalid_messages = delete_invalid_messages(&self.target)?;
+        Ok(())
     }
-}
 
-/// Returns whether the readable keys on both sides of the damage in the table `state` are those of logs.
-fn has_lost_only_log_states(source: &Connection) -> bool {
-    ["ASC", "DESC"].into_iter().all(|order| {
-        let Ok(mut statement) = source.prepare(&format!("SELECT key, value FROM state ORDER BY key {order}")) else {
-            return false;
+    fn copy_changes(&mut self, changes: ChangedRows) -> Result<()> {
+        let source = self.open_source();
+        for (table, row_id) in changes.into_rows() {
+            self.target.execute(&format!("DELETE FROM {table} WHERE rowid = ?"), [row_id])?;
+            let copy_row =
+                |source| salvage_key_range(&mut TableCopy::new(source, &self.target, table)?, row_id..=row_id);
+            if !source.as_ref().map_or(Ok(false), copy_row)? {
+                self.copied_tables.remove(table);
+            }
+        }
+        Ok(())
+    }
+
+    fn complete_copy(&mut self, changes: ChangedRows) -> Result<RepairReport, OpenError> {
+        let (path, target_path) = (self.data_directory.join(DATABASE_FILE_NAME), self.target_file.path().to_owned());
+        let convert_error = |cause| OpenError::from_sqlite(&target_path, cause);
+        let is_rolled_back = match check_write_ahead_log(&path) {
+            Err(OpenError::Damaged { .. }) => true,
+            result => result.map(|()| false)?,
         };
-        let rows = statement.query_map([], |row| row.get::<_, Vec<u8>>(0));
-        rows.into_iter().flatten().map_while(Result::ok).last().is_some_and(|key| is_log_state_key(&key))
-    })
-}
-
-/// Gives each shown message its timeline row again, with the time at which it was sent.
-fn rebuild_timeline(connection: &Connection) -> Result<()> {
-    connection.execute_batch(&format!(
-        "INSERT INTO timeline (position, room, shown_at_ms, message, delivery, is_urgent, rank)
-         SELECT timeline_position, room, sent_minute * 60000, id, 0, is_urgent,
-             iif(room_clock > 0,
-                 room_clock << {RANK_CLOCK_SHIFT} | (log >> 32 << {RANK_ORIGIN_SHIFT}) | min(sequence, (1 << {RANK_ORIGIN_SHIFT}) - 1), 0)
-         FROM messages
-         WHERE timeline_position NOT NULL AND NOT EXISTS (SELECT 1 FROM timeline WHERE position = timeline_position)"
-    ))
+        let mut pages = Pages::open(&path, std::mem::take(&mut self.bad_pages))?;
+        let layout = Layout::read(&mut pages, &path)?;
+        let has_first_copy = self.triggers.is_some();
+        if has_first_copy { self.copy_changes(changes) } else { self.create_tables(layout.version) }
+            .map_err(convert_error)?;
+        if is_rolled_back {
+            self.copied_tables.clear();
+        }
+        let version = if has_first_copy { SCHEMA_VERSION } else { layout.version };
+        let count_messages =
+            |target: &Connection| target.query_row("SELECT count(*) FROM messages", [], |row| row.get::<_, i64>(0));
+        let verified_count = count_messages(&self.target).map_err(convert_error)?;
+        let mut salvage =
+            PageSalvage { pages: &mut pages, layout: &layout, target: &self.target, target_path: &target_path };
+        let incomplete_tables = salvage.copy_tables(|table| !self.copied_tables.contains(table), is_rolled_back)?;
+        let mut report = RepairReport { incomplete_tables, is_rolled_back, ..RepairReport::default() };
+        let mut losses = find_losses(&mut salvage, &report)?;
+        let mut reconcile_copy = || {
+            self.target.execute_batch(self.triggers.as_deref().unwrap_or_default())?;
+            schema::apply_migrations(&self.target, version)?;
+            losses.messages.append(&mut self.invalid_messages);
+            if count_messages(&self.target)? > verified_count {
+                losses.messages.append(&mut delete_invalid_messages(&self.target)?);
+            }
+            reconcile_tables(&self.target, &losses, &mut report)?;
+            self.target.execute_batch("COMMIT")
+        };
+        reconcile_copy().map_err(convert_error)?;
+        Ok(report)
+    }
 }

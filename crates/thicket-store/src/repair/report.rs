@@ -10,12 +10,19 @@ pub(super) const REPORT_FILE_NAME: &str = "report.txt";
 
 #[derive(Debug, Default)]
 pub struct RepairReport {
-    /// The tables of which some rows could not be read.
+    /// The tables of which a page could not be read, or that disagree with an index.
     pub incomplete_tables: BTreeSet<String>,
-    /// `None` if the lost messages or the protocol's state are unknown, so that all messages are fetched again.
+    /// `None` if the lost messages are unknown, so that all messages are fetched again.
     pub lost_message_count: Option<usize>,
     /// Whether the last transactions were lost with the write-ahead log.
     pub is_rolled_back: bool,
+}
+
+impl RepairReport {
+    /// A checkpoint may have copied part of the transactions that were lost with the log, so any table can then be outdated.
+    pub(crate) fn has_lost_rows(&self, table: &str) -> bool {
+        self.is_rolled_back || self.incomplete_tables.contains(table)
+    }
 }
 
 impl fmt::Display for RepairReport {
@@ -30,7 +37,10 @@ impl fmt::Display for RepairReport {
             None => write!(formatter, "; all messages are fetched again")?,
         }
         if self.is_rolled_back {
-            write!(formatter, "; the last transactions were lost, so every token is revoked")?;
+            write!(
+                formatter,
+                "; the last transactions were lost, so every token is revoked and every password is locked"
+            )?;
         }
         Ok(())
     }

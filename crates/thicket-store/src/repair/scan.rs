@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 
 use rusqlite::{Connection, Result};
 
-use crate::error::create_damage_error;
-use crate::integrity::is_page_readable;
+use crate::integrity::{check_integrity, read_file_page};
 
 /// Verifies the pages of the database file, a few at a time.
 pub struct PageScan {
@@ -34,16 +33,14 @@ impl PageScan {
         for _ in 0..limit.min(self.remaining_count) {
             let page = self.next_page % page_count.max(1);
             (self.next_page, self.remaining_count) = (page + 1, self.remaining_count - 1);
-            if !self.unused_pages.contains(&page) && !is_page_readable(connection, page)? {
+            if !self.unused_pages.contains(&page) && read_file_page(connection, page)?.is_none() {
                 suspect_pages.push(page);
             }
         }
-        if !suspect_pages.is_empty() {
-            // The write-ahead log may supersede the page, or a checkpoint may have been writing it.
-            let report: String = connection.query_row("PRAGMA quick_check(1)", [], |row| row.get(0))?;
-            if report != "ok" {
-                return Err(create_damage_error(report));
-            }
+        // The write-ahead log may supersede a suspect page, or a checkpoint may have been writing it. Only a comparison of
+        // the tables with their indexes finds an intact page that is outdated or belongs at another offset.
+        if !suspect_pages.is_empty() || self.remaining_count == 0 {
+            check_integrity(connection, self.remaining_count == 0)?;
             self.unused_pages.extend(suspect_pages);
         }
         Ok(self.remaining_count == 0)

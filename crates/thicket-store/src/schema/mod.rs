@@ -33,6 +33,7 @@ const MIGRATIONS: [&[&str]; 3] = [
         // One script for each subject.
         include_str!("version_4/clients.sql"),
         include_str!("version_4/recovery.sql"),
+        include_str!("version_4/repair.sql"),
     ],
 ];
 

@@ -24,7 +24,9 @@ fn database_and_backup_of_other_server_are_refused() {
         ] {
             assert!(matches!(error, Some(OpenError::ForeignDatabase { .. })), "{identity}: {error:?}");
         }
-        assert!(target.path().read_dir().unwrap().all(|entry| entry.unwrap().file_name() == "opening.lock"));
+        assert!(
+            target.path().read_dir().unwrap().all(|entry| entry.unwrap().path().extension() == Some("lock".as_ref()))
+        );
     }
     restore_backup(&backup_path, target.path(), &create_identity(), UnsentPolicy::Protect).unwrap();
 }

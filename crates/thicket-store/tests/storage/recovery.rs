@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use thicket_store::client::accounts::{self, find_token, find_user};
 use thicket_store::client::messages::{SentMessage, find_by_key, insert_sent_message};
 use thicket_store::client::rooms::{list_user_rooms, set_member};
-use thicket_store::recovery::{finish_recovery, handle_rollback};
+use thicket_store::recovery::finish_recovery;
 use thicket_store::{DATABASE_FILE_NAME, RestoreSummary, create_backup, list_roster_payloads, restore_backup};
 
 use super::*;
@@ -29,6 +29,11 @@ impl Fixture {
         finish_recovery(&connection).unwrap();
         create_backup(&data_directory, &backup_path).unwrap();
         Self { directory, data_directory, backup_path }
+    }
+
+    fn reveal_rollback(&self) {
+        let mut storage = SqliteStorage::open(&self.data_directory).unwrap();
+        storage.record_rollback(LOG).and_then(|_| storage.commit()).unwrap();
     }
 
     fn restore(&self, backup_path: &Path) -> (RestoreSummary, Connection) {
@@ -65,6 +70,7 @@ fn restore_keeps_later_revocations_accounts_keys_and_roster_updates() {
     let mut storage = SqliteStorage::open(&fixture.data_directory).unwrap();
     let update = Message { kind: MessageKind::Roster, ..Message::clone(&create_message(9)) };
     storage.insert_message(&Arc::new(update.clone())).unwrap();
+    storage.put_archived_log(LOG, b"state").unwrap();
     storage.commit().unwrap();
     let connection = open_writer(&fixture.data_directory);
     accounts::set_disabled(&connection, "omar", true).unwrap();
@@ -77,7 +83,7 @@ fn restore_keeps_later_revocations_accounts_keys_and_roster_updates() {
 
     let (summary, connection) = fixture.restore(&fixture.backup_path);
     assert!(summary.has_current_accounts);
-    assert_eq!(handle_rollback(&connection).unwrap(), None);
+    fixture.reveal_rollback();
     assert_eq!(["amina", "omar", "lena"].map(|name| has_token(&connection, name)), [true, false, true]);
     assert!(find_user(&connection, "omar").unwrap().unwrap().is_disabled);
     assert_eq!(list_user_rooms(&connection, "amina").unwrap(), []);
@@ -120,8 +126,8 @@ fn restore_does_not_carry_over_accounts_that_are_older_than_backup() {
 fn unexpected_rollback_revokes_every_token() {
     let fixture = Fixture::new();
     let connection = open_writer(&fixture.data_directory);
-    assert_eq!(handle_rollback(&connection).unwrap(), Some(2));
-    assert!(!has_token(&connection, "amina"));
+    fixture.reveal_rollback();
+    assert!(!has_token(&connection, "amina") && !has_token(&connection, "omar"));
 }
 
 #[test]

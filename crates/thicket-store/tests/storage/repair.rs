@@ -125,21 +125,21 @@ fn database_of_first_release_is_repaired_and_upgraded() {
 }
 
 #[test]
-fn rest_of_protocol_state_is_kept_only_if_damage_is_among_logs() {
-    for (damaged_value, keeps_state) in [("state 128", true), ("state 000", false)] {
+fn rest_of_protocol_state_is_kept() {
+    for damaged_value in ["state 128", "state 000"] {
         let (directory, mut storage) = create_storage();
         for index in 0..=255 {
-            // The variant of the key, the origin as a varint, and the incarnation.
-            let key = [2, index / 128, index % 128];
-            assert!(thicket_core::is_log_state_key(&key));
-            storage.put_state(&key, format!("state {index:03}").repeat(10).as_bytes()).unwrap();
+            storage
+                .put_state(&[2, index / 128, index % 128], format!("state {index:03}").repeat(10).as_bytes())
+                .unwrap();
         }
         storage.commit().unwrap();
         storage.close().unwrap();
         zero_pages(directory.path(), &[damaged_value.to_owned()]);
         Repair::begin(directory.path()).unwrap().finish(Default::default()).unwrap();
-        let key_count = open_verified_storage(directory.path()).load_state().unwrap().len();
-        assert!(if keeps_state { (200..256).contains(&key_count) } else { key_count == 0 }, "key_count={key_count}");
+        let state = open_verified_storage(directory.path()).load_state().unwrap();
+        assert!((200..256).contains(&state.len()), "key_count={}", state.len());
+        assert!(state.iter().any(|(key, _)| *key == thicket_core::StateRepair::get_key()));
     }
 }
 
