@@ -3,7 +3,7 @@
 use super::medium::Medium;
 use super::neighbors::Neighbors;
 use super::schedule::{Layout, Schedule, round_up_to_unit};
-use super::slot_order::{choose_order, list_slot_owners};
+use super::slot_order::choose_order;
 use super::tuning::*;
 use crate::time::Instant;
 
@@ -64,10 +64,7 @@ impl Planner {
         }
         // Two coordinators that are hidden from each other must not collide in every cycle.
         let burst_s = burst_s + round_up_to_unit(if is_idle { (neighbors.own % 8) as f64 / 8.0 } else { 0.0 });
-        let mut layout = Layout { burst_s, classes, order: self.order, hidden_stations, overlaps: 0 };
-        if medium.config.has_carrier_sense && !is_idle && self.cycle_count > OVERLAP_START_CYCLES {
-            layout.overlaps = choose_overlaps(neighbors, &layout);
-        }
+        let layout = Layout { burst_s, classes, order: self.order, hidden_stations, overlaps: 0 };
         Schedule::new(medium, neighbors.own, start_s, layout, is_idle)
     }
 
@@ -78,14 +75,6 @@ impl Planner {
             self.heard_stations = heard_stations;
         }
     }
-}
-
-/// Few slots are filled. One may start early if its station hears the previous one, since the modem then waits.
-fn choose_overlaps(neighbors: &Neighbors, layout: &Layout) -> u32 {
-    let heard_stations = neighbors.list_reported_stations();
-    let order = list_slot_owners(layout.classes.len(), neighbors.own, layout.order, layout.hidden_stations);
-    let may_overlap = |pair: &&[usize]| layout.classes[pair[0]] == 0 && heard_stations[pair[1]] >> pair[0] & 1 == 1;
-    order.windows(2).filter(may_overlap).fold(0, |overlaps, pair| overlaps | 1 << pair[1])
 }
 
 /// The first slot starts only when its station can have received the plan. A burst without data is as long as a slot, since the

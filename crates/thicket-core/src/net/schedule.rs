@@ -21,6 +21,7 @@ pub struct Layout {
     pub classes: Vec<u8>,
     pub order: u8,
     pub hidden_stations: u32,
+    /// The bit set of the slots that start early. Stations can then collide in every cycle, so only an older coordinator sets any.
     pub overlaps: u32,
 }
 

@@ -1,6 +1,7 @@
 //! The order of the slots in a cycle.
 //!
-//! A slot can start early only if its station hears the previous one, so the coordinator looks for an order in which all do.
+//! Carrier sense protects a turn that overruns its slot only if the next station hears it, so the coordinator looks for an order in
+//! which each station hears the previous one.
 //! A plan names the order by the seed of a permutation, which is shorter than a list.
 
 use super::stream::mix_bits;

@@ -83,8 +83,6 @@ pub const FAILED_JOIN_PENALTY_S: f64 = 900.0;
 /// of slots grows to the time below.
 pub const OVERLAP_SHARE: f64 = 0.55;
 pub const OVERLAP_LIMIT_S: f64 = 550.0;
-/// No slot starts early in this many first cycles of a term, in which all stations transmit.
-pub const OVERLAP_START_CYCLES: u32 = 5;
 /// A parent drops a child that has missed this many of its reports or heartbeats. Joining again costs minutes.
 pub const CHILD_TIMEOUT_COUNT: f64 = 8.0;
 /// On a slow net the longest burst has this many frames.
