@@ -48,6 +48,8 @@ pub struct Election {
     followed_since: Instant,
     /// Each false alarm, in which this station was an orphan or left a term although its coordinator worked, adds to the deficit.
     false_alarms: TokenBucket,
+    /// Set while this station coordinates a term that it started without knowing of another, and that nobody has followed yet.
+    pub is_unconfirmed: bool,
 }
 
 impl Election {
@@ -63,6 +65,7 @@ impl Election {
             activity_at: now,
             followed_since: now,
             false_alarms: TokenBucket::default(),
+            is_unconfirmed: false,
         }
     }
 
@@ -201,8 +204,13 @@ impl Election {
             _ if term.coordinator == self.own => false,
             (None, _) => true,
             (Some(current), source) if is_new_term => {
+                // The grants of a station that is not heard on a busy net would never arrive, whatever its rank.
+                let inactive_stations = plan.hidden_stations | 1 << term.coordinator | 1 << self.own;
+                let has_followers = hop_count > 0 || (inactive_stations.count_ones() as usize) < medium.count_stations();
+                let is_better =
+                    (term.get_rank(), is_newer) > (current.get_rank(), false) || self.is_unconfirmed && has_followers;
                 // Relays repeat a dead coordinator's plan for a while, so only one that is newer than this term counts.
-                (term.get_rank(), is_newer) > (current.get_rank(), false) && planned_at >= self.followed_since
+                is_better && planned_at >= self.followed_since
                     || is_fresher && self.is_orphan(now, medium)
                     // The station that gave this one its plans has left their term.
                     || is_newer && source.is_some_and(|source| [source.station, current.coordinator].contains(&frame.sender))
@@ -233,7 +241,7 @@ impl Election {
         self.source =
             Some(Source { station: frame.sender, hop_count, planned_at, heard_at: now, orphaned_at: Instant::NEVER });
         if is_new_term {
-            (self.term, self.followed_since) = (Some(term), now);
+            (self.term, self.followed_since, self.is_unconfirmed) = (Some(term), now, false);
         }
         true
     }
@@ -340,7 +348,7 @@ impl Election {
     /// The caller then sets the first schedule.
     pub fn start_term(&mut self, now: Instant, term: Term) {
         self.clock.become_reference();
-        self.followed_since = now;
+        (self.followed_since, self.is_unconfirmed) = (now, self.term.is_none());
         (self.term, self.source, self.schedule) = (Some(term), None, None);
     }
 }

@@ -3,12 +3,17 @@
 use rand::{Rng, RngExt};
 
 use super::medium::Medium;
+use crate::config::MAX_NET_STATIONS;
 use crate::time::Instant;
 
 /// A station that follows a coordinator takes fewer unreadable datagrams than this for noise.
 const NOISE_COUNT: u32 = 4;
 const MAX_REQUEST_DELAY_S: f64 = 30.0;
 const MAX_REQUEST_DOUBLINGS: u32 = 5;
+/// A station that shows this often that it lacks the plans, although each time it was sent them, probably cannot hear this one.
+const MAX_PROMPT_INVITATIONS: u32 = 6;
+/// Each further invitation to it waits one more beacon interval, up to this many.
+const MAX_INVITATION_INTERVAL_BEACONS: u32 = 8;
 
 pub struct Grants {
     /// The bit set of the stations that the next turn sends a grant to.
@@ -22,6 +27,11 @@ pub struct Grants {
     unreadable_count: u32,
     request_count: u32,
     pub request_at: Instant,
+    /// For each station, how often in a row it was invited, and when last.
+    invitations: [(u32, Instant); MAX_NET_STATIONS],
+    /// When the last round of offers to silent stations was, or the net last idle, and the station with which the next one starts.
+    pub offered_at: Instant,
+    next_offered_station: u32,
 }
 
 impl Grants {
@@ -35,6 +45,9 @@ impl Grants {
             unreadable_count: 0,
             request_count: 0,
             request_at,
+            invitations: Default::default(),
+            offered_at: Instant::default(),
+            next_offered_station: 0,
         }
     }
 
@@ -44,6 +57,33 @@ impl Grants {
         self.requesting_stations ^= 1 << station;
         self.owed_stations |= u32::from(is_answered) << station;
         is_answered
+    }
+
+    /// Returns whether to send the key and the plan to `station`, which has shown that it lacks one of them.
+    pub fn try_invite(&mut self, now: Instant, medium: &Medium, station: usize) -> bool {
+        let (count, invited_at) = &mut self.invitations[station];
+        let beacon_count = count.saturating_sub(MAX_PROMPT_INVITATIONS).min(MAX_INVITATION_INTERVAL_BEACONS);
+        let is_due = now.get_seconds_since(*invited_at) >= f64::from(beacon_count) * medium.get_beacon_interval_s();
+        // Several frames of one turn get one answer.
+        if is_due && (self.owed_stations | self.granted_stations) >> station & 1 == 0 {
+            (*count, *invited_at) = (count.saturating_add(1), now);
+        }
+        is_due
+    }
+
+    /// Records that `station` receives the plans of the current term.
+    pub fn record_follower(&mut self, station: usize) {
+        self.invitations[station].0 = 0;
+    }
+
+    /// Owes a grant to at most `limit` of the bit set `stations`. Successive calls take them in turn.
+    pub fn offer_key(&mut self, mut stations: u32, limit: usize) {
+        for _ in 0..limit.min(stations.count_ones() as usize) {
+            let first = self.next_offered_station;
+            let station = (first + stations.rotate_right(first).trailing_zeros()) % u32::BITS;
+            (stations, self.next_offered_station) = (stations & !(1 << station), station + 1);
+            self.owed_stations |= 1 << station;
+        }
     }
 
     /// Records that `station` has the key of the current term.

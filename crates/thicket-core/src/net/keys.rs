@@ -167,6 +167,10 @@ impl KeyRing {
         self.retired_stations >> station & 1 == 1
     }
 
+    pub fn get_retired_stations(&self) -> u32 {
+        self.retired_stations
+    }
+
     /// The stations that follow `known_term` do not answer the request.
     pub fn build_key_request(&self, station: usize, known_term: Option<Term>) -> Vec<u8> {
         [&self.key_requests[station][..], &known_term.map_or([0; FINGERPRINT_BYTES], Term::compute_fingerprint)]

@@ -90,6 +90,11 @@ impl Medium {
         self.base_slot_symbols + (0..class).fold(0, |extra, _| extra + extra / 2 + 6)
     }
 
+    /// Returns the length of the datagram that fills a slot without demand. It holds at least one grant.
+    pub fn count_base_slot_bytes(&self) -> usize {
+        (TYPICAL_HEADER_BYTES + self.base_slot_symbols * SYMBOL_BITS / 8).max(GRANT_BYTES)
+    }
+
     pub fn find_demand_class(&self, symbol_count: usize) -> u8 {
         (0..MAX_DEMAND_CLASS).find(|&class| self.count_slot_symbols(class) >= symbol_count).unwrap_or(MAX_DEMAND_CLASS)
     }

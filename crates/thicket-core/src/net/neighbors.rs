@@ -164,6 +164,25 @@ impl Neighbors {
         self.list_present(now, medium).filter(is_direct).fold(all, |stations, (station, _)| stations & !(1 << station))
     }
 
+    /// Returns the bit set of the stations that this one has not heard `since` then, except those that only others hear.
+    pub fn find_silent_stations(&self, now: Instant, medium: &Medium, since: Instant) -> u32 {
+        let (mut active_stations, mut reported_stations) = (0, 0);
+        for (station, neighbor) in self.list_present(now, medium) {
+            active_stations |= u32::from(neighbor.heard_at >= since) << station;
+            reported_stations |= neighbor.report.as_ref().map_or(0, |report| report.heard_stations);
+        }
+        self.get_other_stations() & !active_stations & (self.get_heard_stations(now, medium) | !reported_stations)
+    }
+
+    /// Returns whether a station takes its plans from this one, or is its child and takes them from another relay. This one
+    /// may be the shorter way.
+    pub fn needs_plans(&self, now: Instant, medium: &Medium) -> bool {
+        self.list_present(now, medium).any(|(_, neighbor)| {
+            let source = neighbor.report.as_ref().and_then(|report| report.source);
+            source.is_some_and(|source| source == self.own || neighbor.parent == Some(self.own))
+        })
+    }
+
     /// Returns those of `hidden_stations` that this one hears, and that no other station hears that hears more.
     pub fn choose_followers(&self, now: Instant, medium: &Medium, hidden_stations: u32) -> u32 {
         let heard_stations = self.get_heard_stations(now, medium);

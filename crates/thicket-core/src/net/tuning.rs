@@ -44,6 +44,10 @@ pub const CLOCK_TRAINING_S: f64 = 6.0;
 /// Until it hears a station, it also ends each of those bursts with a random pause of up to this many frames.
 pub const CONTENTION_FRAMES: f64 = 4.0;
 
+/// A busy net has no gap for a key request, so silent stations are offered the key once in this time and this many cycles.
+pub const KEY_OFFER_INTERVAL_S: f64 = 90.0;
+pub const KEY_OFFER_INTERVAL_CYCLES: f64 = 2.0;
+
 /// A station stops waiting for plans after this many of their expected intervals, and at least this time.
 pub const ORPHAN_INTERVAL_COUNT: f64 = 2.2;
 pub const MIN_ORPHAN_TIMEOUT_S: f64 = 20.0;

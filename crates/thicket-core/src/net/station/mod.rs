@@ -2,6 +2,7 @@
 
 mod coordinating;
 mod framing;
+mod inviting;
 mod receiving;
 mod reporting;
 mod sending;

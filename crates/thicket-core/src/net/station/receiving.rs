@@ -3,6 +3,7 @@
 use rand::{Rng, RngExt};
 
 use super::NetStation;
+use super::inviting::OWED_PLAN_COUNT;
 use crate::message::Payload;
 use crate::net::NetEvent;
 use crate::net::keys::{Opened, Term};
@@ -11,9 +12,6 @@ use crate::net::outbound::Outbound;
 use crate::time::Instant;
 use crate::wire::bits::BitReader;
 use crate::wire::net_frame::{NetFrame, Path};
-
-/// A station that needs plans from this one gets them in this many turns, until it names this one as its source.
-const OWED_PLAN_COUNT: u8 = 3;
 
 impl NetStation {
     /// Returns whether `datagram` was another station's authentic frame. `own_path` is the path that this server advertises.
@@ -29,12 +27,7 @@ impl NetStation {
         let (term, plaintext) = match self.keys.open_datagram(datagram, self.election.term) {
             Opened::Frame(term, plaintext) => (term, Payload::from(plaintext)),
             Opened::KeyRequest(station) => {
-                let is_hidden =
-                    self.election.get_hidden_stations() >> station & 1 == 1 && !self.election.is_term_new(now);
-                let is_responsible = self.election.is_coordinator() || is_hidden && self.election.is_successor();
-                if has_plans && station != self.neighbors.own && self.grants.handle_request(station, is_responsible) {
-                    self.owed_plan_count = OWED_PLAN_COUNT;
-                }
+                self.handle_key_request(now, station);
                 return false;
             }
             Opened::RedundantKeyRequest => return false,
@@ -91,11 +84,15 @@ impl NetStation {
             let hidden_stations = self.election.get_hidden_stations();
             self.grants.owed_stations =
                 self.neighbors.choose_followers(now, &self.medium, hidden_stations) & !(1 << frame.sender);
-            self.owed_plan_count = if self.grants.owed_stations == 0 { 0 } else { OWED_PLAN_COUNT };
+            // A station that has just started does not know which stations took their plans from it.
+            let may_have_followers = previous_term.is_none() && hidden_stations & self.neighbors.get_other_stations() != 0;
+            self.owed_plan_count = OWED_PLAN_COUNT * u8::from(self.grants.owed_stations != 0 || may_have_followers);
+            self.grants.offered_at = now;
             self.announced = None;
         } else if has_plans
             && (is_inferior
                 || needs_plan && !self.election.is_term_new(now) && !self.election.is_orphan(now, &self.medium))
+            && self.grants.try_invite(now, &self.medium, frame.sender)
         {
             // A grant can fill a short slot, so repeating it in every turn would leave no room for the plan.
             self.grants.owed_stations |= (1 << frame.sender) & !self.grants.granted_stations;
@@ -103,6 +100,10 @@ impl NetStation {
         }
         if self.election.term == Some(term) {
             self.grants.record_key_holder(frame.sender);
+            self.election.is_unconfirmed = false;
+            if !is_orphan {
+                self.grants.record_follower(frame.sender);
+            }
         }
     }
 

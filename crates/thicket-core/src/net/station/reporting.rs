@@ -39,7 +39,7 @@ impl NetStation {
         let (live_count, catch_up_count) = self.estimate_demand(now, source, SLOT_HORIZON_CYCLES * cycle_s);
         let catch_up_count = catch_up_count.min(medium.estimate_symbol_count(MAX_CATCH_UP_S));
         let is_active = live_count + catch_up_count > 0 || self.children.has_new_replies();
-        let plan_count = RELAYED_PLAN_SYMBOLS * usize::from(self.neighbors.has_followers(now, medium));
+        let plan_count = RELAYED_PLAN_SYMBOLS * usize::from(self.neighbors.needs_plans(now, medium));
         let header_count = (2 * self.children.list_children().count() + plan_count) * usize::from(is_active);
         let symbol_count =
             (live_count + catch_up_count + header_count + self.count_grant_symbols()).saturating_sub(sent_count);
@@ -62,7 +62,7 @@ impl NetStation {
 
     /// Returns whether this station sends plans, and whether one is due.
     pub(super) fn check_plan(&self, now: Instant) -> (bool, bool) {
-        let is_source = self.election.is_coordinator() || self.neighbors.has_followers(now, &self.medium);
+        let is_source = self.election.is_coordinator() || self.neighbors.needs_plans(now, &self.medium);
         let has_plan = (is_source || self.owed_plan_count > 0) && !self.election.is_orphan(now, &self.medium);
         let has_plan = has_plan
             && (self.turn_frame_count < 2

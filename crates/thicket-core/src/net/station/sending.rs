@@ -71,7 +71,7 @@ impl NetStation {
         let (turn, term) = turn.zip(self.election.term)?;
         // Clock corrections move a cycle's start only by whole units, and two turns are further apart.
         if (turn.cycle_start_s - self.turn_cycle_start_s).abs() > 0.1 {
-            self.start_turn(turn, source);
+            self.start_turn(now, turn, source);
         }
         let remaining_s = (turn.end_s - self.election.clock.get_time_s(self.transmitter.get_frame_start(now)))
             .min(self.get_max_frame_s(now));
@@ -104,7 +104,10 @@ impl NetStation {
         old_turn_s - medium.preamble_s
     }
 
-    fn start_turn(&mut self, turn: Turn, source: &dyn StreamSource) {
+    fn start_turn(&mut self, now: Instant, turn: Turn, source: &dyn StreamSource) {
+        if !self.election.is_coordinator() {
+            self.offer_key(now, self.estimate_demand(now, source, 0.0) != (0, 0));
+        }
         (self.turn_cycle_start_s, self.turn_frame_count) = (turn.cycle_start_s, 0);
         let capacity = self.medium.estimate_symbol_count(turn.end_s - turn.start_s - self.medium.preamble_s);
         let outbound = self.parent.iter_mut().map(|session| &mut session.outbound).chain(&mut self.children.outbound);

@@ -1,0 +1,49 @@
+//! Brings the key and the plans to the stations that lack them.
+
+use super::NetStation;
+use crate::net::keys::GRANT_BYTES;
+use crate::net::tuning::*;
+use crate::time::Instant;
+
+/// A station that needs plans from this one gets them in this many turns, until it names this one as its source.
+pub(super) const OWED_PLAN_COUNT: u8 = 3;
+
+impl NetStation {
+    pub(super) fn handle_key_request(&mut self, now: Instant, station: usize) {
+        let is_hidden = self.election.get_hidden_stations() >> station & 1 == 1 && !self.election.is_term_new(now);
+        let is_near = self.election.is_successor() || self.neighbors.get(station).is_some();
+        let is_responsible = self.election.is_coordinator() || is_hidden && is_near;
+        if self.election.has_plans(now, &self.medium)
+            && station != self.neighbors.own
+            && !self.keys.is_retired(station)
+            && self.grants.try_invite(now, &self.medium, station)
+            && self.grants.handle_request(station, is_responsible)
+        {
+            self.owed_plan_count = OWED_PLAN_COUNT;
+        }
+    }
+
+    /// A station without the key or the plans does not know its slot, and on a busy net it is heard at no other time. Those that
+    /// could hear it therefore send both unasked. `has_data` postpones that by up to one interval.
+    pub(super) fn offer_key(&mut self, now: Instant, has_data: bool) {
+        let is_busy = self.election.schedule.as_ref().is_some_and(|schedule| !schedule.is_repeating);
+        if !is_busy || !self.election.has_plans(now, &self.medium) {
+            self.grants.offered_at = now;
+            return;
+        }
+        let interval_s = KEY_OFFER_INTERVAL_S + KEY_OFFER_INTERVAL_CYCLES * self.election.get_cycle_s();
+        let is_spending = has_data || self.medium.config.budget.is_some();
+        if now.get_seconds_since(self.grants.offered_at) < interval_s * if is_spending { 2.0 } else { 1.0 } {
+            return;
+        }
+        let since = std::mem::replace(&mut self.grants.offered_at, now);
+        let candidates = if self.election.is_coordinator() { u32::MAX } else { self.election.get_hidden_stations() };
+        let silent = candidates & self.neighbors.find_silent_stations(now, &self.medium, since);
+        let stations = silent & !self.keys.get_retired_stations();
+        // A station that has just been heard has probably restarted, whereas the others may be off for good.
+        let recent = stations & self.neighbors.get_heard_stations(now, &self.medium);
+        let limit = self.medium.count_base_slot_bytes() / GRANT_BYTES;
+        self.grants.offer_key(if recent == 0 { stations } else { recent }, limit);
+        self.owed_plan_count = self.owed_plan_count.max(2 * u8::from(stations != 0));
+    }
+}
