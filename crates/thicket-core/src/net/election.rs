@@ -283,11 +283,12 @@ impl Election {
             return self.followed_since.add_seconds(stagger_s * (1.0 + 3.0 * position));
         }
         let successor = self.schedule.as_ref().and_then(|schedule| schedule.successor);
-        let own_turn =
-            successor.filter(|successor| successor.station == self.own && self.capacity_class >= term.capacity_class);
-        if own_turn.is_some_and(|successor| successor.is_due) {
+        let successor = successor.filter(|successor| successor.station == self.own);
+        let is_weaker = self.capacity_class + PREEMPTION_CLASS_COUNT <= term.capacity_class;
+        if successor.is_some_and(|successor| successor.is_due) && !is_weaker && now < orphaned_at {
             return now;
         }
+        let own_turn = successor.filter(|_| self.capacity_class >= term.capacity_class);
         // Only the other stations can tell a dead coordinator from a fade between it and this station.
         // A relay and its followers become orphans together, so they do not confirm each other.
         let recent = neighbors
@@ -296,7 +297,6 @@ impl Election {
         let reports = recent.filter_map(|(_, neighbor)| neighbor.report.as_ref());
         let reports = Vec::from_iter(reports.filter(|report| report.source.is_none()));
         let is_confirmed = !reports.is_empty() && reports.iter().all(|report| report.is_orphan);
-        let is_weaker = self.capacity_class + PREEMPTION_CLASS_COUNT <= term.capacity_class;
         // Two stations that both lose many plans would often confirm each other.
         let memory_s = FALSE_ALARM_MEMORY_BEACONS * beacon_s;
         let repeated_alarm_count = (self.false_alarms.get_deficit_s(orphaned_at) / memory_s - 1.0).max(0.0);
@@ -339,10 +339,12 @@ impl Election {
         (is_due || self.capacity_class == 0).then_some(Successor { station, is_due })
     }
 
-    /// Returns the capacity class and the priority of a term that starts now.
+    /// Returns the capacity class and the priority of a term that starts now. It outranks a working one that it replaces.
     pub fn get_claim_rank(&self, now: Instant, medium: &Medium) -> (u8, u8) {
         let replaced = self.term.filter(|_| !self.is_orphan(now, medium));
-        (self.capacity_class, replaced.map_or(0, |term| term.priority.saturating_add(1)))
+        replaced.map_or((self.capacity_class, 0), |term| {
+            (self.capacity_class.max(term.capacity_class), term.priority.saturating_add(1))
+        })
     }
 
     /// The caller then sets the first schedule.

@@ -1,5 +1,10 @@
 //! Servers that share radio frequencies.
 
+mod access;
+mod fixtures;
+mod replication;
+mod status;
+
 use thicket_core::{NetStatus, Receipts, RoomId, ServerId, TimelineEntry};
 use thicket_sim::fuzz::FuzzMode;
 use thicket_sim::scenario::{Fade, FaultKind, Net, NodeFault, Priority, Scenario};

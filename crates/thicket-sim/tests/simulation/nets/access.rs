@@ -1,0 +1,91 @@
+//! A station that can be heard gets its turn within minutes, whatever the other stations transmit.
+
+use thicket_sim::scenario::{FaultKind, Link, NodeFault, Priority};
+use thicket_sim::simulator::Simulator;
+
+use super::fixtures::*;
+use crate::support::*;
+
+#[test]
+fn stations_that_are_hidden_from_each_other_answer_roll_call() {
+    let modem = Link { bps: 700, latency_ms: 500, jitter: 0.4, preamble_ms: 1000, ..build_direwolf_300() };
+    let modem = Link { frame_overhead_bytes: 6, mtu_bytes: 200, ..modem };
+    for hidden_pair in [(2, 3), (2, 4), (3, 4)] {
+        let mut scenario = build_office_net(&modem, 4, &[hidden_pair]);
+        add_messages(&mut scenario, START_S..START_S + 3000.0, 2.4, (OFFICE, ALL_NODES_ROOM), Priority::Normal);
+        for (round, node) in (0..6).flat_map(|round| (2..5).map(move |node| (round, node))) {
+            let start_s = START_S + 120.0 + 451.0 * f64::from(round);
+            add_messages(&mut scenario, start_s..start_s + 0.045, 0.01, (node, ALL_NODES_ROOM), Priority::Urgent);
+        }
+        let (_, events) = run_scenario(&scenario);
+        assert_at_most(find_max_delay_s(&scenario, &events, OFFICE, Priority::Urgent), 60.0);
+    }
+}
+
+#[test]
+fn hidden_station_joins_busy_net_after_any_downtime() {
+    for downtime_s in [1.0, 600.0, 2400.0] {
+        let mut scenario = build_office_net(&build_mercury(262, 126), 4, &[(1, 4), (3, 4)]);
+        scenario.rooms[EVEN_NODES_ROOM].nodes = vec![0, 1, 2, 3];
+        let started_s = START_S + 800.0 + downtime_s;
+        let end_s = started_s + 1800.0;
+        add_messages(&mut scenario, START_S + 600.0..end_s, 1.6, (OFFICE, EVEN_NODES_ROOM), Priority::Normal);
+        add_messages(&mut scenario, started_s..end_s, 60.0, (OFFICE, ALL_NODES_ROOM), Priority::Urgent);
+        scenario.add_node_fault(START_S + 800.0, Some(downtime_s), 4, NodeFault::Kill);
+        let (_, events) = run_scenario(&scenario);
+        assert_at_most(find_max_delay_s(&scenario, &events, 4, Priority::Urgent), 900.0);
+    }
+}
+
+#[test]
+fn restarted_relay_resumes_plans_for_its_hidden_station() {
+    for restart_s in [800.0, 807.0, 1014.0] {
+        let mut scenario = build_office_net(&build_mercury(842, 510), 3, &[(1, 3)]);
+        let period_s = START_S + 600.0..START_S + 2400.0;
+        add_messages(&mut scenario, period_s.clone(), 2.5, (OFFICE, ALL_NODES_ROOM), Priority::Normal);
+        add_messages(&mut scenario, period_s, 60.0, (3, ALL_NODES_ROOM), Priority::Urgent);
+        scenario.add_node_fault(START_S + restart_s, Some(1.0), 2, NodeFault::Kill);
+        let (_, events) = run_scenario(&scenario);
+        assert_at_most(find_max_delay_s(&scenario, &events, OFFICE, Priority::Urgent), 240.0);
+    }
+}
+
+fn sum_net_counters(simulator: &Simulator, count: impl Fn(thicket_core::NetCounters) -> u64) -> u64 {
+    let statuses = (0..simulator.get_scenario().nodes.len()).flat_map(|node| simulator.get_status(node).unwrap().nets);
+    statuses.map(|net| count(net.counters)).sum()
+}
+
+#[test]
+fn coordinator_hands_over_to_station_with_slightly_slower_link_that_hears_all() {
+    let mut scenario = build_office_net(&build_direwolf_300(), 4, &[(1, 4)]);
+    scenario.links.push(Link { name: "second".to_owned(), b: 2, ..scenario.links[0].clone() });
+    scenario.links[0].bps = 2400;
+    add_messages(&mut scenario, START_S..START_S + 900.0, 3.0, (OFFICE, ALL_NODES_ROOM), Priority::Normal);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 1200.0);
+    // One copy of a message and its header takes about 4.5 symbols.
+    assert_at_most(sum_net_counters(&simulator, |counters| counters.source_symbols) as f64 / 300.0, 6.0);
+    assert_convergence(simulator);
+}
+
+#[test]
+fn idle_net_stays_idle_after_one_way_cuts() {
+    let modem = Link { bps: 100, latency_ms: 50, jitter: 0.2, frame_overhead_bytes: 0, ..build_direwolf_300() };
+    for (unheard, deaf) in [(1, 3), (3, 1)] {
+        let mut scenario = build_office_net(&modem, 3, &[(1, 3)]);
+        for (station, from) in [(unheard, unheard), (deaf, 2)] {
+            let link = find_link(&scenario, station.min(2), station.max(2));
+            scenario.add_fault(START_S + 1800.0, None, FaultKind::CutLink { link, from: Some(from) });
+        }
+        let mut simulator = start_simulator(&scenario);
+        let mut count_frames = |start_s| {
+            let [initial_count, final_count] = [start_s, start_s + 1800.0].map(|time_s| {
+                run_until_second(&mut simulator, time_s);
+                sum_net_counters(&simulator, |counters| counters.sent_frames)
+            });
+            (final_count - initial_count) as f64
+        };
+        let idle_count = count_frames(START_S);
+        assert_at_most(count_frames(START_S + 5400.0), 1.6 * idle_count);
+    }
+}

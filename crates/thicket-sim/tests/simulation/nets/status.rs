@@ -1,0 +1,43 @@
+//! A station reports that it is connected exactly while its net carries its messages.
+
+use thicket_sim::scenario::{FaultKind, NodeFault};
+
+use super::fixtures::*;
+use crate::support::*;
+
+#[test]
+fn healthy_idle_net_reports_no_cut() {
+    for (modem, station_count) in [(build_direwolf_300(), 4), (build_direwolf_1200(), 12), (build_mercury(262, 126), 4)] {
+        let mut scenario = build_office_net(&modem, station_count, &[]);
+        scenario.add_node_fault(START_S, None, OFFICE, NodeFault::Kill);
+        let mut simulator = start_simulator(&scenario);
+        for index in 0..360 {
+            run_until_second(&mut simulator, START_S + 600.0 + 10.0 * f64::from(index));
+            for node in 1..=station_count {
+                let status = simulator.get_status(node).unwrap();
+                assert!(status.is_connected, "node={node} index={index} bps={}", modem.bps);
+                assert!(status.unreachable_servers.iter().all(|server| usize::from(server.0) == OFFICE), "{status:?}");
+                assert_eq!(status.nets[0].list_heard_stations().count(), station_count - 1);
+            }
+        }
+    }
+}
+
+#[test]
+fn station_is_disconnected_soon_after_send_while_its_transmitter_or_whole_radio_is_dead() {
+    for from in [Some(4), None] {
+        let mut scenario = build_office_net(&build_direwolf_1200(), 4, &[]);
+        for other in 1..4 {
+            let link = find_link(&scenario, other, 4);
+            scenario.add_fault(START_S, Some(1800.0), FaultKind::CutLink { link, from });
+        }
+        scenario.add_message(START_S + 1.0, 4, "casualties");
+        let mut simulator = start_simulator(&scenario);
+        for time_s in (70..1800).step_by(10) {
+            run_until_second(&mut simulator, START_S + f64::from(time_s));
+            assert!(!simulator.get_status(4).unwrap().is_connected, "from={from:?} time_s={time_s}");
+        }
+        run_until_second(&mut simulator, START_S + 2100.0);
+        assert!(simulator.get_status(4).unwrap().is_connected, "from={from:?}");
+    }
+}
