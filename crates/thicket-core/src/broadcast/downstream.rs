@@ -12,7 +12,7 @@ use super::{SentEnds, find_first_unsent};
 use crate::config::NetConfig;
 use crate::federation::Federation;
 use crate::log::LogIndex;
-use crate::message::{LogId, RoomId, ServerId};
+use crate::message::{LinkId, LogId, RoomId, ServerId};
 use crate::range_set::RangeSet;
 use crate::replication::View;
 use crate::room_set::RoomSet;
@@ -69,7 +69,7 @@ impl Children {
     }
 
     /// Returns the rooms of `log` that are sent without a request. No message goes back to the child that supplied it alone.
-    /// A server without links sends all its own messages, since a child may be the only other place to keep them.
+    /// A server without a working link sends all its own messages, since a child may be the only other place to keep them.
     pub fn find_live_rooms(&self, view: &View, log: LogIndex) -> Option<&Arc<RoomSet>> {
         let origin = view.logs[log].id.origin;
         let sends_all = is_sole_holder(view, log) && self.find_supplier(origin).is_none();
@@ -94,8 +94,14 @@ impl Children {
     }
 }
 
+/// Returns whether neither a link nor a parent takes this server's messages.
+pub fn is_isolated(view: &View) -> bool {
+    let is_usable = |&link: &LinkId| view.forest.has_neighbor(link) && view.links.is_responsive(link);
+    !view.forest.has_uplink() && !view.links.get_active().iter().any(is_usable)
+}
+
 fn is_sole_holder(view: &View, log: LogIndex) -> bool {
-    view.logs[log].is_own && view.config.links.is_empty() && !view.forest.has_uplink()
+    view.logs[log].is_own && is_isolated(view)
 }
 
 fn has_unsent_messages(view: &View, log: LogIndex) -> bool {

@@ -108,6 +108,7 @@ pub struct Broadcaster {
     /// The requests that have arrived for logs that the node may only just have added.
     received_requests: Vec<receiving::ReceivedRequest>,
     have_children_changed: bool,
+    is_isolated: bool,
     catch_up_at: Option<Instant>,
     actions: Vec<Action>,
 }
@@ -118,6 +119,7 @@ impl Broadcaster {
             nets: std::iter::repeat_with(NetState::default).take(net_count).collect(),
             received_requests: Vec::new(),
             have_children_changed: false,
+            is_isolated: false,
             catch_up_at: None,
             actions: Vec::new(),
         }
@@ -172,8 +174,12 @@ impl Broadcaster {
         }
     }
 
-    /// Call it when this server gains or loses its parent, which changes what it sends of its own logs.
-    pub fn reconsider_filtered(&mut self) {
+    /// Call it when this server may have gained or lost a link or its parent, which changes what it sends of its own logs.
+    pub fn update_isolation(&mut self, view: &View) {
+        let is_isolated = downstream::is_isolated(view);
+        if std::mem::replace(&mut self.is_isolated, is_isolated) == is_isolated {
+            return;
+        }
         self.nets.iter_mut().filter_map(|net| net.downstream.as_mut()).for_each(Downstream::reconsider_filtered);
         self.actions.push(Action::ReviewAll);
     }

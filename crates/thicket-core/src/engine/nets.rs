@@ -143,11 +143,8 @@ impl Engine {
             &mut self.rng,
         );
         self.handle_net_events(now, store);
-        let uplink = self.nets.get_route().map(|(_, path)| path);
-        if uplink.is_some() != self.forest.has_uplink() {
-            self.broadcaster.reconsider_filtered();
-        }
-        self.forest.set_uplink(uplink);
+        self.forest.set_uplink(self.nets.get_route().map(|(_, path)| path));
+        self.broadcaster.update_isolation(&build_view!(self, now, store));
         if let Some(attached) = self.broadcaster.take_attached_interest() {
             self.forest.set_attached(attached);
         }
