@@ -29,7 +29,12 @@ pub struct LiveRange {
 
 /// Reads the start of `window`. Returns the messages of `rooms` there, the numbers that are known not to be such messages, and
 /// the end of what was read.
-fn scan_window(view: &View, log: LogIndex, rooms: &RoomSet, window: Range<u32>) -> (Vec<Arc<Message>>, RangeSet, u32) {
+pub fn scan_window(
+    view: &View,
+    log: LogIndex,
+    rooms: &RoomSet,
+    window: Range<u32>,
+) -> (Vec<Arc<Message>>, RangeSet, u32) {
     let mut messages = view.read_messages(log, window.clone(), SCAN_LENGTH);
     let end = messages.get(SCAN_LENGTH - 1).map_or(window.end, |last| last.id.sequence + 1);
     let mut unknown = RangeSet::from(window.start..end);
@@ -41,7 +46,7 @@ fn scan_window(view: &View, log: LogIndex, rooms: &RoomSet, window: Range<u32>) 
     (messages, filtered, end)
 }
 
-fn list_sequences(messages: &[Arc<Message>]) -> RangeSet {
+pub fn list_sequences(messages: &[Arc<Message>]) -> RangeSet {
     messages.iter().map(|message| message.id.sequence).collect()
 }
 

@@ -12,6 +12,11 @@ pub const START_SEARCH_DEPTH: u32 = 256;
 pub const MAX_INHERITED_AGE_S: f64 = 900.0;
 /// The most stored messages that are read at once.
 pub const SCAN_LENGTH: usize = 64;
+/// Only this many last sequence numbers of a log are searched for requested urgent messages, and this many batches for a frame.
+pub const MAX_URGENT_SCAN_LENGTH: u32 = 16_384;
+pub const MAX_URGENT_SCANS_PER_FRAME: usize = 256;
+/// An open request that lacks at most this many earlier sequence numbers is answered like live messages.
+pub const MAX_CURRENT_REQUEST_BACKLOG: u32 = 8;
 /// A longer message is sent in parts of this length, between which other messages can go.
 pub const PART_BITS: usize = 2048;
 /// While both wait, catch-up and long messages each get one bit for this many of live messages.

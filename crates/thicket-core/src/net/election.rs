@@ -206,7 +206,8 @@ impl Election {
             (Some(current), source) if is_new_term => {
                 // The grants of a station that is not heard on a busy net would never arrive, whatever its rank.
                 let inactive_stations = plan.hidden_stations | 1 << term.coordinator | 1 << self.own;
-                let has_followers = hop_count > 0 || (inactive_stations.count_ones() as usize) < medium.count_stations();
+                let has_followers =
+                    hop_count > 0 || (inactive_stations.count_ones() as usize) < medium.count_stations();
                 let is_better =
                     (term.get_rank(), is_newer) > (current.get_rank(), false) || self.is_unconfirmed && has_followers;
                 // Relays repeat a dead coordinator's plan for a while, so only one that is newer than this term counts.

@@ -1,10 +1,13 @@
 //! Writes what waits behind live messages: requests, the parts of long messages, announcements and requested answers.
 
+use std::ops::Range;
+
 use super::{FindRooms, Outgoing, Transfer};
 use crate::broadcast::answers::find_requested_answer;
 use crate::broadcast::coding::encode_long_body;
 use crate::broadcast::tuning::PART_BITS;
 use crate::log::LogIndex;
+use crate::range_set::OPEN_END;
 use crate::replication::View;
 use crate::wire::bits::BitReader;
 use crate::wire::net_item::NetItem;
@@ -15,7 +18,7 @@ impl Outgoing {
             self.writer.write_item(&item);
             return true;
         }
-        if self.write_part(view) {
+        if self.write_requested_urgent(view, find_rooms, false) || self.write_part(view) {
             return true;
         }
         // A receiver requests only what is announced, so announcements go first unless the stream is busy.
@@ -25,7 +28,7 @@ impl Outgoing {
             self.announce_log(view, log);
             return true;
         }
-        self.write_requested(view, find_rooms)
+        self.choose_requested_log(view).map(|log| self.write_next_answer(view, find_rooms, log)).is_some()
     }
 
     /// A receiver shows an origin's new messages only after all older ones, so one log is finished before the next. Those that
@@ -40,19 +43,30 @@ impl Outgoing {
         self.requested_logs.iter().copied().min_by_key(get_rank)
     }
 
-    fn write_requested(&mut self, view: &View, find_rooms: FindRooms) -> bool {
-        let Some(log) = self.choose_requested_log(view) else { return false };
-        let answer = self.find_requested(log).and_then(|(requested, audience)| {
-            Some((find_requested_answer(view, log, &find_rooms(audience, log), &requested)?, audience))
-        });
-        if answer.is_none() {
+    pub(super) fn write_next_answer(&mut self, view: &View, find_rooms: FindRooms, log: LogIndex) {
+        if !self.answer_request(view, find_rooms, log, 0..OPEN_END) {
             self.requested_logs.remove(&log);
         }
-        let Some(((mut sequences, mut message), audience)) = answer else { return true };
+    }
+
+    /// Writes the lowest requested answer within `window`. Returns `false` if this node can give none.
+    pub(super) fn answer_request(
+        &mut self,
+        view: &View,
+        find_rooms: FindRooms,
+        log: LogIndex,
+        window: Range<u32>,
+    ) -> bool {
+        let answer = self.find_requested(log).and_then(|(requested, audience)| {
+            let requested = requested.get_intersection(&window.into());
+            Some((find_requested_answer(view, log, &find_rooms(audience, log), &requested)?, audience))
+        });
+        let Some(((mut sequences, mut message), audience)) = answer else { return false };
         if let Some(message) = message.take_if(|message| message.payload.bit_count > PART_BITS) {
             sequences.end -= 1;
+            let is_new = self.find_new_start(log).is_some_and(|start| start <= sequences.end);
             self.remove_requested(log, sequences.end..sequences.end + 1);
-            self.transfers.push_back(Transfer::new(log, message, false));
+            self.add_transfer(Transfer::new(log, message, false, is_new));
         }
         if !sequences.is_empty() {
             self.write_answer(view, log, sequences, message.as_deref(), Some(audience));
@@ -60,7 +74,7 @@ impl Outgoing {
         true
     }
 
-    fn write_part(&mut self, view: &View) -> bool {
+    pub(super) fn write_part(&mut self, view: &View) -> bool {
         let Some(mut transfer) = self.transfers.pop_front() else { return false };
         let (log, sequence) = (transfer.log, transfer.message.id.sequence);
         if transfer.is_live {
@@ -75,7 +89,7 @@ impl Outgoing {
         if transfer.rest.is_some() {
             self.transfers.push_front(transfer);
         } else if std::mem::take(&mut transfer.needs_repetition) {
-            self.transfers.push_back(transfer);
+            self.add_transfer(transfer);
         } else {
             self.record_answer(view, log, sequence..sequence + 1, Some(&transfer.message), transfer.is_live);
         }

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod queue;
+mod urgent;
 mod writing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -14,7 +15,7 @@ use super::answers::LiveRange;
 use super::coding::ItemWriter;
 use super::tuning::*;
 use crate::log::LogIndex;
-use crate::message::{Message, MessageId, Payload, TYPICAL_MESSAGE_BITS};
+use crate::message::{Message, MessageId, Payload, Priority, TYPICAL_MESSAGE_BITS};
 use crate::net::Backlog;
 use crate::range_set::RangeSet;
 use crate::replication::View;
@@ -30,6 +31,11 @@ pub struct Request {
     pub sequences: RangeSet,
     /// The bit set of the requesting stations.
     pub audience: u32,
+    /// The log's length at the first scan after the last open request. Later messages are new to the receivers, and not catch-up.
+    open_start: Option<u32>,
+    /// The numbers that have been searched for urgent messages, and those that were found and are not sent yet.
+    scanned: RangeSet,
+    urgent: RangeSet,
 }
 
 pub enum Control {
@@ -45,6 +51,8 @@ struct Transfer {
     log: LogIndex,
     message: Arc<Message>,
     is_live: bool,
+    /// A new urgent message, which goes ahead of the live normal ones.
+    is_urgent: bool,
     /// What is left of the body, once the first part is sent.
     rest: Option<Payload>,
     /// A receiver has entered the stream after the first part.
@@ -52,8 +60,9 @@ struct Transfer {
 }
 
 impl Transfer {
-    fn new(log: LogIndex, message: Arc<Message>, is_live: bool) -> Self {
-        Self { log, message, is_live, rest: None, needs_repetition: false }
+    fn new(log: LogIndex, message: Arc<Message>, is_live: bool, is_new: bool) -> Self {
+        let is_urgent = is_new && message.priority == Priority::Urgent;
+        Self { log, message, is_live, is_urgent, rest: None, needs_repetition: false }
     }
 
     fn count_remaining_bits(&self) -> usize {
@@ -75,6 +84,9 @@ pub struct Outgoing {
     due_logs: BTreeSet<LogIndex>,
     /// The logs that may have a requested answer.
     requested_logs: BTreeSet<LogIndex>,
+    /// Those that may have requested messages to search for urgent ones, and those in which some were found.
+    unscanned_logs: BTreeSet<LogIndex>,
+    urgent_logs: BTreeSet<LogIndex>,
     /// The logs to announce when nothing else waits.
     unannounced_logs: VecDeque<LogIndex>,
     /// The logs to resolve again once the queues have space.
@@ -154,7 +166,9 @@ impl Outgoing {
     pub fn add_request(&mut self, log: LogIndex, sequences: &RangeSet, audience: u32) {
         let request = self.requests.entry(log).or_default();
         request.sequences.union_with(sequences);
-        request.audience |= audience;
+        // Another station has other rooms, and may ask for messages that were sent before.
+        (request.audience, request.scanned) = (request.audience | audience, RangeSet::default());
+        request.open_start.take_if(|_| sequences.is_open());
         if let Some(live) = self.live.get_mut(&log) {
             live.flush_requested(sequences);
             self.due_logs.insert(log);
@@ -163,7 +177,10 @@ impl Outgoing {
     }
 
     pub fn schedule_request(&mut self, log: LogIndex) {
-        self.requested_logs.extend(self.requests.contains_key(&log).then_some(log));
+        if self.requests.contains_key(&log) {
+            self.requested_logs.insert(log);
+            self.unscanned_logs.insert(log);
+        }
     }
 
     /// Keeps the stream from sending a message that its receiver has.

@@ -1,7 +1,7 @@
 //! Chooses and writes the next items of a stream.
 //!
 //! In order of priority: control items, urgent messages, the filtered ranges that release held messages, other live
-//! messages, and catch-up. Catch-up and long messages also get a share of a stream that live messages would fill.
+//! messages, and catch-up. Catch-up and long normal messages also get a share of a stream that live messages would fill.
 
 use std::ops::Range;
 
@@ -36,12 +36,14 @@ impl Outgoing {
     }
 
     pub fn take_bits(&mut self, view: &View, find_rooms: FindRooms, min_bits: usize) -> Payload {
+        self.scan_requests(view, find_rooms);
         while self.writer.count_pending_bits() < min_bits {
             let position = self.writer.get_position();
-            if self.write_control(view) || self.write_queued(view, Priority::Urgent) || self.write_due_range(view) {
+            if self.write_control(view) || self.write_urgent(view, find_rooms) || self.write_due_range(view) {
                 continue;
             }
-            let is_live = self.catch_up_credit <= 0 && self.write_queued(view, Priority::Normal);
+            let is_live = self.catch_up_credit <= 0
+                && (self.write_current_request(view, find_rooms) || self.write_queued(view, Priority::Normal));
             if !is_live && !self.write_catch_up(view, find_rooms) {
                 if std::mem::take(&mut self.catch_up_credit) > 0 {
                     continue;
@@ -54,6 +56,13 @@ impl Outgoing {
             self.catch_up_credit = self.catch_up_credit.max(-(PART_BITS as isize));
         }
         self.writer.take_bits()
+    }
+
+    /// The parts of two messages cannot alternate, so an urgent one also speeds up the transfer before it.
+    fn write_urgent(&mut self, view: &View, find_rooms: FindRooms) -> bool {
+        self.write_queued(view, Priority::Urgent)
+            || self.write_requested_urgent(view, find_rooms, true)
+            || self.transfers.iter().any(|transfer| transfer.is_urgent) && self.write_part(view)
     }
 
     fn write_control(&mut self, view: &View) -> bool {
@@ -90,8 +99,7 @@ impl Outgoing {
         let count_earlier = |log, sequence| self.live.get(&log).map_or(0, |live| live.queued.count_below(sequence));
         let Some((log, message)) = self.queue.pop_message(priority, count_earlier) else { return false };
         if message.payload.bit_count > PART_BITS {
-            let index = if priority == Priority::Urgent { self.transfers.len().min(1) } else { self.transfers.len() };
-            self.transfers.insert(index, Transfer::new(log, message, true));
+            self.add_transfer(Transfer::new(log, message, true, true));
             return true;
         }
         self.announce_log(view, log);

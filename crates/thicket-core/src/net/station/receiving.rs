@@ -85,7 +85,8 @@ impl NetStation {
             self.grants.owed_stations =
                 self.neighbors.choose_followers(now, &self.medium, hidden_stations) & !(1 << frame.sender);
             // A station that has just started does not know which stations took their plans from it.
-            let may_have_followers = previous_term.is_none() && hidden_stations & self.neighbors.get_other_stations() != 0;
+            let may_have_followers =
+                previous_term.is_none() && hidden_stations & self.neighbors.get_other_stations() != 0;
             self.owed_plan_count = OWED_PLAN_COUNT * u8::from(self.grants.owed_stations != 0 || may_have_followers);
             self.grants.offered_at = now;
             self.announced = None;

@@ -7,7 +7,8 @@ use crate::support::*;
 
 #[test]
 fn healthy_idle_net_reports_no_cut() {
-    for (modem, station_count) in [(build_direwolf_300(), 4), (build_direwolf_1200(), 12), (build_mercury(262, 126), 4)] {
+    for (modem, station_count) in [(build_direwolf_300(), 4), (build_direwolf_1200(), 12), (build_mercury(262, 126), 4)]
+    {
         let mut scenario = build_office_net(&modem, station_count, &[]);
         scenario.add_node_fault(START_S, None, OFFICE, NodeFault::Kill);
         let mut simulator = start_simulator(&scenario);

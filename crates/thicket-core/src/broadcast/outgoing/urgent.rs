@@ -1,0 +1,75 @@
+//! Finds the requested messages that go before the others: urgent ones, and new ones of a log that is only announced.
+
+use super::{FindRooms, Outgoing, Transfer};
+use crate::broadcast::answers::{list_sequences, scan_window};
+use crate::broadcast::tuning::*;
+use crate::log::LogIndex;
+use crate::message::Priority;
+use crate::range_set::OPEN_END;
+use crate::replication::View;
+
+impl Outgoing {
+    /// Searches the requested messages that have been stored since the last call.
+    pub(super) fn scan_requests(&mut self, view: &View, find_rooms: FindRooms) {
+        let mut scan_count = 0;
+        while let Some(log) = self.unscanned_logs.pop_first() {
+            let Some(((requested, audience), request)) = self.find_requested(log).zip(self.requests.get_mut(&log))
+            else {
+                continue;
+            };
+            let (rooms, end) = (find_rooms(audience, log), view.logs[log].state.known_end);
+            request.open_start.get_or_insert(end);
+            let recent = requested.get_intersection(&(end.saturating_sub(MAX_URGENT_SCAN_LENGTH)..end).into());
+            for mut window in recent.get_difference(&request.scanned).iter() {
+                while !window.is_empty() {
+                    if scan_count == MAX_URGENT_SCANS_PER_FRAME {
+                        self.unscanned_logs.insert(log);
+                        return;
+                    }
+                    let (mut messages, filtered, scanned_end) = scan_window(view, log, &rooms, window.clone());
+                    scan_count += usize::from(scanned_end < window.end);
+                    window.start = scanned_end;
+                    request.scanned.union_with(&filtered);
+                    request.scanned.union_with(&list_sequences(&messages));
+                    messages.retain(|message| message.priority == Priority::Urgent);
+                    request.urgent.union_with(&list_sequences(&messages));
+                    self.urgent_logs.extend((!messages.is_empty()).then_some(log));
+                }
+            }
+        }
+    }
+
+    /// Returns from which sequence number on the answers to the request for `log` stand in for live messages.
+    pub(super) fn find_new_start(&self, log: LogIndex) -> Option<u32> {
+        let request = self.requests.get(&log).filter(|_| !self.live.contains_key(&log))?;
+        let start = request.open_start.filter(|_| request.sequences.is_open())?;
+        Some(if request.sequences.count_below(start) <= MAX_CURRENT_REQUEST_BACKLOG { 0 } else { start })
+    }
+
+    /// Writes one requested urgent message. With `is_new_only`, those of a backlog wait.
+    pub(super) fn write_requested_urgent(&mut self, view: &View, find_rooms: FindRooms, is_new_only: bool) -> bool {
+        self.urgent_logs.retain(|log| self.requests.get(log).is_some_and(|request| !request.urgent.is_empty()));
+        let find_first = |&log: &LogIndex| {
+            let start = if is_new_only { self.find_new_start(log)? } else { 0 };
+            Some((log, self.requests[&log].urgent.get_intersection(&(start..OPEN_END).into()).get_first()?.start))
+        };
+        let Some((log, sequence)) = self.urgent_logs.iter().find_map(find_first) else { return false };
+        self.requests.entry(log).or_default().urgent.remove(sequence..sequence + 1);
+        self.answer_request(view, find_rooms, log, sequence..sequence + 1);
+        true
+    }
+
+    /// Writes one answer of a log that its receivers have up to its newest messages.
+    pub(super) fn write_current_request(&mut self, view: &View, find_rooms: FindRooms) -> bool {
+        let current = self.requested_logs.iter().find(|&&log| self.find_new_start(log) == Some(0));
+        current.copied().map(|log| self.write_next_answer(view, find_rooms, log)).is_some()
+    }
+
+    /// Urgent messages go behind the transfer in progress and each other, and ahead of the rest.
+    pub(super) fn add_transfer(&mut self, transfer: Transfer) {
+        let get_rank = |transfer: &Transfer| (transfer.is_urgent, transfer.message.priority == Priority::Urgent);
+        let is_overtaken = |other: &Transfer| other.rest.is_none() && get_rank(other) < get_rank(&transfer);
+        let index = self.transfers.iter().position(is_overtaken).unwrap_or(self.transfers.len());
+        self.transfers.insert(index, transfer);
+    }
+}
