@@ -4,7 +4,7 @@
 use super::outgoing::Control;
 use super::{Action, Broadcaster};
 use crate::config::{Config, MAX_NET_STATIONS};
-use crate::message::{NetId, NetPeer, Payload};
+use crate::message::{NetId, NetPeer, Payload, ServerId};
 use crate::net::StreamId;
 use crate::room_set::RoomSet;
 use crate::wire::bits::{BitReader, BitWriter};
@@ -36,6 +36,13 @@ impl Broadcaster {
     /// Returns `None` unless `peer` is a child.
     pub fn get_child_rooms(&self, peer: NetPeer) -> Option<&RoomSet> {
         Some(&self.nets[peer.net.0].downstream.as_ref()?.children.by_station.get(&peer.station)?.rooms)
+    }
+
+    /// Lists the servers that are reached through the child `peer`.
+    pub fn list_child_servers(&self, peer: NetPeer) -> Vec<ServerId> {
+        let downstream = self.nets[peer.net.0].downstream.as_ref();
+        let child = downstream.and_then(|downstream| downstream.children.by_station.get(&peer.station));
+        child.map(|child| child.interest.list_servers().collect()).unwrap_or_default()
     }
 
     /// Queues a record with the priority of catch-up, or drops it if [`Self::list_peers`] lacks `peer` or it exceeds

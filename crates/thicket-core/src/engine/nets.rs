@@ -6,7 +6,7 @@ use crate::broadcast::{Action, BroadcastSource};
 use crate::event::Event;
 use crate::health::ReportPeer;
 use crate::log::LogIndex;
-use crate::message::{MessageId, MessageKind, Neighbor, NetId};
+use crate::message::{MessageId, MessageKind, Neighbor, NetId, NetPeer};
 use crate::net::NetEvent;
 use crate::room_set::RoomSet;
 use crate::storage::Store;
@@ -50,7 +50,14 @@ impl Engine {
                     self.broadcaster.add_child(&view, net, station);
                     self.reachability.repeat_report(ReportPeer::NetChildren(net));
                 }
-                NetEvent::ChildLeft { net, station } => self.broadcaster.remove_child(net, station),
+                NetEvent::ChildLeft { net, station, is_absent } => {
+                    if is_absent {
+                        let servers = self.broadcaster.list_child_servers(NetPeer { net, station });
+                        let child = self.config.nets[net.0].stations[station].server;
+                        self.forest.record_child_absence(now, child, &servers);
+                    }
+                    self.broadcaster.remove_child(net, station);
+                }
                 NetEvent::Acknowledged { stream, symbols } => self.broadcaster.handle_acknowledgement(stream, symbols),
                 NetEvent::Received { stream, station, bytes } => {
                     if let Err(error) = self.broadcaster.read_stream(&view, stream, station, bytes) {

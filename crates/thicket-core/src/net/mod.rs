@@ -82,6 +82,8 @@ pub enum NetEvent {
     ChildLeft {
         net: NetId,
         station: usize,
+        /// The child has stopped answering, so it has probably not taken another parent.
+        is_absent: bool,
     },
     /// The next whole symbols of an incoming stream.
     Received {

@@ -183,8 +183,12 @@ impl ChildSessions {
     }
 
     pub fn remove_child(&mut self, station: usize, events: &mut Vec<NetEvent>) {
+        self.end_session(station, false, events);
+    }
+
+    fn end_session(&mut self, station: usize, is_absent: bool, events: &mut Vec<NetEvent>) {
         if self.children.remove(&station).is_some() {
-            events.push(NetEvent::ChildLeft { net: self.net, station });
+            events.push(NetEvent::ChildLeft { net: self.net, station, is_absent });
             self.outbound.iter_mut().for_each(|outbound| outbound.sender.remove_receiver(station));
             self.outbound.take_if(|_| self.children.is_empty());
         }
@@ -317,6 +321,6 @@ impl ChildSessions {
                 absent.push(station);
             }
         }
-        absent.into_iter().for_each(|station| self.remove_child(station, events));
+        absent.into_iter().for_each(|station| self.end_session(station, true, events));
     }
 }

@@ -7,8 +7,10 @@
 use std::cmp::Reverse;
 
 use super::interest::Interest;
+use super::tuning::MAX_ABSENT_SUBTREE_SERVERS;
 use super::{ALL_TREES, Forest};
 use crate::message::ServerId;
+use crate::time::Instant;
 use crate::wire::control::Root;
 use crate::wire::net_frame::{Backbone, Path};
 
@@ -22,6 +24,14 @@ fn get_root_path(root: Root) -> Path {
 impl Forest {
     pub fn set_attached(&mut self, attached: Interest) {
         (self.attached, self.stale_trees) = (attached, ALL_TREES);
+    }
+
+    /// Keeps fetching for the `servers` behind `child` on a net, which has gone silent, as for a subtree behind a link.
+    pub fn record_child_absence(&mut self, now: Instant, child: ServerId, servers: &[ServerId]) {
+        let is_small = servers.len() <= MAX_ABSENT_SUBTREE_SERVERS;
+        for &server in servers.iter().filter(|&&server| is_small || server == child) {
+            (0..self.trees.len()).for_each(|index| self.start_absence(now, index, server));
+        }
     }
 
     pub fn set_uplink(&mut self, uplink: Option<Path>) {
