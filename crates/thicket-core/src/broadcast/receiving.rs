@@ -183,9 +183,8 @@ impl Broadcaster {
         self.received_requests.push(request);
     }
 
-    /// Call it after the actions of [`Self::read_stream`]. A child answers a query only after `get_cycle_s` for each station
-    /// before it, since one copy is enough.
-    pub fn handle_requests(&mut self, view: &View, get_cycle_s: impl Fn(NetId) -> f64) {
+    /// Call it after the actions of [`Self::read_stream`]. A child answers a query after `get_delay_s`.
+    pub fn handle_requests(&mut self, view: &View, get_delay_s: impl Fn(NetId) -> f64) {
         for ReceivedRequest { stream, station, log, sequences, is_query } in std::mem::take(&mut self.received_requests)
         {
             for log in resolve_reference(view, log) {
@@ -199,8 +198,10 @@ impl Broadcaster {
                     }
                     (Direction::Down, Some(upstream), _) if sequences.is_empty() => drop(upstream.queries.remove(&log)),
                     (Direction::Down, Some(upstream), _) => {
-                        let delay_s = view.config.find_own_station(stream.net) as f64 * get_cycle_s(stream.net);
-                        upstream.queries.insert(log, (sequences.clone(), view.now.add_seconds(delay_s)));
+                        // A repeated or changed query does not postpone the answer.
+                        let due_at = upstream.queries.get(&log).map(|&(_, due_at)| due_at);
+                        let due_at = due_at.unwrap_or_else(|| view.now.add_seconds(get_delay_s(stream.net)));
+                        upstream.queries.insert(log, (sequences.clone(), due_at));
                     }
                     _ => {}
                 }

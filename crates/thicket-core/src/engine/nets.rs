@@ -13,6 +13,11 @@ use crate::storage::Store;
 use crate::time::Instant;
 use crate::wire::receipt::decode_net_receipt;
 
+/// The last station of a net answers a query after this time, which leaves an origin elsewhere time to get the answer.
+const MAX_ANSWER_DELAY_S: f64 = 120.0;
+/// A search on a net takes up to this many cycles more: a request and its answer, each over two hops of two cycles.
+const SEARCH_CYCLE_COUNT: f64 = 8.0;
+
 /// A datagram to offer to the modem of a net now.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NetTransmit {
@@ -70,7 +75,8 @@ impl Engine {
                 }
             }
             self.apply_broadcast_actions(now, store, &mut arrivals);
-            self.broadcaster.handle_requests(&build_view!(self, now, store), |net| self.nets.get_cycle_s(net));
+            let get_delay_s = |net| self.nets.get_answer_delay_s(now, net, MAX_ANSWER_DELAY_S);
+            self.broadcaster.handle_requests(&build_view!(self, now, store), get_delay_s);
             self.apply_broadcast_actions(now, store, &mut arrivals);
         }
         arrivals
@@ -187,8 +193,9 @@ impl Engine {
             let view = build_view!(self, now, store);
             self.replicator.searches.set_origin_requests(now, self.broadcaster.list_origin_requests(&view));
             self.replicator.searches.set_parent_queries(self.broadcaster.list_parent_queries());
-            let NetProgress { has_ready_peer, is_catching_up, .. } = self.start_recovery.nets;
+            let NetProgress { has_ready_peer, is_catching_up, cycle_s } = self.start_recovery.nets;
             self.replicator.searches.is_net_idle = has_ready_peer && !is_catching_up;
+            self.replicator.searches.net_delay_s = SEARCH_CYCLE_COUNT * cycle_s;
             self.broadcaster.update_queries(&view, self.replicator.searches.list_missing());
         }
     }

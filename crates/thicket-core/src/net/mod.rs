@@ -198,6 +198,16 @@ impl Nets {
         self.stations[net.0].election.get_cycle_s()
     }
 
+    /// Returns how long this station waits before it answers a query on `net`. One copy is enough, so each station that it hears
+    /// gets a cycle before the next, as far as `max_delay_s` allows.
+    pub fn get_answer_delay_s(&self, now: Instant, net: NetId, max_delay_s: f64) -> f64 {
+        let own = &self.stations[net.0];
+        let parent = own.parent.as_ref().map_or(0, |session| 1 << session.parent);
+        let stations = own.neighbors.get_heard_stations(now, &own.medium) & !parent;
+        let earlier_count = (stations & ((1 << own.neighbors.own) - 1)).count_ones();
+        f64::from(earlier_count) * own.election.get_cycle_s().min(max_delay_s / f64::from(stations.count_ones().max(1)))
+    }
+
     pub fn get_status(&self, now: Instant, get_queue_delay_s: impl Fn(StreamId) -> f64) -> Vec<NetStatus> {
         let describe_net = |(index, own): (usize, &NetStation)| {
             let streams = [Direction::Up, Direction::Down].map(|direction| StreamId { net: NetId(index), direction });

@@ -57,6 +57,8 @@ pub struct Searches {
     origin_requests: BTreeMap<LogIndex, RangeSet>,
     /// Set while a net connects this node, and brings it no catch-up among which a missing message could be.
     pub is_net_idle: bool,
+    /// The time by which the turns of a net can delay an answer.
+    pub net_delay_s: f64,
 }
 
 impl Searches {
@@ -189,7 +191,7 @@ impl Searches {
                 unlocated.remove(view.logs[log].state.known_end..OPEN_END);
                 unlocated.subtract(&if is_own { view.logs[log].get_gaps() } else { view.logs[log].get_unavailable() });
                 let timeout_s = if is_own { GAP_TIMEOUT_S } else { RETIRED_GAP_TIMEOUT_S };
-                let expired = search.wait.advance_time(elapsed_s, &unlocated, timeout_s);
+                let expired = search.wait.advance_time(elapsed_s, &unlocated, timeout_s + self.net_delay_s);
                 if is_own {
                     search.overdue.union_with(&search.wait.list_overdue(TREE_SEARCH_TIMEOUT_S));
                 }
