@@ -35,6 +35,16 @@ pub struct Budget {
     pub window: Duration,
 }
 
+impl Budget {
+    /// Checks that the budget holds two `frames` of `frame_bytes`, since a pacer keeps one of them for bursts.
+    fn validate(self, frame_bytes: usize, frames: &str) -> Result<(), ConfigError> {
+        let minimum_bytes = 2 * frame_bytes as u64;
+        let requirement = format_args!("at least {minimum_bytes}, the size of two {frames}");
+        check_value(self.bytes >= minimum_bytes, "budget.bytes", self.bytes, requirement)?;
+        check_value(!self.window.is_zero(), "budget.window", 0, "positive")
+    }
+}
+
 /// A modem that several links share.
 #[derive(Clone, Debug, PartialEq)]
 pub struct ModemConfig {
@@ -152,7 +162,9 @@ impl Config {
         let min_bytes = get_min_net_mtu_bytes(servers.len());
         let requirement = format_args!("at least {min_bytes} for {} stations", servers.len());
         check_value(net.mtu_bytes >= min_bytes, "mtu_bytes", net.mtu_bytes, requirement)?;
-        check_value(net.block_bytes >= 1, "block_bytes", net.block_bytes, "at least 1")
+        check_value(net.block_bytes >= 1, "block_bytes", net.block_bytes, "at least 1")?;
+        let frame_bytes = (min_bytes + net.frame_overhead_bytes).next_multiple_of(net.block_bytes);
+        net.budget.map_or(Ok(()), |budget| budget.validate(frame_bytes, "frames with the longest header"))
     }
 
     fn validate_link(&self, link: &LinkConfig) -> Result<(), ConfigError> {
@@ -164,11 +176,8 @@ impl Config {
         if let Some(modem) = link.modem {
             check_value(modem < self.modems.len(), "modem", modem, "the index of a modem")?;
         }
-        let minimum_bytes = 2 * link.get_wire_bytes(MIN_MTU_BYTES) as u64;
         for budget in [link.budget, link.modem.and_then(|modem| self.modems[modem].budget)].into_iter().flatten() {
-            let requirement = format_args!("at least {minimum_bytes}, the size of two handshake frames");
-            check_value(budget.bytes >= minimum_bytes, "budget.bytes", budget.bytes, requirement)?;
-            check_value(!budget.window.is_zero(), "budget.window", 0, "positive")?;
+            budget.validate(link.get_wire_bytes(MIN_MTU_BYTES), "handshake frames")?;
         }
         Ok(())
     }

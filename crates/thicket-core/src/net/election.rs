@@ -106,7 +106,9 @@ impl Election {
 
     /// Returns the time after which a station that sends plans is taken to have stopped.
     pub fn get_silence_timeout_s(&self, medium: &Medium) -> f64 {
-        let is_repeating = self.schedule.as_ref().is_none_or(|schedule| schedule.is_repeating);
+        // A coordinator with a small budget cannot send a plan in each cycle.
+        let is_repeating =
+            self.schedule.as_ref().is_none_or(|schedule| schedule.is_repeating) || medium.is_budget_small();
         let interval_s = self.get_cycle_s() + if is_repeating { medium.get_beacon_interval_s() } else { 0.0 };
         (ORPHAN_INTERVAL_COUNT * interval_s).max(MIN_ORPHAN_TIMEOUT_S)
     }
@@ -284,7 +286,7 @@ impl Election {
             return self.followed_since.add_seconds(stagger_s * (1.0 + 3.0 * position));
         }
         let successor = self.schedule.as_ref().and_then(|schedule| schedule.successor);
-        let successor = successor.filter(|successor| successor.station == self.own);
+        let successor = successor.filter(|successor| successor.station == self.own && !medium.is_budget_small());
         let is_weaker = self.capacity_class + PREEMPTION_CLASS_COUNT <= term.capacity_class;
         if successor.is_some_and(|successor| successor.is_due) && !is_weaker && now < orphaned_at {
             return now;
@@ -343,7 +345,7 @@ impl Election {
     /// Returns the capacity class and the priority of a term that starts now. It outranks a working one that it replaces.
     pub fn get_claim_rank(&self, now: Instant, medium: &Medium) -> (u8, u8) {
         let replaced = self.term.filter(|_| !self.is_orphan(now, medium));
-        replaced.map_or((self.capacity_class, 0), |term| {
+        replaced.map_or((self.capacity_class, u8::from(!medium.is_budget_small())), |term| {
             (self.capacity_class.max(term.capacity_class), term.priority.saturating_add(1))
         })
     }

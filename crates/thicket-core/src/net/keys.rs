@@ -63,7 +63,7 @@ pub struct Term {
     pub coordinator: usize,
     /// How fast the coordinator's other links and nets are.
     pub capacity_class: u8,
-    /// Above that of a term whose coordinator was replaced for hearing fewer stations, and otherwise 0.
+    /// Above that of a working term that this one has replaced. Otherwise 1, or 0 if the coordinator has a small budget.
     pub priority: u8,
     /// The bit set of the stations that the coordinator knows to be retired. Nobody grants them the key.
     excluded_stations: u32,

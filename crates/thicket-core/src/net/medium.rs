@@ -1,8 +1,8 @@
-//! The airtimes and intervals that follow from a net's nominal values. All stations compute the same ones.
+//! The airtimes and intervals that follow from a net's nominal values. All stations with the same budget compute the same ones.
 
 use super::keys::GRANT_BYTES;
 use super::tuning::*;
-use crate::config::NetConfig;
+use crate::config::{Budget, NetConfig};
 use crate::wire::net_frame::{MAX_DEMAND_CLASS, SYMBOL_BITS};
 
 pub struct Medium {
@@ -111,7 +111,33 @@ impl Medium {
 
     /// Returns the interval between the plans of an idle net.
     pub fn get_beacon_interval_s(&self) -> f64 {
+        self.get_nominal_beacon_interval_s().max(self.get_budget_interval_s())
+    }
+
+    fn get_nominal_beacon_interval_s(&self) -> f64 {
         (self.estimate_transmission_s(0) / BEACON_SHARE).max(10.0)
+    }
+
+    /// Returns the shortest interval of frames without data that leaves enough of the budget, or 0 without one.
+    fn get_budget_interval_s(&self) -> f64 {
+        let frame_bytes = self.get_wire_bytes(TYPICAL_HEADER_BYTES) as f64;
+        let get_interval_s = |budget: Budget| budget.window.as_secs_f64() * frame_bytes / budget.bytes as f64;
+        self.config.budget.map_or(0.0, get_interval_s) / BEACON_BUDGET_SHARE
+    }
+
+    /// Returns whether the budget cannot pay for as many plans as a station without one expects.
+    pub fn is_budget_small(&self) -> bool {
+        self.get_budget_interval_s() > self.get_nominal_beacon_interval_s()
+    }
+
+    /// Returns the interval at which a parent or a relay sends at least a frame. Its children may have no budget.
+    pub fn get_nominal_relay_interval_s(&self) -> f64 {
+        RELAY_INTERVAL_COUNT * self.get_nominal_beacon_interval_s()
+    }
+
+    /// Returns the time after which a silent station is taken to be gone.
+    pub fn get_presence_timeout_s(&self) -> f64 {
+        HEARTBEAT_TIMEOUT_COUNT * self.get_heartbeat_interval_s().max(self.get_budget_interval_s())
     }
 
     /// Returns the longest silence of another station that passes plans on or has children. A net may have many of those.

@@ -70,15 +70,9 @@ pub trait StreamSource {
 #[derive(Debug, PartialEq, Eq)]
 pub enum NetEvent {
     /// Both streams between this station and its previous parent have ended. With a `parent`, new ones start.
-    ParentChanged {
-        net: NetId,
-        parent: Option<usize>,
-    },
+    ParentChanged { net: NetId, parent: Option<usize> },
     /// The stream to the children starts with the first one, and ends with the last.
-    ChildJoined {
-        net: NetId,
-        station: usize,
-    },
+    ChildJoined { net: NetId, station: usize },
     ChildLeft {
         net: NetId,
         station: usize,
@@ -86,16 +80,9 @@ pub enum NetEvent {
         is_absent: bool,
     },
     /// The next whole symbols of an incoming stream.
-    Received {
-        stream: StreamId,
-        station: usize,
-        bytes: Vec<u8>,
-    },
+    Received { stream: StreamId, station: usize, bytes: Vec<u8> },
     /// A receiver has stored these symbols, counted from the start of the outgoing stream.
-    Acknowledged {
-        stream: StreamId,
-        symbols: Range<u64>,
-    },
+    Acknowledged { stream: StreamId, symbols: Range<u64> },
 }
 
 pub struct Nets {

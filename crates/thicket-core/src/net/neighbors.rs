@@ -3,7 +3,6 @@
 use super::clock::TICKS_PER_S;
 use super::keys::Term;
 use super::medium::Medium;
-use super::tuning::*;
 use crate::time::Instant;
 use crate::wire::net_frame::{NetFrame, Path, Report};
 
@@ -67,7 +66,7 @@ impl Neighbors {
 
     /// Iterates over the stations that have not missed their heartbeats.
     pub fn list_present(&self, now: Instant, medium: &Medium) -> impl Iterator<Item = (usize, &Neighbor)> {
-        let timeout_s = HEARTBEAT_TIMEOUT_COUNT * medium.get_heartbeat_interval_s();
+        let timeout_s = medium.get_presence_timeout_s();
         let heard =
             self.neighbors.iter().enumerate().filter_map(|(station, neighbor)| Some((station, neighbor.as_ref()?)));
         heard.filter(move |(_, neighbor)| now.get_seconds_since(neighbor.heard_at) < timeout_s)
@@ -124,7 +123,7 @@ impl Neighbors {
     }
 
     fn list_relayed(&self, now: Instant, medium: &Medium) -> impl Iterator<Item = (usize, Demand, usize)> {
-        let timeout_s = HEARTBEAT_TIMEOUT_COUNT * medium.get_heartbeat_interval_s();
+        let timeout_s = medium.get_presence_timeout_s();
         let demands = self.demands.iter().enumerate().filter_map(|(station, demand)| Some((station, (*demand)?)));
         demands
             .filter(move |(_, demand)| now.get_seconds_since(demand.reported_at) < timeout_s)

@@ -315,7 +315,7 @@ impl ChildSessions {
             }
             if f64::from(missed.count) > CHILD_TIMEOUT_COUNT
                 || now.get_seconds_since(child.heard_at)
-                    > CHILD_TIMEOUT_COUNT * (medium.get_heartbeat_interval_s() + cycle_s)
+                    > CHILD_TIMEOUT_COUNT * (medium.get_presence_timeout_s() / HEARTBEAT_TIMEOUT_COUNT + cycle_s)
                 || outstanding - least_outstanding > MAX_WINDOW_SYMBOLS * 3 / 4
             {
                 absent.push(station);

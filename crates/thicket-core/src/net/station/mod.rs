@@ -21,7 +21,7 @@ use super::planner::Planner;
 use super::schedule::Layout;
 use super::sessions::{ChildSessions, ParentSession};
 use super::transmitter::Transmitter;
-use crate::config::{Config, MIN_MTU_BYTES};
+use crate::config::{Config, get_min_net_mtu_bytes};
 use crate::link::Pacer;
 use crate::message::NetId;
 use crate::status::NetCounters;
@@ -59,12 +59,13 @@ impl NetStation {
         let net = &config.nets[id.0];
         let own = config.find_own_station(id);
         let medium = Medium::new(net);
+        let capacity_class = if medium.is_budget_small() { 0 } else { compute_capacity_class(config, id) };
         Self {
             id,
             keys: KeyRing::new(&net.stations, &config.list_private_keys()),
             grants: Grants::new(now.add_seconds((1 + own) as f64 * medium.estimate_transmission_s(0))),
             neighbors: Neighbors::new(own, net.stations.len()),
-            election: Election::new(now, own, compute_capacity_class(config, id)),
+            election: Election::new(now, own, capacity_class),
             planner: Planner::default(),
             parent: None,
             children: ChildSessions::new(id),
@@ -134,7 +135,8 @@ impl NetStation {
 
 /// A small budget is saved up for whole frames if it holds three, since shorter ones would be mostly header.
 fn build_pacer(now: Instant, medium: &Medium) -> Pacer {
-    let [min_bytes, max_bytes] = [MIN_MTU_BYTES, medium.max_datagram_bytes].map(|bytes| medium.get_wire_bytes(bytes));
+    let [min_bytes, max_bytes] = [get_min_net_mtu_bytes(medium.count_stations()), medium.max_datagram_bytes]
+        .map(|bytes| medium.get_wire_bytes(bytes));
     let saved_bytes = medium.config.budget.map_or(0, |budget| max_bytes.min(budget.bytes as usize / 3));
     Pacer::new(now, medium.config.bps, medium.config.budget, min_bytes.max(saved_bytes), max_bytes)
 }

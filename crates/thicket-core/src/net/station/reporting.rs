@@ -56,7 +56,7 @@ impl NetStation {
         if self.election.is_coordinator() {
             self.medium.get_beacon_interval_s()
         } else {
-            self.medium.get_relay_interval_s()
+            self.medium.get_nominal_relay_interval_s()
         }
     }
 

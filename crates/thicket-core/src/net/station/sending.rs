@@ -83,6 +83,11 @@ impl NetStation {
             if !datagram.is_empty() {
                 return Some(datagram);
             }
+            // Shorter frames would spend the budget as fast as it refills, and nobody can read them without the grant.
+            if available_bytes < GRANT_BYTES {
+                self.poll_at = self.poll_at.min(self.pacer.get_ready_time().max(now.add_seconds(1.0)));
+                return None;
+            }
         }
         let frame = self.build_frame(now, (turn, term), path, source, FrameLimits { turn_bytes, available_bytes })?;
         self.grants.granted_stations = 0;

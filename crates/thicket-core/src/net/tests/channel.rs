@@ -97,12 +97,18 @@ impl Channel {
     }
 
     pub fn with_config(net: &NetConfig) -> Self {
+        Self::with_budgets(net, [net.budget; STATION_COUNT])
+    }
+
+    pub fn with_budgets(net: &NetConfig, budgets: [Option<Budget>; STATION_COUNT]) -> Self {
         Self {
             now: Instant::default(),
             rng: ChaCha12Rng::seed_from_u64(1),
             medium: Medium::new(net),
             in_flight: Vec::new(),
-            ends: std::array::from_fn(|station| End::new(station, net)),
+            ends: std::array::from_fn(|station| {
+                End::new(station, &NetConfig { budget: budgets[station], ..net.clone() })
+            }),
             loss_probability: 0.0,
             muted_station: None,
             collision_count: 0,

@@ -1,4 +1,5 @@
 mod access;
+mod budgets;
 mod channel;
 
 use std::sync::Arc;

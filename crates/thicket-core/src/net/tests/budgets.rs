@@ -1,0 +1,41 @@
+//! Nets on which some or all stations have a small budget.
+
+use super::*;
+
+const DAILY_BUDGET: Budget = Budget { bytes: 100_000, window: Duration::from_secs(86_400) };
+
+#[test]
+fn net_carries_data_whichever_stations_have_daily_budget() {
+    let net = NetConfig { frame_overhead_bytes: 64, preamble: Duration::ZERO, ..build_net_config() };
+    for metered_stations in 1..1 << STATION_COUNT {
+        let budgets = std::array::from_fn(|station| (metered_stations >> station & 1 == 1).then_some(DAILY_BUDGET));
+        let mut channel = Channel::with_budgets(&net, budgets);
+        for _ in 0..2 {
+            channel.advance_time(3600.0);
+            for (station, end) in channel.ends.iter_mut().enumerate() {
+                (end.source.bytes, end.received) = (build_bytes(station, 100), Default::default());
+            }
+            channel.advance_time(1800.0);
+            for child in (0..STATION_COUNT).filter(|&station| station != GATEWAY) {
+                for (sender, receiver) in [(GATEWAY, child), (child, GATEWAY)] {
+                    let is_complete = channel.ends[receiver].received[sender] == build_bytes(sender, 100);
+                    assert!(is_complete, "metered_stations={metered_stations:04b} sender={sender} receiver={receiver}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn budget_below_two_frames_or_without_window_is_refused() {
+    for (bytes, window_s, expected) in [
+        (0, 10, Err("nets[0].budget.bytes")),
+        (107, 10, Err("nets[0].budget.bytes")),
+        (108, 0, Err("nets[0].budget.window")),
+        (108, 10, Ok(())),
+    ] {
+        let budget = Some(Budget { bytes, window: Duration::from_secs(window_s) });
+        let result = build_config(0, &NetConfig { budget, ..build_net_config() }).validate();
+        assert_eq!(result.map_err(|error| error.field), expected.map_err(str::to_owned));
+    }
+}
