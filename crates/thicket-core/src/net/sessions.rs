@@ -182,6 +182,14 @@ impl ChildSessions {
         self.children.keys().copied()
     }
 
+    /// Returns the bit set of the children that have owed an acknowledgement for longer than their interval of reports.
+    pub fn find_overdue_children(&self, now: Instant, cycle_s: f64) -> u32 {
+        let is_overdue = |child: &Child| {
+            child.missed_reports.count > 1 && now.get_seconds_since(child.heard_at) > REPORT_INTERVAL_S + 2.0 * cycle_s
+        };
+        self.children.iter().fold(0, |stations, (station, child)| stations | u32::from(is_overdue(child)) << station)
+    }
+
     pub fn remove_child(&mut self, station: usize, events: &mut Vec<NetEvent>) {
         self.end_session(station, false, events);
     }

@@ -31,6 +31,13 @@ impl NetStation {
             self.grants.offered_at = now;
             return;
         }
+        // A child that misses a report may have restarted.
+        let overdue = self.children.find_overdue_children(now, self.election.get_cycle_s());
+        let newly_overdue = overdue & !std::mem::replace(&mut self.grants.overdue_stations, overdue);
+        if newly_overdue != 0 {
+            self.grants.owed_stations |= newly_overdue;
+            self.owed_plan_count = OWED_PLAN_COUNT;
+        }
         let interval_s = KEY_OFFER_INTERVAL_S + KEY_OFFER_INTERVAL_CYCLES * self.election.get_cycle_s();
         let is_spending = has_data || self.medium.config.budget.is_some();
         if now.get_seconds_since(self.grants.offered_at) < interval_s * if is_spending { 2.0 } else { 1.0 } {

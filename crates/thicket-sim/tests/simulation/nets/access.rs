@@ -71,7 +71,8 @@ fn coordinator_hands_over_to_station_with_slightly_slower_link_that_hears_all() 
 #[test]
 fn idle_net_stays_idle_after_one_way_cuts() {
     let modem = Link { bps: 100, latency_ms: 50, jitter: 0.2, frame_overhead_bytes: 0, ..build_direwolf_300() };
-    for (unheard, deaf) in [(1, 3), (3, 1)] {
+    // In the second case no two stations share a term, so each of the three sends the plans of an idle net.
+    for (unheard, deaf, max_ratio) in [(1, 3, 1.6), (3, 1, 2.5)] {
         let mut scenario = build_office_net(&modem, 3, &[(1, 3)]);
         for (station, from) in [(unheard, unheard), (deaf, 2)] {
             let link = find_link(&scenario, station.min(2), station.max(2));
@@ -86,6 +87,6 @@ fn idle_net_stays_idle_after_one_way_cuts() {
             (final_count - initial_count) as f64
         };
         let idle_count = count_frames(START_S);
-        assert_at_most(count_frames(START_S + 5400.0), 1.6 * idle_count);
+        assert_at_most(count_frames(START_S + 5400.0), max_ratio * idle_count);
     }
 }
