@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 
 use rand::Rng;
 
-use super::NetEvent;
 use super::station::NetStation;
 use super::tuning::*;
+use super::{NetEvent, REVIEW_INTERVAL_S};
 use crate::message::{NetId, ServerId};
 use crate::time::Instant;
 use crate::wire::net_frame::{Backbone, Path, PathRank};
@@ -166,9 +166,16 @@ impl Router {
         events: &mut Vec<NetEvent>,
     ) {
         for (index, station) in stations.iter_mut().enumerate() {
-            if let Some(parent) =
-                station.parent.as_ref().filter(|session| session.has_failed(now)).map(|session| session.parent)
-            {
+            // Only a frame without an answer counts, since a parent with a small budget can be silent for many cycles.
+            let max_age_s = station.election.get_cycle_s() + REVIEW_INTERVAL_S;
+            let is_heard = |&parent: &usize| {
+                station
+                    .neighbors
+                    .get(parent)
+                    .is_some_and(|neighbor| now.get_seconds_since(neighbor.heard_at) <= max_age_s)
+            };
+            let failed = station.parent.as_ref().filter(|session| session.has_failed(now));
+            if let Some(parent) = failed.map(|session| session.parent).filter(is_heard) {
                 let penalty = self.failed_joins.entry(Parent { net: NetId(index), station: parent }).or_default();
                 let until = now.add_seconds(FAILED_JOIN_PENALTY_S * 4f64.powi(penalty.failure_count.min(3)));
                 *penalty =

@@ -22,6 +22,8 @@ pub const BEACON_SHARE: f64 = 0.04;
 pub const HEARTBEAT_SHARE: f64 = 0.03;
 /// A coordinator sends the plans of an idle net less often if they would take more than this share of its budget.
 pub const BEACON_BUDGET_SHARE: f64 = 0.5;
+/// A station saves its budget for one frame for at most this many heartbeat intervals.
+pub const MAX_SAVING_HEARTBEATS: f64 = 2.5;
 /// The first plan of an idle net is sent in this many cycles.
 pub const IDLE_PLAN_REPEAT_COUNT: u8 = 3;
 /// A station that stays silent for this many heartbeat intervals is taken to be gone.

@@ -54,6 +54,7 @@ impl NetStation {
         // Frames that are too short for a reply, or that are mostly header, would spend a small budget as fast as it refills.
         let awaits_budget = self.children.has_new_replies() && limits.available_bytes < self.medium.max_datagram_bytes;
         let may_wait = self.turn_frame_count > 0
+            || self.medium.is_budget_small()
             || !self.election.is_coordinator() && self.estimate_demand(now, source, 0.0) != (0, 0);
         let is_paced = may_wait && self.get_budget_wait_s(now) > 0.0;
         let spare_bits = self.count_spare_bits(&frame, limits.available_bytes).filter(|_| !is_paced);

@@ -21,7 +21,8 @@ use super::planner::Planner;
 use super::schedule::Layout;
 use super::sessions::{ChildSessions, ParentSession};
 use super::transmitter::Transmitter;
-use crate::config::{Config, get_min_net_mtu_bytes};
+use super::tuning::MAX_SAVING_HEARTBEATS;
+use crate::config::{Budget, Config, get_min_net_mtu_bytes};
 use crate::link::Pacer;
 use crate::message::NetId;
 use crate::status::NetCounters;
@@ -137,6 +138,12 @@ impl NetStation {
 fn build_pacer(now: Instant, medium: &Medium) -> Pacer {
     let [min_bytes, max_bytes] = [get_min_net_mtu_bytes(medium.count_stations()), medium.max_datagram_bytes]
         .map(|bytes| medium.get_wire_bytes(bytes));
+    // Saving for a longer frame must not make the others take this station to be gone.
+    let get_refill_bytes = |budget: Budget| {
+        (MAX_SAVING_HEARTBEATS * medium.get_heartbeat_interval_s() * budget.bytes as f64 / budget.window.as_secs_f64())
+            as usize
+    };
+    let max_bytes = medium.config.budget.map_or(max_bytes, get_refill_bytes).min(max_bytes).max(min_bytes);
     let saved_bytes = medium.config.budget.map_or(0, |budget| max_bytes.min(budget.bytes as usize / 3));
     Pacer::new(now, medium.config.bps, medium.config.budget, min_bytes.max(saved_bytes), max_bytes)
 }
