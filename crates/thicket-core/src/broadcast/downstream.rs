@@ -122,6 +122,8 @@ pub struct Downstream {
     offered_logs: BTreeSet<LogIndex>,
     /// The lengths that the children have been told of the logs that are only announced.
     announced_ends: FxHashMap<LogIndex, u32>,
+    /// The logs of which a message of the live range has just arrived as catch-up.
+    catch_up_logs: BTreeSet<LogIndex>,
 }
 
 impl Downstream {
@@ -140,6 +142,7 @@ impl Downstream {
             sent_queries: BTreeMap::new(),
             offered_logs: BTreeSet::new(),
             announced_ends: FxHashMap::default(),
+            catch_up_logs: BTreeSet::new(),
         }
     }
 
@@ -203,6 +206,12 @@ impl Downstream {
         self.announced_ends.clear();
     }
 
+    pub fn record_catch_up(&mut self, log: LogIndex, sequence: u32) {
+        if self.outgoing.live.get(&log).is_none_or(|live| live.unresolved.contains(sequence)) {
+            self.catch_up_logs.insert(log);
+        }
+    }
+
     /// A log that `goes_up` to a parent on the same net is only announced to the children, since a station transmits a message
     /// without a request only once. They then request all the rest of it.
     pub fn update_log(&mut self, view: &View, log: LogIndex, sent_ends: &SentEnds, goes_up: bool) {
@@ -243,7 +252,9 @@ impl Downstream {
         }
         let expects_messages = shares_room(&view.config.federation, view.logs[log].id.origin, &rooms);
         self.outgoing.update_live(view, log, &rooms, expects_messages);
-        if !is_sole_holder
+        // An urgent message that overtakes a queue leaves as many numbers unresolved, but those then arrive as live messages.
+        if self.catch_up_logs.remove(&log)
+            && !is_sole_holder
             && self.outgoing.live[&log].unresolved.count_below(state.known_end)
                 > MAX_LIVE_BACKLOG + START_SEARCH_DEPTH * u32::from(self.outgoing.live[&log].sent_end == 0)
         {

@@ -190,6 +190,12 @@ impl Broadcaster {
             || self.list_downstreams().any(|downstream| downstream.children.has_subscribers())
     }
 
+    /// Call it for each new message that does not arrive live.
+    pub fn record_catch_up(&mut self, log: LogIndex, sequence: u32) {
+        let downstreams = self.nets.iter_mut().filter_map(|net| net.downstream.as_mut());
+        downstreams.for_each(|downstream| downstream.record_catch_up(log, sequence));
+    }
+
     /// Queues what log `log` has gained, and returns what the streams need of it that the node may lack.
     pub fn update_log(&mut self, view: &View, log: LogIndex) -> RelayedNeeds {
         let mut needs = RelayedNeeds::new();

@@ -1,6 +1,6 @@
 //! The constants of what the streams of a net carry.
 
-/// A parent that lacks more of a log than this leaves it to its children to request, as catch-up.
+/// A parent that is catching up on more of a log than this leaves it to its children to request.
 pub const MAX_LIVE_BACKLOG: u32 = 64;
 /// The most live messages that wait in memory for one stream.
 pub const MAX_QUEUE_LENGTH: usize = 2048;

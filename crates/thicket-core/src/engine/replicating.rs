@@ -165,6 +165,9 @@ impl Engine {
         } else if message.kind.is_from_user() {
             self.forest.record_catch_up(tree, message.priority);
         }
+        if !is_live {
+            self.broadcaster.record_catch_up(log, message.id.sequence);
+        }
         if is_live || message.kind.is_from_user() {
             let max_age_s = (f64::from(self.minute.abs_diff(message.sent_minute)) + 1.0) * 60.0;
             self.forest.end_absences(now, message.id.log.origin, max_age_s);

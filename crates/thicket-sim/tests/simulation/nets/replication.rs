@@ -63,7 +63,7 @@ fn long_urgent_message_overtakes_normal_ones() {
 fn messages_that_urgent_ones_overtake_stay_live_at_relay() {
     let mut scenario = build_office_net(&build_direwolf_300(), 3, &[(1, 3)]);
     let period_s = START_S + 300.0..START_S + 4500.0;
-    add_messages(&mut scenario, period_s.clone(), 1.5, (OFFICE, ALL_NODES_ROOM), Priority::Normal);
+    add_messages(&mut scenario, period_s.clone(), 1.3, (OFFICE, ALL_NODES_ROOM), Priority::Normal);
     add_messages(&mut scenario, period_s, 45.0, (OFFICE, ALL_NODES_ROOM), Priority::Urgent);
     assert_at_most(run_scenario(&scenario).0.latency.all.max, 900.0);
 }
