@@ -26,6 +26,8 @@ pub struct StationStatus {
     pub server: ServerId,
     /// `None` if the station has not been heard since the start.
     pub last_heard_s: Option<f64>,
+    /// Whether that is recent for a station of its role. Those of an idle net send only once in minutes.
+    pub is_heard: bool,
     /// Whether it receives this station's stream.
     pub is_child: bool,
 }
@@ -46,13 +48,8 @@ pub struct NetStatus {
 }
 
 impl NetStatus {
-    /// A station counts as heard for this many cycles after its last frame, and for at least a minute.
-    const HEARD_CYCLE_COUNT: f64 = 4.0;
-
     pub fn list_heard_stations(&self) -> impl Iterator<Item = ServerId> {
-        let timeout_s = (Self::HEARD_CYCLE_COUNT * self.cycle_s).max(60.0);
-        let is_heard = move |station: &&StationStatus| station.last_heard_s.is_some_and(|seconds| seconds < timeout_s);
-        self.stations.iter().filter(is_heard).map(|station| station.server)
+        self.stations.iter().filter(|station| station.is_heard).map(|station| station.server)
     }
 }
 

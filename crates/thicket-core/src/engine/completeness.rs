@@ -58,7 +58,7 @@ impl Engine {
     }
 
     fn is_cut_off(&self, now: Instant) -> bool {
-        self.config.nets.is_empty() && !self.is_connected(now) || self.forest.is_in_minority()
+        !self.is_connected(now) || self.forest.is_in_minority()
     }
 
     /// Lists the backlogs that suppliers have reported. Another supplier replaces a silent one, if there is any.

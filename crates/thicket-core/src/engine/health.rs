@@ -3,7 +3,7 @@
 use super::Engine;
 use crate::health::{ReportPeer, Route};
 use crate::message::{LinkId, Neighbor, NetId, Payload, ServerId};
-use crate::status::{Lag, NetStatus};
+use crate::status::Lag;
 use crate::storage::Store;
 use crate::time::Instant;
 use crate::wire::bits::DecodeResult;
@@ -55,7 +55,7 @@ impl Engine {
     }
 
     /// Returns the parent on a net that supplies this server.
-    fn get_uplink_peer(&self) -> Option<ReportPeer> {
+    pub(super) fn get_uplink_peer(&self) -> Option<ReportPeer> {
         self.nets.get_route().map(|(net, _)| ReportPeer::NetParent(net))
     }
 
@@ -75,8 +75,7 @@ impl Engine {
     }
 
     pub(super) fn is_connected(&self, now: Instant) -> bool {
-        self.links.get_active().iter().any(|&link| self.is_link_up(now, link))
-            || self.nets.get_status(now, |_| 0.0).iter().any(|net| net.list_heard_stations().next().is_some())
+        self.links.get_active().iter().any(|&link| self.is_link_up(now, link)) || self.nets.is_connected(now)
     }
 
     /// Returns the report of the supplier behind which this node is furthest.
@@ -148,8 +147,7 @@ impl Engine {
             self.forest.get_parent(TREE).is_some() && tree_links.iter().all(|link| heard_links.contains(link));
         if !is_whole || self.reachability.has_suspects() {
             let is_heard = |server| heard_links.iter().any(|link| self.config.links[link.0].peer == server);
-            let nets = self.nets.get_status(now, |_| 0.0);
-            let stations = Vec::from_iter(nets.iter().flat_map(NetStatus::list_heard_stations));
+            let stations = self.nets.list_reachable_servers(now);
             // A parent without a path to most servers has a report to send, which may not have arrived yet.
             let has_majority = self.nets.get_route().is_some_and(|(_, path)| path.has_majority);
             let uplink = self.get_uplink_peer().filter(|&peer| has_majority || self.reachability.has_report(peer));

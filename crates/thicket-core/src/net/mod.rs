@@ -195,6 +195,23 @@ impl Nets {
         f64::from(earlier_count) * own.election.get_cycle_s().min(max_delay_s / f64::from(stations.count_ones().max(1)))
     }
 
+    /// Returns whether a parent or a child on any net answers this station.
+    pub fn is_connected(&self, now: Instant) -> bool {
+        self.stations.iter().any(|station| station.is_connected(now))
+    }
+
+    /// Lists the servers that this one hears on a net that carries its messages. One in another term does not hear that net.
+    pub fn list_reachable_servers(&self, now: Instant) -> Vec<ServerId> {
+        let mut servers = Vec::new();
+        for own in self.stations.iter().filter(|own| own.is_connected(now)) {
+            let present = own.neighbors.list_present(now, &own.medium);
+            let reachable = present
+                .filter(|&(station, neighbor)| own.election.term == Some(neighbor.term) && own.is_heard(now, station));
+            servers.extend(reachable.map(|(station, _)| own.medium.config.stations[station].server));
+        }
+        servers
+    }
+
     pub fn get_status(&self, now: Instant, get_queue_delay_s: impl Fn(StreamId) -> f64) -> Vec<NetStatus> {
         let describe_net = |(index, own): (usize, &NetStation)| {
             let streams = [Direction::Up, Direction::Down].map(|direction| StreamId { net: NetId(index), direction });
@@ -202,6 +219,7 @@ impl Nets {
             let describe_station = |station| StationStatus {
                 server: get_server(station),
                 last_heard_s: own.neighbors.get(station).map(|neighbor| now.get_seconds_since(neighbor.heard_at)),
+                is_heard: own.is_heard(now, station),
                 is_child: own.children.list_children().any(|child| child == station),
             };
             let others = (0..own.medium.count_stations()).filter(|&station| station != own.neighbors.own);

@@ -27,6 +27,11 @@ impl Neighbor {
         self.report.as_ref().is_some_and(|report| report.is_orphan)
     }
 
+    /// Returns `false` if its last frame has shown that it does not hear `station`.
+    pub fn may_hear(&self, station: usize) -> bool {
+        self.report.as_ref().is_none_or(|report| report.heard_stations >> station & 1 == 1)
+    }
+
     /// Returns how many stations it has reported to hear.
     pub fn count_heard(&self) -> u32 {
         self.report.as_ref().map_or(0, |report| report.heard_stations.count_ones())

@@ -30,6 +30,8 @@ pub struct ParentSession {
     /// When the parent last answered this station, and in how many turns this one has transmitted since.
     answered_at: Instant,
     pub unanswered_count: u32,
+    /// When the first data was sent that the parent has not answered, or never.
+    pub waiting_since: Instant,
     reported: Option<(Instant, Acknowledgement)>,
 }
 
@@ -46,6 +48,7 @@ impl ParentSession {
             early_segments: VecDeque::new(),
             answered_at: now,
             unanswered_count: 0,
+            waiting_since: Instant::NEVER,
             reported: None,
         }
     }
@@ -85,6 +88,9 @@ impl ParentSession {
     }
 
     pub fn record_report(&mut self, now: Instant) {
+        if self.outbound.sender.count_unacknowledged() > 0 {
+            self.waiting_since = self.waiting_since.min(now);
+        }
         if let SessionState::Joined(acknowledgement) = self.get_state() {
             self.reported = Some((now, acknowledgement));
         }
@@ -107,7 +113,7 @@ impl ParentSession {
         if let Some(symbols) = self.outbound.sender.handle_acknowledgement(self.parent, acknowledgement, settled_at) {
             events.push(NetEvent::Acknowledged { stream: self.outbound.id, symbols });
             if self.is_joined() || start.is_some() {
-                (self.answered_at, self.unanswered_count) = (now, 0);
+                (self.answered_at, self.unanswered_count, self.waiting_since) = (now, 0, Instant::NEVER);
             }
             match start {
                 Some(start) if self.inbound.is_none() => {
@@ -180,6 +186,11 @@ impl ChildSessions {
 
     pub fn list_children(&self) -> impl Iterator<Item = usize> {
         self.children.keys().copied()
+    }
+
+    /// Lists the children that have shown that they hear this station.
+    pub fn list_confirmed_children(&self) -> impl Iterator<Item = usize> {
+        self.children.iter().filter(|(_, child)| child.has_confirmed).map(|(&station, _)| station)
     }
 
     /// Returns the bit set of the children that have owed an acknowledgement for longer than their interval of reports.

@@ -1,5 +1,6 @@
 //! This server's station on one net.
 
+mod connectivity;
 mod coordinating;
 mod framing;
 mod inviting;
