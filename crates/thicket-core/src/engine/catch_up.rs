@@ -25,8 +25,9 @@ struct SupplierProgress {
 #[derive(Default)]
 pub struct CatchUp {
     /// The supplier of each incomplete log, and the sequence numbers that it owed at the last sample.
-    owed_by_log: BTreeMap<LogIndex, (LinkId, u32)>,
-    suppliers: BTreeMap<LinkId, SupplierProgress>,
+    owed_by_log: BTreeMap<LogIndex, (Option<LinkId>, u32)>,
+    /// `None` stands for the nets.
+    suppliers: BTreeMap<Option<LinkId>, SupplierProgress>,
     sampled_at: Instant,
     is_active: bool,
 }
@@ -60,9 +61,10 @@ impl CatchUp {
             let (owed_count, origin) = (count_owed(view.logs, log), view.logs[log].id.origin);
             let tree = view.get_tree(log, 0);
             if owed_count > 0
-                && let Some(&link) = view.forest.find_suppliers(tree, origin).0.first()
+                && let link = view.forest.find_suppliers(tree, origin).0.first().copied()
+                && (link.is_some() || view.forest.is_supplied_by_net(tree, origin))
             {
-                if view.forest.get_parent(tree) == Some(link) {
+                if link.is_some() && view.forest.get_parent(tree) == link {
                     owed_by_tree[tree] += u64::from(owed_count);
                 }
                 self.owed_by_log.insert(log, (link, owed_count));

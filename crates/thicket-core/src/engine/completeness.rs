@@ -65,7 +65,7 @@ impl Engine {
     fn list_reported_counts(&self, now: Instant) -> impl Iterator<Item = u64> {
         let is_current = move |peer| match peer {
             ReportPeer::Link(link) => self.is_link_up(now, link) || !self.is_connected(now),
-            ReportPeer::NetParent(_) | ReportPeer::NetChildren(_) => true,
+            ReportPeer::NetParent(_) | ReportPeer::NetChildren(_) => self.get_uplink_peer() == Some(peer),
         };
         let reports = self.backlog_reports.list_received().filter(move |&(peer, _)| is_current(peer));
         reports.map(|(_, backlog)| backlog.unannounced_count.into())

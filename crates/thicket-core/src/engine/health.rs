@@ -98,11 +98,14 @@ impl Engine {
     fn report_backlogs(&mut self, now: Instant, store: &mut Store, heard_links: &[LinkId]) {
         // The children of a node that cannot know its backlog yet cannot know theirs either.
         let min_count = u32::from(self.awaits_backlog_report(now));
+        let count_inherited = |tree| {
+            let parent = self.forest.get_supplying_parent(tree).map(ReportPeer::Link).or(self.get_uplink_peer());
+            parent.map_or(0, |peer| self.backlog_reports.get_tree_count(peer, tree).max(min_count))
+        };
+        let inherited_counts = Vec::from_iter((0..self.config.federation.tree_count).map(count_inherited).enumerate());
         for &link in heard_links {
             let mut inherited = Backlog::default();
-            for tree in 0..self.config.federation.tree_count {
-                let parent = self.forest.get_supplying_parent(tree).map(ReportPeer::Link).or(self.get_uplink_peer());
-                let count = parent.map_or(0, |peer| self.backlog_reports.get_tree_count(peer, tree).max(min_count));
+            for &(tree, count) in &inherited_counts {
                 if count > 0 && self.forest.get_child_rooms(tree, link).is_some() {
                     inherited.add_tree_count(tree, count, count, !self.forest.is_leaf_child(tree, link));
                 }
@@ -110,6 +113,14 @@ impl Engine {
             let stored = self.replicator.describe_catch_up(&build_view!(self, now, store), link);
             if let Some(backlog) = self.backlog_reports.poll_report(now, ReportPeer::Link(link), stored, inherited) {
                 self.send_report(ReportPeer::Link(link), HealthRecord::Backlog(backlog));
+            }
+        }
+        // A parent on a net announces the length of each log that it has, so its children know of that backlog themselves.
+        for peer in self.list_supplied_nets().into_iter().map(ReportPeer::NetChildren) {
+            let mut inherited = Backlog::default();
+            inherited_counts.iter().for_each(|&(tree, count)| inherited.add_tree_count(tree, count, count, true));
+            if let Some(backlog) = self.backlog_reports.poll_report(now, peer, Backlog::default(), inherited) {
+                self.send_report(peer, HealthRecord::Backlog(backlog));
             }
         }
     }

@@ -54,6 +54,7 @@ impl Engine {
                 NetEvent::ChildJoined { net, station } => {
                     self.broadcaster.add_child(&view, net, station);
                     self.reachability.repeat_report(ReportPeer::NetChildren(net));
+                    self.backlog_reports.repeat_report(ReportPeer::NetChildren(net));
                 }
                 NetEvent::ChildLeft { net, station, is_absent } => {
                     if is_absent {

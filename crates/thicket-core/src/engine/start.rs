@@ -91,7 +91,7 @@ impl StartRecovery {
         }
         let is_ready = |link: &&LinkId| replicator.get_session(**link).is_some_and(|session| session.is_ready);
         let (ready, silent): (Vec<_>, Vec<_>) = view.links.get_active().iter().partition(is_ready);
-        if !ready.is_empty() {
+        if !ready.is_empty() || self.nets.has_ready_peer {
             self.first_ready_at = self.first_ready_at.min(view.now);
             // After an ordinary restart, one neighbour that agrees with the disk is enough.
             if view.logs.list_own_logs().len() > 1 && !view.logs.is_rolled_back() {

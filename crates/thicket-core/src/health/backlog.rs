@@ -49,6 +49,11 @@ impl BacklogReports {
         self.started_at.remove(&peer);
     }
 
+    /// Makes the next report to `peer` due, whatever it says, if the last one had a backlog.
+    pub fn repeat_report(&mut self, peer: ReportPeer) {
+        self.sent.entry(peer).and_modify(|(sent, _)| sent.unannounced_count = u32::MAX);
+    }
+
     /// Returns the report that is due for `peer`. `stored` waits at this node, and `inherited` at its parents.
     pub fn poll_report(
         &mut self,

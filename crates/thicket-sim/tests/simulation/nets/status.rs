@@ -1,6 +1,7 @@
 //! A station reports that it is connected exactly while its net carries its messages.
 
-use thicket_sim::scenario::{FaultKind, NodeFault};
+use thicket_sim::scenario::{FaultKind, Link, NodeFault, Priority};
+use thicket_sim::simulator::Simulator;
 
 use super::fixtures::*;
 use crate::support::*;
@@ -41,4 +42,40 @@ fn station_is_disconnected_soon_after_send_while_its_transmitter_or_whole_radio_
         run_until_second(&mut simulator, START_S + 2100.0);
         assert!(simulator.get_status(4).unwrap().is_connected, "from={from:?}");
     }
+}
+
+#[test]
+fn station_is_catching_up_while_it_lacks_backlog_of_cut() {
+    // The first cut leaves the backlog at the gateway, and the second before it.
+    for cut_pairs in [&[(1, 3), (2, 3)][..], &[(OFFICE, GATEWAY)]] {
+        let mut scenario = build_office_net(&build_direwolf_300(), 3, &[]);
+        add_messages(&mut scenario, START_S..START_S + 2250.0, 2.5, (OFFICE, ALL_NODES_ROOM), Priority::Normal);
+        cut_pairs.iter().for_each(|&(a, b)| scenario.add_cut(START_S + 300.0, 2000.0, find_link(&scenario, a, b)));
+        let mut simulator = start_simulator(&scenario);
+        let count_shown = |simulator: &Simulator| simulator.get_disk(3).contents.get_timeline().len();
+        let (mut time_s, mut has_estimate) = (START_S + 2300.0, false);
+        run_until_second(&mut simulator, time_s);
+        let initial_count = count_shown(&simulator);
+        while count_shown(&simulator) < initial_count + 100 {
+            time_s += 10.0;
+            run_until_second(&mut simulator, time_s);
+            let status = simulator.get_status(3).unwrap();
+            assert!(status.is_catching_up || count_shown(&simulator) == initial_count, "time_s is {time_s}");
+            has_estimate |= status.catch_up_remaining_s.is_some();
+        }
+        assert!(has_estimate);
+        assert_convergence(simulator);
+    }
+}
+
+#[test]
+fn restarted_station_with_cut_link_finishes_catching_up() {
+    let mut scenario = build_office_net(&build_direwolf_1200(), 3, &[]);
+    scenario.links.push(Link { name: "second".to_owned(), b: 3, ..scenario.links[0].clone() });
+    scenario.links.push(Link { name: "third".to_owned(), b: 2, ..scenario.links[0].clone() });
+    scenario.add_cut(START_S, 3600.0, find_link(&scenario, OFFICE, 3));
+    scenario.add_node_fault(START_S, Some(5.0), 3, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 900.0);
+    assert!(!simulator.get_status(3).unwrap().is_catching_up);
 }
