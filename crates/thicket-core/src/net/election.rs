@@ -49,7 +49,9 @@ pub struct Election {
     /// Each false alarm, in which this station was an orphan or left a term although its coordinator worked, adds to the deficit.
     false_alarms: TokenBucket,
     /// Set while this station coordinates a term that it started without knowing of another, and that nobody has followed yet.
-    pub is_unconfirmed: bool,
+    is_unconfirmed: bool,
+    /// When another station last sent a frame in the current term.
+    confirmed_at: Instant,
 }
 
 impl Election {
@@ -66,6 +68,7 @@ impl Election {
             followed_since: now,
             false_alarms: TokenBucket::default(),
             is_unconfirmed: false,
+            confirmed_at: now,
         }
     }
 
@@ -98,6 +101,11 @@ impl Election {
     pub fn is_term_new(&self, now: Instant) -> bool {
         self.source.is_some()
             && now.get_seconds_since(self.followed_since) < f64::from(STARTUP_CYCLES) * self.get_cycle_s()
+    }
+
+    /// Records that another station has sent a frame in the current term.
+    pub fn record_term_frame(&mut self, now: Instant) {
+        (self.is_unconfirmed, self.confirmed_at) = (false, now);
     }
 
     pub fn record_activity(&mut self, now: Instant) {
@@ -210,8 +218,11 @@ impl Election {
                 let inactive_stations = plan.hidden_stations | 1 << term.coordinator | 1 << self.own;
                 let has_followers =
                     hop_count > 0 || (inactive_stations.count_ones() as usize) < medium.count_stations();
-                let is_better =
-                    (term.get_rank(), is_newer) > (current.get_rank(), false) || self.is_unconfirmed && has_followers;
+                let is_alone =
+                    now.get_seconds_since(self.confirmed_at.max(self.followed_since)) > medium.get_presence_timeout_s();
+                let is_better = (term.get_rank(), is_newer) > (current.get_rank(), false)
+                    || self.is_unconfirmed && has_followers
+                    || self.is_coordinator() && is_alone;
                 // Relays repeat a dead coordinator's plan for a while, so only one that is newer than this term counts.
                 is_better && planned_at >= self.followed_since
                     || is_fresher && self.is_orphan(now, medium)
@@ -282,7 +293,10 @@ impl Election {
         };
         let timeout_s = self.get_silence_timeout_s(medium);
         let orphaned_at = self.get_orphan_time(medium);
-        if self.capacity_class >= term.capacity_class + PREEMPTION_CLASS_COUNT {
+        // Nobody would follow the term of a station whose transmitter is dead.
+        let is_heard = self.get_hidden_stations() >> self.own & 1 == 0
+            || neighbors.list_reported_stations().iter().any(|stations| stations >> self.own & 1 == 1);
+        if self.capacity_class >= term.capacity_class + PREEMPTION_CLASS_COUNT && is_heard {
             return self.followed_since.add_seconds(stagger_s * (1.0 + 3.0 * position));
         }
         let successor = self.schedule.as_ref().and_then(|schedule| schedule.successor);

@@ -101,7 +101,7 @@ impl NetStation {
         }
         if self.election.term == Some(term) {
             self.grants.record_key_holder(frame.sender);
-            self.election.is_unconfirmed = false;
+            self.election.record_term_frame(now);
             if !is_orphan {
                 self.grants.record_follower(frame.sender);
             }
