@@ -32,8 +32,6 @@ pub struct Grants {
     /// When the last round of offers to silent stations was, or the net last idle, and the station with which the next one starts.
     pub offered_at: Instant,
     next_offered_station: u32,
-    /// The bit set of the children that were overdue in the last turn.
-    pub overdue_stations: u32,
 }
 
 impl Grants {
@@ -50,7 +48,6 @@ impl Grants {
             invitations: Default::default(),
             offered_at: Instant::default(),
             next_offered_station: 0,
-            overdue_stations: 0,
         }
     }
 

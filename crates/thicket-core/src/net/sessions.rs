@@ -193,10 +193,10 @@ impl ChildSessions {
         self.children.iter().filter(|(_, child)| child.has_confirmed).map(|(&station, _)| station)
     }
 
-    /// Returns the bit set of the children that have owed an acknowledgement for longer than their interval of reports.
-    pub fn find_overdue_children(&self, now: Instant, cycle_s: f64) -> u32 {
+    /// Returns the bit set of the children that have owed an acknowledgement for `delay_s` more than their interval of reports.
+    pub fn find_overdue_children(&self, now: Instant, delay_s: f64) -> u32 {
         let is_overdue = |child: &Child| {
-            child.missed_reports.count > 1 && now.get_seconds_since(child.heard_at) > REPORT_INTERVAL_S + 2.0 * cycle_s
+            child.missed_reports.count > 1 && now.get_seconds_since(child.heard_at) > REPORT_INTERVAL_S + delay_s
         };
         self.children.iter().fold(0, |stations, (station, child)| stations | u32::from(is_overdue(child)) << station)
     }

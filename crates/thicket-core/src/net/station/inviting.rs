@@ -32,10 +32,10 @@ impl NetStation {
             return;
         }
         // A child that misses a report may have restarted.
-        let overdue = self.children.find_overdue_children(now, self.election.get_cycle_s());
-        let newly_overdue = overdue & !std::mem::replace(&mut self.grants.overdue_stations, overdue);
-        if newly_overdue != 0 {
-            self.grants.owed_stations |= newly_overdue;
+        let [overdue, long_overdue] = [2.0, 5.0]
+            .map(|cycle_count| self.children.find_overdue_children(now, cycle_count * self.election.get_cycle_s()));
+        if overdue != long_overdue {
+            self.grants.owed_stations |= overdue & !long_overdue & !self.grants.granted_stations;
             self.owed_plan_count = OWED_PLAN_COUNT;
         }
         let interval_s = KEY_OFFER_INTERVAL_S + KEY_OFFER_INTERVAL_CYCLES * self.election.get_cycle_s();
