@@ -95,6 +95,8 @@ fn build_signed_seed(index: usize, room: &Room) -> RoomSeed {
         id: RoomId::from_configured_index(index),
         description: Description { name: room.name.clone(), access: Access::Open, is_urgent: false },
         servers: room.list_receivers(Priority::Urgent).map(|node| ServerId(node as u16)).collect(),
+        version: 0,
+        past_servers: BTreeSet::new(),
         administrators: BTreeSet::new(),
         is_restricted: false,
         is_signed: true,

@@ -43,7 +43,11 @@ pub struct RoomSeed {
     /// [`RoomId::is_seeded`] holds.
     pub id: RoomId,
     pub description: Description,
+    /// 0 at the founding. Each update of the room increases it.
+    pub version: u16,
     pub servers: BTreeSet<ServerId>,
+    /// The servers that any known version has listed, retired ones too. They never decide access.
+    pub past_servers: BTreeSet<ServerId>,
     pub administrators: BTreeSet<UserId>,
     /// Whether only administrators may post, until one of them changes that or names others.
     pub is_restricted: bool,

@@ -24,6 +24,7 @@ mod keys;
 mod legacy;
 mod marks;
 mod member_coding;
+mod member_starts;
 mod names;
 mod pending;
 mod persistence;
@@ -83,6 +84,8 @@ pub(crate) enum Action {
     SetSubscription { room: RoomId, is_subscribed: bool },
     /// Examine the last `depth` sequence numbers of each log of `origin` again, for the rooms subscribed to since.
     Backfill { room: RoomId, origin: ServerId, depth: u32 },
+    /// The same for all that follow this message of its origin.
+    BackfillFrom(MessageId),
 }
 
 pub(crate) struct Directory {
@@ -107,6 +110,7 @@ pub(crate) struct Directory {
     /// The pending records that have an exit, and whether it would end the membership of a local user.
     unauthorized_exits: BTreeMap<(RoomId, MessageId), bool>,
     held_messages: held::HeldMessages,
+    member_starts: member_starts::MemberStarts,
     /// The rooms that have [`room::RoomExtension::unserved_invitees`].
     unserved_rooms: BTreeSet<RoomId>,
     /// The hints whose pending messages may have become usable.

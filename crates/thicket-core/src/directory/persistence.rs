@@ -8,11 +8,13 @@ use serde::{Deserialize, Serialize};
 
 use super::keys::PairwiseKeys;
 use super::marks::MarkKind;
+use super::member_starts::MemberStarts;
 use super::pending::{KEY_REQUEST_DELAY_S, PendingMessage};
 use super::record::{decode_value, encode_value};
 use super::state::Member;
 use super::{Access, Action, Directory, Room, RoomTable, Roster, UserId, legacy};
 use crate::config::{Config, Key};
+use crate::derive_public_key;
 use crate::message::{MessageId, RoomId, ServerId};
 use crate::storage::{StateEntry, StorageError, Store};
 use crate::time::Instant;
@@ -29,6 +31,10 @@ pub(super) enum EntryKey {
     Room(RoomId),
     PendingMessage(u8, MessageId),
     RoomExtension(RoomId),
+    AnnouncedSeed(RoomId),
+    EarlyStart(RoomId, ServerId),
+    /// A private key that the server had before, by its public key. Servers without the update go on encrypting for it.
+    ReplacedPrivateKey(Key),
 }
 
 /// `None` deletes the entry.
@@ -43,6 +49,8 @@ struct StoredDirectory {
     is_carried_over: bool,
     rooms: BTreeMap<RoomId, Room>,
     pending_messages: Vec<(u8, MessageId)>,
+    member_starts: MemberStarts,
+    replaced_private_keys: Vec<Key>,
 }
 
 impl StoredDirectory {
@@ -59,6 +67,18 @@ impl StoredDirectory {
                 EntryKey::CarriedOver => stored.is_carried_over = true,
                 EntryKey::Room(id) => drop(stored.rooms.insert(id, decode_value(&value).ok_or_else(describe_error)?)),
                 EntryKey::PendingMessage(hint, id) => stored.pending_messages.push((hint, id)),
+                EntryKey::AnnouncedSeed(id) => {
+                    stored.member_starts.announced_seeds.insert(id, decode_value(&value).ok_or_else(describe_error)?);
+                }
+                EntryKey::EarlyStart(id, origin) => {
+                    stored
+                        .member_starts
+                        .early_starts
+                        .insert((id, origin), decode_value(&value).ok_or_else(describe_error)?);
+                }
+                EntryKey::ReplacedPrivateKey(_) => {
+                    stored.replaced_private_keys.push(decode_value(&value).ok_or_else(describe_error)?)
+                }
                 EntryKey::RoomExtension(id) => extensions.push((id, decode_value(&value).ok_or_else(describe_error)?)),
             }
         }
@@ -96,6 +116,9 @@ pub fn carry_over_entries(
     let is_closed = replaced.is_closed || replaced.own_public_key.is_none();
     let mut entries =
         vec![(encode_value(if is_closed { &EntryKey::Closed } else { &EntryKey::CarriedOver }), Vec::new())];
+    for key in &replaced.replaced_private_keys {
+        entries.push((encode_value(&EntryKey::ReplacedPrivateKey(derive_public_key(key))), encode_value(key)));
+    }
     for (id, later) in replaced.rooms {
         let mut room = restored.rooms.remove(&id).unwrap_or_else(|| Room::new(id));
         // The records of these marks may not have left the server, so they are sent again.
@@ -145,7 +168,12 @@ impl Directory {
         for room in stored.rooms.values_mut().filter(|room| room.get_access() == Some(Access::Open)) {
             remove_foreign_announcements(room, config.server);
         }
-        let private_keys = config.list_private_keys();
+        if let Some(key) = &config.previous_private_key {
+            put_entry(store, &EntryKey::ReplacedPrivateKey(derive_public_key(key)), Some(key));
+        }
+        let mut private_keys = config.list_private_keys();
+        stored.replaced_private_keys.retain(|key| !private_keys.contains(key));
+        private_keys.append(&mut stored.replaced_private_keys);
         let pairwise_keys = PairwiseKeys::new(config.server, &private_keys, config.roster.clone());
         let request_at = now.add_seconds(KEY_REQUEST_DELAY_S);
         let unserved_rooms = stored.rooms.values().filter(|room| !room.extension.unserved_invitees.is_empty());
@@ -170,6 +198,7 @@ impl Directory {
                 .collect(),
             unauthorized_exits: Default::default(),
             held_messages: Default::default(),
+            member_starts: std::mem::take(&mut stored.member_starts),
             unserved_rooms,
             stale_hints: Default::default(),
             key_request_at: if stored.pending_messages.is_empty() { Instant::NEVER } else { request_at },

@@ -47,6 +47,9 @@ impl Directory {
     }
 
     pub fn receive_message(&mut self, now: Instant, store: &mut Store, message: &Arc<Message>, delivery: Delivery) {
+        if message.kind == MessageKind::MEMBER_START {
+            return self.receive_member_start(store, message);
+        }
         self.actions.extend((message.kind == MessageKind::Directory).then(|| Action::Show(message.clone(), delivery)));
         let is_replay =
             message.kind == MessageKind::Directory && store.run_operation(|storage| storage.is_shown(message.id));

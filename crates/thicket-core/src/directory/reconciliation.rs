@@ -169,7 +169,7 @@ impl Directory {
 
     fn request_history(&mut self, now: Instant, room: &mut Room, is_requested: bool) {
         let (is_seeded, is_private) = (room.is_seeded(), room.is_private());
-        let mut origins = if is_seeded { room.list_servers() } else { room.state.list_known_servers() };
+        let mut origins = room.list_past_servers();
         origins.extend(room.id.get_creator());
         let Some(subscription) = &mut room.local.subscription else { return };
         // A server that is learned of later needs a fetch only if it has relied on a subscription that this one lost.
@@ -319,6 +319,7 @@ impl Directory {
         for room in self.table.clone().list_rooms() {
             self.review_room(now, store, Room::clone(room));
         }
+        self.backfill_early_starts(store);
         self.held_messages.is_stale = true;
         self.stale_hints.extend(self.pending_messages.keys().map(|&(hint, _)| hint));
         self.retry_pending_messages(now, store, |_| false);

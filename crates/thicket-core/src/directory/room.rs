@@ -167,6 +167,11 @@ impl Room {
         self.seed.as_ref().map_or_else(|| self.state.list_servers(), |seed| seed.servers.clone())
     }
 
+    /// Returns the servers that are or were in the room, and so may have written in it. Never use it for access.
+    pub fn list_past_servers(&self) -> BTreeSet<ServerId> {
+        self.seed.as_ref().map_or_else(|| self.state.list_known_servers(), |seed| &seed.servers | &seed.past_servers)
+    }
+
     pub fn count_servers(&self) -> usize {
         self.seed.as_ref().map_or_else(|| self.state.list_servers().len(), |seed| seed.servers.len())
     }

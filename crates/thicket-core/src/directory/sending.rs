@@ -144,6 +144,9 @@ impl Directory {
                 outgoing
             }
             room => {
+                if draft.kind.is_chat() {
+                    self.announce_member_start(store, draft.room);
+                }
                 let recipients = room.map(|room| self.get_destination(&room).1).unwrap_or_default();
                 Outgoing::new(draft.room, draft, recipients, None)
             }

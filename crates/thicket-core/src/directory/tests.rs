@@ -499,7 +499,9 @@ fn recovering_server_fetches_the_whole_history_of_a_room_from_a_roster_update() 
     let seed = RoomSeed {
         id: RoomId::from_seed_index(0),
         description: Description { name: "water".to_owned(), access: Access::Open, is_urgent: false },
+        version: 1,
         servers: [ServerId(0), ServerId(1)].into(),
+        past_servers: BTreeSet::new(),
         administrators: BTreeSet::new(),
         is_restricted: false,
         is_signed: false,

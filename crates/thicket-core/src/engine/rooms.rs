@@ -135,6 +135,7 @@ impl Engine {
                     let room = room.get_seed_index().map_or(room, RoomId::from_seed_index);
                     self.logs.set_membership(store, room, is_subscribed);
                 }
+                Action::BackfillFrom(first) => _ = self.logs.start_backfill_from(store, first.log.origin, Some(first)),
                 Action::Backfill { room, origin, depth } => {
                     if self.logs.start_backfill(store, origin, depth) {
                         let own_log = self.logs[self.logs.get_current()].id;

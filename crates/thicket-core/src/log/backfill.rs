@@ -45,7 +45,7 @@ impl Logs {
 
     /// Backfills `first` and each message of `origin` that is not known to be older, or all of them if `first` is `None`. Returns
     /// whether that leaves out some that have not expired.
-    fn start_backfill_from(&mut self, store: &mut Store, origin: ServerId, first: Option<MessageId>) -> bool {
+    pub fn start_backfill_from(&mut self, store: &mut Store, origin: ServerId, first: Option<MessageId>) -> bool {
         self.load_unexpired_logs(store, origin);
         // An unfinished backfill releases the messages of the new room too, so everything after it is needed.
         let mut logs = self.list_logs_newest_first(origin).into_iter().map(|index| &self[index]);

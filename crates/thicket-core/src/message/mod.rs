@@ -159,6 +159,9 @@ impl MessageKind {
     pub const USER_LIST_REQUEST: Self = Self::Extension(16);
     pub const USER_LIST: Self = Self::Extension(17);
 
+    /// Its recipients have been added to a seeded room, and the origin's later messages in that room are due at them.
+    pub const MEMBER_START: Self = Self::Extension(128);
+
     /// Returns whether messages of this kind go from one server to one other, and belong to no room.
     pub fn is_server_message(self) -> bool {
         matches!(self, Self::USER_LIST_REQUEST | Self::USER_LIST)

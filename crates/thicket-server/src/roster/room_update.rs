@@ -100,6 +100,15 @@ impl Roster {
         }
     }
 
+    /// Adds the servers of `update` to the past servers of the room that it names. Those grant nothing, so the update may be one
+    /// that a replaced coalition key signed, and that can no longer be verified.
+    pub(super) fn record_past_servers(&mut self, update: RoomUpdate) {
+        let server_count = self.servers.len();
+        if let Some(room) = self.rooms.get_mut(usize::from(update.index)).filter(|room| room.name == update.name) {
+            room.past_servers.extend(update.servers.into_iter().filter(|server| usize::from(server.0) < server_count));
+        }
+    }
+
     fn build_room_entry(&self, update: RoomUpdate) -> RosterRoom {
         let servers = update.servers.iter().filter_map(|&server| self.get_server(server));
         RosterRoom {

@@ -41,6 +41,9 @@ pub struct RosterRoom {
     /// Neighbours compare these lists, and the trees use them to route the room without any record.
     #[serde(default, skip_serializing_if = "is_default")]
     pub founding_servers: Option<Vec<String>>,
+    /// The servers of the roster file and of every stored update. A field in the file would make the previous release refuse it.
+    #[serde(skip)]
+    pub past_servers: BTreeSet<ServerId>,
 }
 
 impl RosterRoom {
@@ -67,9 +70,10 @@ impl Roster {
                 let founding_servers = current.get_founding_servers().cloned();
                 let (urgent_only_servers, former_administrators) =
                     (current.urgent_only_servers.clone(), current.former_administrators.clone());
+                let past_servers = std::mem::take(&mut current.past_servers);
                 let previous = std::mem::replace(
                     current,
-                    RosterRoom { founding_servers, urgent_only_servers, former_administrators, ..room },
+                    RosterRoom { founding_servers, urgent_only_servers, former_administrators, past_servers, ..room },
                 );
                 current.record_former_administrators(previous.administrators);
             }
@@ -107,6 +111,7 @@ impl Roster {
         let mut servers = self.servers.clone();
         servers.get_mut(usize::from(server.0)).into_iter().for_each(|entry| entry.retired = false);
         let entries = servers.iter().zip((0..=u16::MAX).map(ServerId));
+        let ids: HashMap<_, _> = entries.clone().map(|(entry, id)| (&entry.name, id)).collect();
         let active_ids: HashMap<_, _> =
             entries.filter(|(entry, _)| !entry.retired).map(|(entry, id)| (&entry.name, id)).collect();
         let is_active = |user: &UserId| servers.get(usize::from(user.server.0)).is_some_and(|entry| !entry.retired);
@@ -124,6 +129,11 @@ impl Roster {
                 id: self.get_room_id(index),
                 description: Description { name: room.name.clone(), access: Access::Open, is_urgent: room.urgent },
                 servers: room.servers.iter().filter_map(|name| active_ids.get(name).copied()).collect(),
+                version: room.version,
+                past_servers: (room.servers.iter().chain(room.founding_servers.iter().flatten()))
+                    .filter_map(|name| ids.get(name).copied())
+                    .chain(room.past_servers.iter().copied())
+                    .collect(),
                 administrators: administrators.filter(is_active).collect(),
                 is_restricted: room.restricted,
             })

@@ -201,7 +201,14 @@ impl Roster {
             entries.iter().for_each(|entry| self.record_replaced_key(entry));
             self.disputes.extend(dispute);
         }
+        let replaced_entries =
+            Vec::from_iter(room_updates.iter().filter_map(|update| self.build_room_update(update.index)));
         self.apply_room_updates(room_updates);
+        let bodies = payloads.iter().filter_map(|payload| Some(payload.split_last_chunk::<SIGNATURE_LENGTH>()?.0));
+        bodies
+            .filter_map(RoomUpdate::parse_body)
+            .chain(replaced_entries)
+            .for_each(|update| self.record_past_servers(update));
     }
 }
 

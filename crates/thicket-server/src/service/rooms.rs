@@ -165,9 +165,9 @@ impl Rooms {
         servers
     }
 
-    /// A gap is shown in each room that its origin is in.
+    /// A gap is shown in each room that its origin is or was in.
     pub fn is_server_in_room(&self, server: ServerId, room: RoomId) -> bool {
-        self.find_room(room).is_some_and(|room| room.has_server(server))
+        self.find_room(room).is_some_and(|room| room.list_past_servers().contains(&server))
     }
 
     /// Lists all users of a private room. For an open room, lists the local users and those with a role or a removal.

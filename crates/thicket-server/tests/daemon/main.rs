@@ -27,6 +27,7 @@ mod relations;
 mod restored_rooms;
 mod room_authority;
 mod rooms;
+mod roster_changes;
 mod roster_conflicts;
 mod search;
 mod signed_rooms;

@@ -145,6 +145,9 @@ impl Cluster {
                 }
                 Action::SetSubscription { room, is_subscribed: true } => drop(server.subscriptions.insert(room)),
                 Action::SetSubscription { room, .. } => drop(server.subscriptions.remove(&room)),
+                Action::BackfillFrom(first) => {
+                    server.skipped.retain(|&other| self.messages[other].id.log.origin != first.log.origin)
+                }
                 Action::Backfill { origin, depth, .. } => {
                     server.backfill_depth = depth;
                     server.skipped.retain(|&other| self.messages[other].id.log.origin != origin)
