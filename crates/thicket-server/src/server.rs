@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use thicket_core::{ServerId, StorageError};
-use thicket_store::{LogFormat, ReaderPool, SqliteStorage, count_read_errors, set_log_format};
+use thicket_store::{
+    LogFormat, ReaderPool, SqliteStorage, count_read_errors, rewrite_upgraded_database, set_log_format,
+};
 use tokio::net::TcpListener;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::Instant;
@@ -72,6 +74,9 @@ impl Server {
     async fn start_parts(config: ServerConfig) -> Result<Self> {
         let files = LoadedFiles::load(config)?;
         let (config, codec) = (files.config.clone(), files.codec.clone());
+        if let Err(error) = rewrite_upgraded_database(&config.data_directory) {
+            tracing::warn!(%error, "cannot check or rewrite the database's file; the next start tries again");
+        }
         let log_format = if config.standard_log { LogFormat::Standard } else { LogFormat::Compact };
         if !set_log_format(&config.data_directory, log_format)? {
             tracing::warn!("another process has the database open, so standard_log takes effect at the next start");

@@ -1,5 +1,7 @@
 //! What a restored backup takes from the database that it replaces.
 
+use std::collections::BTreeSet;
+
 use rusqlite::{Connection, Result};
 use thicket_core::{ServerId, get_followed_rooms_key, parse_log_state_key};
 
@@ -25,7 +27,8 @@ pub(crate) fn carry_over_state(replaced: &Connection, restored: &Connection, ser
     let sql = "SELECT version, tag FROM access_history ORDER BY version DESC";
     let last_change: (i64, i64) = restored.query_row(sql, [], |row| row.try_into())?;
     let is_later =
-        replaced.prepare("SELECT 1 FROM access_history WHERE version >= ? AND tag = ?")?.exists(last_change)?;
+        replaced.prepare("SELECT 1 FROM access_history WHERE version >= ? AND tag = ?")?.exists(last_change)?
+            && (last_change.1 != 0 || has_common_past(replaced, restored)?);
     if is_later {
         copy_accounts(replaced, restored)?;
         copy_protocol_state(replaced, restored, server)?;
@@ -36,6 +39,17 @@ pub(crate) fn carry_over_state(replaced: &Connection, restored: &Connection, ser
     }
     carry_over_rooms(Some(replaced), restored)?;
     Ok(is_later)
+}
+
+/// Every database of the first release has the tag 0, so only its other random values tell it from one that was created after
+/// a lost disk: the tags of its timeline, its tokens and the salts of its passwords.
+fn has_common_past(replaced: &Connection, restored: &Connection) -> Result<bool> {
+    let sql = "SELECT CAST(tag AS TEXT) FROM timeline_epochs UNION SELECT password_hash FROM users WHERE password_hash NOT NULL
+               UNION SELECT hex(hash) FROM tokens";
+    let list_values = |connection: &Connection| -> Result<BTreeSet<String>> {
+        connection.prepare(sql)?.query_map([], |row| row.get(0))?.collect()
+    };
+    Ok(!list_values(replaced)?.is_disjoint(&list_values(restored)?))
 }
 
 fn copy_accounts(replaced: &Connection, restored: &Connection) -> Result<()> {

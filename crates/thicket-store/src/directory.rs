@@ -54,6 +54,11 @@ pub(crate) fn exclude_commands(data_directory: &Path) -> Result<File, OpenError>
     lock_file(data_directory, COMMAND_LOCK_FILE_NAME, File::lock)
 }
 
+/// Like [`exclude_commands`], but fails instead of waiting, so the order does not matter.
+pub(crate) fn try_to_exclude_commands(data_directory: &Path) -> Result<File, OpenError> {
+    lock_file(data_directory, COMMAND_LOCK_FILE_NAME, |file| Ok(file.try_lock()?))
+}
+
 fn lock_file(data_directory: &Path, name: &str, lock: fn(&File) -> io::Result<()>) -> Result<File, OpenError> {
     let path = data_directory.join(name);
     // An administrator's command may have created the file, which the server can then only read.
@@ -142,6 +147,9 @@ pub(crate) fn open_database(
     if !has_database(data_directory).map_err(convert_io_error)? {
         ensure_lock().and_then(|_lock| create_database(&path))?;
     }
+    if compact_log::is_log_abandoned(&path) {
+        ensure_lock().and_then(|_lock| compact_log::remove_abandoned_log(data_directory))?;
+    }
     let (connection, version) = open_existing_database(data_directory)?;
     let convert_error = |cause| OpenError::from_sqlite(&path, cause);
     // A running server of an earlier release could not use the upgraded tables.
@@ -185,6 +193,7 @@ pub(crate) fn open_existing_database(data_directory: &Path) -> Result<(Connectio
 
 /// Builds the database under another name, so that a file at `path` without a schema always means damage.
 fn create_database(path: &Path) -> Result<(), OpenError> {
+    compact_log::DurableEnd::remove(path).map_err(|cause| OpenError::from_io(path, cause))?;
     let file = create_temporary_file(path)?;
     open_connection(file.path(), OpenFlags::SQLITE_OPEN_READ_WRITE)
         .and_then(|connection| {

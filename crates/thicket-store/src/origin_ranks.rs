@@ -46,6 +46,16 @@ fn get_clock_start(message: &Message) -> u64 {
     u64::from(message.room_clock) << RANK_CLOCK_SHIFT
 }
 
+/// Returns the lowest rank of the same origin above `rank`.
+fn get_next_rank(rank: u64) -> u64 {
+    let max_sequence = (1 << RANK_ORIGIN_SHIFT) - 1;
+    if rank & max_sequence < max_sequence {
+        rank + 1
+    } else {
+        (rank - max_sequence + (1 << RANK_CLOCK_SHIFT)).min(i64::MAX as u64)
+    }
+}
+
 /// Describes the rows of one origin in one room that have a rank of at least `start`.
 struct RankSummary {
     start: u64,
@@ -124,7 +134,11 @@ impl OriginRanks {
         let Some(own_row) = rows.iter().find(|row| row.id == message.id) else { return Ok(()) };
         let mut previous = select_rows(Ordering::Less).next_back().map(|row| row.key).unwrap_or_default();
         for &RankedRow { key, .. } in [own_row].into_iter().chain(select_rows(Ordering::Greater)) {
-            let rank = key.rank.max(previous.rank + u64::from(key.position < previous.position));
+            let rank = key.rank.max(if key.position < previous.position {
+                get_next_rank(previous.rank)
+            } else {
+                previous.rank
+            });
             if rank > key.rank {
                 self.0.remove(&(message.room, message.id.log.origin));
                 raise_rank(connection, message.room, key, rank, own_row.key.position)?;

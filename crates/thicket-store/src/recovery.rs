@@ -23,6 +23,10 @@ fn restart_access_history(connection: &Connection) -> Result<()> {
     advance_access_version(connection)
 }
 
+pub(crate) fn needs_rewrite(connection: &Connection) -> Result<bool> {
+    read_flag(connection, "needs_rewrite")
+}
+
 /// Records that the whole file was written with `secure_delete`.
 pub(crate) fn mark_rewritten(connection: &Connection) -> Result<()> {
     connection.execute("UPDATE recovery SET needs_rewrite = 0", []).map(drop)

@@ -50,6 +50,7 @@ pub fn restore_backup(
 ) -> Result<RestoreSummary, OpenError> {
     let _locks = (exclude_commands(data_directory)?, lock_opening(data_directory)?, lock_directory(data_directory)?);
     complete_replacement(data_directory)?;
+    crate::compact_log::remove_abandoned_log(data_directory)?;
     let path = data_directory.join(DATABASE_FILE_NAME);
     let copy = create_copy_file(data_directory)?;
     let message_count = copy_database(backup_path, copy.path())?;

@@ -29,8 +29,12 @@ use crate::timeline::{GAP_ROOM, PREVIEW_DELIVERY, find_preview_position};
 use crate::{DATABASE_FILE_NAME, OpenError, ReaderPool, ServerIdentity, relations, tombstones};
 
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(5);
-/// The node's thread waits this long for readers to finish, and otherwise tries again after the interval.
-const TRUNCATION_TIMEOUT: Duration = Duration::from_millis(3);
+/// The node's thread waits this long for readers to finish, and otherwise tries again after the interval. The timeout doubles
+/// each time, since readers that overlap never all finish within a short one.
+const FIRST_TRUNCATION_TIMEOUT: Duration = Duration::from_millis(4);
+const MAX_TRUNCATION_TIMEOUT: Duration = Duration::from_millis(512);
+/// The interval is at least this many timeouts, so that a reader of minutes, such as a backup, delays few sends.
+const TRUNCATION_IDLE_FACTOR: u32 = 10;
 const TRUNCATION_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The node's store: SQLite in WAL mode with an fsync at every commit.
@@ -45,6 +49,7 @@ pub struct SqliteStorage {
     rollback_count: u64,
     /// From when a commit tries to truncate the write-ahead log, if that is requested.
     truncate_at: Option<Instant>,
+    truncation_timeout: Duration,
     unix_time_ms: u64,
     epoch_tag: i64,
     origin_ranks: OriginRanks,
@@ -68,6 +73,7 @@ impl SqliteStorage {
             has_found_damage: false,
             rollback_count: 0,
             truncate_at: None,
+            truncation_timeout: FIRST_TRUNCATION_TIMEOUT,
             unix_time_ms: 0,
             epoch_tag,
             origin_ranks: OriginRanks::default(),
@@ -91,7 +97,7 @@ impl SqliteStorage {
 
     /// Has the write-ahead log truncated after the next commit that no reader outlasts, so that it no longer holds deleted text.
     pub fn request_log_truncation(&mut self) {
-        self.truncate_at = Some(Instant::now());
+        self.truncate_at.get_or_insert_with(Instant::now);
     }
 
     /// Waits for at most `timeout` for the other connections.
@@ -506,8 +512,11 @@ impl Storage for SqliteStorage {
             self.write_error = self.execute_cached("COMMIT").err().map(|cause| self.convert_error(cause));
         }
         if self.write_error.is_none() && self.truncate_at.is_some_and(|time| time <= Instant::now()) {
+            let (timeout, result) = (self.truncation_timeout, self.truncate_log(self.truncation_timeout));
             self.truncate_at =
-                self.truncate_log(TRUNCATION_TIMEOUT).err().map(|_| Instant::now() + TRUNCATION_RETRY_INTERVAL);
+                result.err().map(|_| Instant::now() + TRUNCATION_RETRY_INTERVAL.max(timeout * TRUNCATION_IDLE_FACTOR));
+            self.truncation_timeout =
+                self.truncate_at.map_or(FIRST_TRUNCATION_TIMEOUT, |_| MAX_TRUNCATION_TIMEOUT.min(2 * timeout));
         }
         self.write_error.clone().map_or(Ok(()), Err)
     }

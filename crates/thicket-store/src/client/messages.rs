@@ -109,8 +109,10 @@ pub fn list_unforwarded_ids(connection: &Connection, start: MessageId, limit: us
     statement.query_map(params![encode_log(start.log), start.sequence, limit as i64], decode_id)?.collect()
 }
 
+/// Does nothing for a message that a repair or a restore has lost. It is no longer unsent, but no neighbour may have it.
 pub fn mark_forwarded(connection: &Connection, id: MessageId) -> Result<()> {
-    let sql = "UPDATE sent_messages SET is_forwarded = 1 WHERE log = ? AND sequence = ? AND NOT is_forwarded";
+    let sql = "UPDATE sent_messages SET is_forwarded = 1 WHERE log = ?1 AND sequence = ?2 AND NOT is_forwarded
+               AND EXISTS (SELECT 1 FROM messages WHERE log = ?1 AND sequence = ?2)";
     connection.prepare_cached(sql)?.execute(params![encode_log(id.log), id.sequence]).map(drop)
 }
 

@@ -10,15 +10,14 @@ use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError, Weak};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use super::index::{LogIndex, get_segment_bytes, locate_segment};
-use super::record::{Record, Tail};
-use super::{get_log_path, get_standard_log_path};
-use crate::integrity::{FRAME_BYTES, LOG_HEADER_BYTES, PAGE_BYTES};
+use super::record::{HEADER_BYTES, Record, Tail};
+use super::{DurableEnd, get_log_path, get_standard_log_path, has_standard_log, open_for_writing_or_reading};
+use crate::integrity::{FRAME_BYTES, FRAME_HEADER_BYTES, LOG_HEADER_BYTES, PAGE_BYTES, is_commit_frame};
 
 /// A larger transaction is appended as several records.
 const MAX_PENDING_SEGMENTS: usize = 512;
 /// The file grows in steps of this size, so that most commits change none of the file system's metadata.
 const GROWTH_BYTES: u64 = 1 << 18;
-const BLOCK_BYTES: usize = 4096;
 
 type SharedIndex = Mutex<LogIndex>;
 /// A device and an inode.
@@ -36,15 +35,20 @@ pub struct LogFile {
     pending: BTreeMap<u32, Vec<u8>>,
     /// The tail that `pending` follows.
     pending_tail: Tail,
-    /// Set after a failed fsync, which may have dropped the writes before it.
-    needs_rewrite: bool,
+    /// Whether `pending` ends a transaction or starts the log. SQLite then holds its write lock until the next fsync. It also
+    /// syncs the log before a checkpoint, without that lock.
+    is_committing: bool,
+    /// Where the records start that this handle has appended up to `pending_tail` since its last fsync.
+    unsynced_start: Option<u64>,
+    durable_end: Option<DurableEnd>,
 }
 
 impl LogFile {
     pub fn open(database_path: &Path) -> io::Result<Self> {
-        let path = get_log_path(database_path);
-        // A backup may be made from a read-only medium.
-        let file = File::options().read(true).write(true).open(&path).or_else(|_| File::open(&path))?;
+        if has_standard_log(database_path) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        let file = open_for_writing_or_reading(&get_log_path(database_path))?;
         // Reading ahead would create large pages in the kernel's cache, which each commit then dirties whole.
         fadvise(&file, 0, None, Advice::Random).ok();
         let guard_path = get_standard_log_path(database_path);
@@ -60,7 +64,9 @@ impl LogFile {
             index,
             pending: BTreeMap::new(),
             pending_tail: Tail::default(),
-            needs_rewrite: false,
+            is_committing: false,
+            unsynced_start: None,
+            durable_end: DurableEnd::open(database_path)?,
         })
     }
 
@@ -71,7 +77,7 @@ impl LogFile {
         index.refresh(&self.file)?;
         // Another handle has written, so the pending segments are of a transaction that was rolled back.
         if index.tail != self.pending_tail {
-            (self.pending, self.pending_tail) = (BTreeMap::new(), index.tail);
+            (self.pending, self.pending_tail, self.unsynced_start) = (BTreeMap::new(), index.tail, None);
         }
         operation(self, &mut index)
     }
@@ -110,27 +116,39 @@ impl LogFile {
             fs::remove_file(&self.guard_path).ok();
             fs::create_dir(&self.guard_path).ok();
         }
-        self.use_index(|log, index| {
+        let result = self.use_index(|log, index| {
             log.pending.insert(segment, bytes.to_vec());
             if log.pending.len() < MAX_PENDING_SEGMENTS { Ok(()) } else { log.append_pending(index) }
-        })
+        });
+        let is_commit = segment == 0 || bytes.len() == FRAME_HEADER_BYTES && is_commit_frame(bytes);
+        self.is_committing = result.is_ok() && (self.is_committing || is_commit);
+        result
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
-        let (synced_length, length) = self.use_index(|log, index| {
-            log.append_pending(index)?;
-            Ok((index.synced_length, index.tail.offset))
-        })?;
-        if std::mem::replace(&mut self.needs_rewrite, true) {
-            self.rewrite_range(synced_length, length)?;
+        if !std::mem::take(&mut self.is_committing) {
+            return self.file.sync_data();
         }
-        // Readers do not wait for this.
-        self.file.sync_data()?;
-        self.needs_rewrite = false;
+        // Readers do not wait for the fsync.
+        let result = self.use_index(Self::append_pending).and_then(|()| self.file.sync_data());
+        let (tail, unsynced_start) = (self.pending_tail, self.unsynced_start.take());
         let mut index = lock_index(&self.index);
-        if index.tail == self.pending_tail {
-            index.synced_length = length;
+        if let Err(error) = result {
+            // The kernel may have dropped these records, and a later fsync would not say so. No later record may follow them.
+            self.pending.clear();
+            if let Some(start) = unsynced_start {
+                *index = LogIndex::default();
+                // An invalid header ends the log as well, if the file system cannot truncate.
+                self.file.set_len(start).or_else(|_| self.file.write_all_at(&[0; HEADER_BYTES], start))?;
+            }
+            return Err(error);
         }
+        if index.tail == tail {
+            index.synced_length = tail.offset;
+        }
+        drop(index);
+        // The commit is durable whether or not this succeeds.
+        drop(self.durable_end.as_ref().map(|end| end.write((tail.offset, tail.checksum))));
         Ok(())
     }
 
@@ -142,6 +160,7 @@ impl LogFile {
     /// Must be durable, since a prefix of the old records would undo part of their checkpoint.
     fn truncate(&mut self) -> io::Result<()> {
         self.pending.clear();
+        self.durable_end.as_ref().map_or(Ok(()), DurableEnd::clear)?;
         self.file.set_len(0)?;
         *lock_index(&self.index) = LogIndex::default();
         self.file.sync_all()
@@ -157,8 +176,10 @@ impl LogFile {
     }
 
     fn append_pending(&mut self, index: &mut LogIndex) -> io::Result<()> {
-        if self.pending.is_empty() {
-            return Ok(());
+        let Some((&first_segment, _)) = self.pending.first_key_value() else { return Ok(()) };
+        // Damage has ended the log before committed frames, which a record here would overwrite.
+        if first_segment > index.count_segments() {
+            return Err(io::ErrorKind::InvalidData.into());
         }
         let (mut body, mut pages) = (Vec::new(), Vec::new());
         for (&segment, bytes) in &self.pending {
@@ -169,6 +190,7 @@ impl LogFile {
             pages.extend(page_number.map(|page_number| (page_number, segment, bytes.clone())));
         }
         let record = Record::new(index.tail, index.synced_length, &body);
+        self.unsynced_start.get_or_insert(index.tail.offset);
         self.extend_file(index.tail.offset, record.get_tail().offset);
         self.file.write_all_at(record.get_bytes(), index.tail.offset)?;
         index.add_record(&record).ok_or(io::ErrorKind::InvalidInput)?;
@@ -182,13 +204,6 @@ impl LogFile {
         if start.div_ceil(GROWTH_BYTES) < end.div_ceil(GROWTH_BYTES) {
             fallocate(&self.file, FallocateFlags::empty(), start, end.next_multiple_of(GROWTH_BYTES) - start).ok();
         }
-    }
-
-    fn rewrite_range(&self, start: u64, end: u64) -> io::Result<()> {
-        (start..end).step_by(BLOCK_BYTES).try_for_each(|offset| {
-            let mut block = vec![0; BLOCK_BYTES.min((end - offset) as usize)];
-            self.file.read_exact_at(&mut block, offset).and_then(|()| self.file.write_all_at(&block, offset))
-        })
     }
 }
 

@@ -47,8 +47,8 @@ struct Version {
 
 /// Shared by the connections of one process. Other processes append too, so each use starts with [`Self::refresh`].
 pub struct LogIndex {
-    /// The start of the first record's header, which differs after each truncation.
-    generation: [u8; HEADER_BYTES],
+    /// The offset and the header of the last record. The file no longer has it after a truncation.
+    last_header: (u64, [u8; HEADER_BYTES]),
     pub tail: Tail,
     /// The length of the file at this process's last fsync.
     pub synced_length: u64,
@@ -62,17 +62,17 @@ pub struct LogIndex {
 
 impl Default for LogIndex {
     fn default() -> Self {
-        let (generation, tail, synced_length, versions, segments, page_versions) = Default::default();
+        let (last_header, tail, synced_length, versions, segments, page_versions) = Default::default();
         let cached_pages = LruCache::new(CACHED_PAGE_COUNT);
-        Self { generation, tail, synced_length, versions, segments, page_versions, cached_pages }
+        Self { last_header, tail, synced_length, versions, segments, page_versions, cached_pages }
     }
 }
 
 impl LogIndex {
     pub fn refresh(&mut self, file: &File) -> io::Result<()> {
-        let mut generation = [0; HEADER_BYTES];
-        read_padded(file, &mut generation, 0)?;
-        if generation != self.generation {
+        let mut header = [0; HEADER_BYTES];
+        read_padded(file, &mut header, self.last_header.0)?;
+        if header != self.last_header.1 {
             *self = Self::default();
         }
         while let Some(record) = Record::read_next(file, self.tail)? {
@@ -84,9 +84,7 @@ impl LogIndex {
     /// Returns `None` if the body of `record` is malformed.
     pub fn add_record(&mut self, record: &Record) -> Option<()> {
         let (header, mut body) = record.get_bytes().split_first_chunk()?;
-        if self.tail.offset == 0 {
-            self.generation = *header;
-        }
+        self.last_header = (self.tail.offset, *header);
         self.tail = record.get_tail();
         while let Some((fields, rest)) = body.split_at_checked(VERSION_HEADER_BYTES) {
             let [segment, base, delta_length] = [0..4, 4..8, 8..10].map(|range| decode_integer(&fields[range]) as u32);

@@ -22,7 +22,7 @@ const SCAN_WINDOW_BYTES: usize = 1 << 16;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tail {
     pub offset: u64,
-    checksum: u32,
+    pub checksum: u32,
 }
 
 pub struct Record {
@@ -87,9 +87,8 @@ pub fn read_padded(file: &File, mut buffer: &mut [u8], mut offset: u64) -> io::R
     Ok(())
 }
 
-/// Returns the end of the valid records, if a later record proves that the file was once durable beyond it. Otherwise
-/// whatever follows them is a torn write.
-pub fn find_damage(file: &File) -> io::Result<Option<u64>> {
+/// Returns the end of the valid records, and whether a later record proves that the file was once durable beyond it.
+pub fn find_end(file: &File) -> io::Result<(u64, bool)> {
     // Recovery accepts a transaction whose process was killed before its fsync.
     file.sync_data()?;
     let mut tail = Tail::default();
@@ -102,9 +101,9 @@ pub fn find_damage(file: &File) -> io::Result<Option<u64>> {
         for (header, offset) in window.windows(HEADER_BYTES).zip(start..) {
             let is_candidate = header[8..16] == offset.to_le_bytes() && decode_integer(&header[16..24]) > tail.offset;
             if is_candidate && Record::read_at(file, offset)?.is_some() {
-                return Ok(Some(tail.offset));
+                return Ok((tail.offset, true));
             }
         }
     }
-    Ok(None)
+    Ok((tail.offset, false))
 }

@@ -12,4 +12,5 @@ pub(crate) use vfs::{
 };
 pub(crate) use wal::{
     CommittedFrames, FRAME_BYTES, FRAME_HEADER_BYTES, HEADER_BYTES as LOG_HEADER_BYTES, check_write_ahead_log,
+    is_commit_frame,
 };

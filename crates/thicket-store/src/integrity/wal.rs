@@ -80,7 +80,7 @@ impl FrameChain {
     }
 }
 
-fn is_commit_frame(frame: &[u8]) -> bool {
+pub fn is_commit_frame(frame: &[u8]) -> bool {
     frame[4..8] != [0; 4]
 }
 

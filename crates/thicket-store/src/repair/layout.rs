@@ -6,12 +6,9 @@ use std::path::Path;
 use rusqlite::types::Value;
 use rusqlite::{Connection, Result};
 
-use super::btree::{Node, Record, read_u32, walk_tree};
+use super::btree::{Node, Record, walk_tree};
 use super::pages::{PageSet, Pages};
 use crate::{FIRST_SCHEMA_VERSION, OpenError, SCHEMA_VERSION, schema};
-
-/// The offset of a field of the database header.
-const USER_VERSION_OFFSET: usize = 60;
 
 pub(super) struct Column {
     pub name: String,
@@ -75,7 +72,7 @@ impl Layout {
                 }
             }
         }
-        match pages.read_page(1)?.and_then(|page| read_u32(&page, USER_VERSION_OFFSET)) {
+        match pages.read_page(1)?.as_ref().map(schema::read_stored_version) {
             Some(version) if version > SCHEMA_VERSION => Err(OpenError::NewerSchema { path: path.to_owned(), version }),
             version => Self::build(&rows, version, schema_pages).map_err(|cause| OpenError::from_sqlite(path, cause)),
         }

@@ -5,6 +5,7 @@ use std::path::Path;
 use rusqlite::Connection;
 
 use crate::OpenError;
+use crate::integrity::Page;
 
 /// The version of the first release.
 pub const FIRST_SCHEMA_VERSION: u32 = 2;
@@ -78,4 +79,10 @@ pub(crate) fn migrate_schema(connection: &Connection, from_version: u32, to_vers
     MIGRATIONS[start..end].concat().into_iter().try_for_each(|script| connection.execute_batch(script))?;
     connection.pragma_update(None, "application_id", APPLICATION_ID)?;
     connection.pragma_update(None, "user_version", to_version)
+}
+
+/// Returns the schema version in the first page of a database.
+pub(crate) fn read_stored_version(page: &Page) -> u32 {
+    const USER_VERSION_OFFSET: usize = 60;
+    u32::from_be_bytes(page.as_chunks().0[USER_VERSION_OFFSET / 4])
 }
