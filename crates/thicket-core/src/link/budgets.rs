@@ -4,7 +4,8 @@
 //! and sends messages only while the bound that the peer has acknowledged covers all that it has spent.
 
 use super::Links;
-use super::medium::allowance::{Allowance, AllowanceTimes, Announcement};
+use super::medium::allowance::{Allowance, AllowanceTimes, Announcement, Ledger};
+use crate::link::tuning::PROMPT_DIAL_COUNT;
 use crate::message::LinkId;
 use crate::storage::{StateKey, StorageError, Store, StoredState};
 use crate::time::Instant;
@@ -36,7 +37,9 @@ impl Links {
             self[link].exchange.stored_at = [now; 2];
             for (allowance, key) in self.list_allowances_mut(link).into_iter().zip(ledger_keys) {
                 if let Some(allowance) = allowance {
-                    allowance.load_ledger(now, stored.get_value(key)?.unwrap_or_default());
+                    // State version 4 has only the ledger.
+                    let normal_allowed_s = stored.get_value::<(Ledger, f64)>(key).ok().flatten().map(|value| value.1);
+                    allowance.load_ledger(now, stored.get_value(key)?.unwrap_or_default(), normal_allowed_s);
                 }
             }
         }
@@ -46,7 +49,7 @@ impl Links {
     /// Writes the changed ledgers of `link`, and enqueues what the neighbours must learn from them. Returns whether
     /// there were any, in which case the transaction must be committed before anything is offered.
     pub fn save_spending(&mut self, link: LinkId, store: &mut Store) -> bool {
-        let ledgers = self.list_allowances_mut(link).map(|allowance| allowance?.take_unsaved_ledger().cloned());
+        let ledgers = self.list_allowances_mut(link).map(|allowance| allowance?.take_unsaved_ledger());
         if ledgers.iter().all(Option::is_none) {
             return false;
         }
@@ -59,7 +62,10 @@ impl Links {
 
     /// Lets the allowances notice that slots have expired.
     pub fn update_allowances(&mut self, now: Instant, store: &mut Store) {
-        for link in self.active.clone() {
+        // The clock of a standby link's own ledger runs too.
+        let is_standby = |link: &LinkId| self[*link].pacer.allowance.is_some() && !self.active.contains(link);
+        let standby = (0..self.links.len()).take_while(|_| self.has_budget).map(LinkId).filter(is_standby);
+        for link in Vec::from_iter(self.active.iter().copied().chain(standby)) {
             self.list_allowances_mut(link).into_iter().flatten().for_each(|allowance| allowance.update_times(now));
             let paced_bps = self.list_allowances(link).into_iter().flatten().map(Allowance::get_paced_bps);
             self[link].path.paced_bps = paced_bps.fold(f64::INFINITY, f64::min);
@@ -161,10 +167,15 @@ impl Links {
                 frame_at: times.frame_at.max(own.frame_at),
                 upkeep_at: times.upkeep_at.max(own.upkeep_at),
                 dial_at: times.dial_at.max(own.dial_at),
+                redial_at: times.redial_at.max(own.redial_at),
+                session_start_at: times.session_start_at.max(own.session_start_at),
                 urgent_at: times.urgent_at.max(own.urgent_at).max(covered_at),
                 normal_at: times.normal_at.max(own.normal_at).max(covered_at),
                 piggyback_at: times.piggyback_at.max(own.piggyback_at).max(covered_at),
             };
+        }
+        if self[link].dial_count >= PROMPT_DIAL_COUNT {
+            times.dial_at = times.dial_at.max(times.redial_at);
         }
         times
     }

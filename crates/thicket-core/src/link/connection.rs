@@ -57,6 +57,7 @@ pub struct Link {
     pub(super) has_resend: bool,
     handshaker: Handshaker,
     created_at: Instant,
+    session_started_at: Instant,
     pub(super) dial_at: Instant,
     pub dial_count: u32,
     /// The peer's shared modem needs data to wait this long after a frame that was not full.
@@ -93,6 +94,7 @@ impl Link {
             last_fill: FrameFill::default(),
             has_resend: false,
             created_at: now,
+            session_started_at: now,
             dial_at: now,
             dial_count: 0,
             frame_interval_s: 0.0,
@@ -182,6 +184,7 @@ impl Link {
     fn start_session(&mut self, now: Instant, cipher: FrameCipher) {
         self.counters.established_sessions += 1;
         self.path.start_session(now);
+        self.session_started_at = now;
         (self.dial_count, self.request_at, self.incompatibility) = (0, now, None);
         self.session = Some(Box::new(Session::new(now, cipher)));
     }
@@ -190,6 +193,12 @@ impl Link {
     pub(super) fn is_session_starting(&self) -> bool {
         !self.handshaker.has_response()
             && self.session.as_ref().is_some_and(|session| session.control.get_acknowledged_count() == 0)
+    }
+
+    /// Returns whether a datagram at `time` answers an initiation, or is one of the first of its session.
+    pub(super) fn is_new_session_at(&self, time: Instant) -> bool {
+        self.handshaker.has_response()
+            || self.session.is_some() && time.get_seconds_since(self.session_started_at) < SESSION_START_S
     }
 
     /// Returns whether the link's next datagram is an initiation.

@@ -154,6 +154,8 @@ pub const MIN_ALLOWANCE_FRAMES: u64 = 40;
 pub const ALLOWANCE_SLOT_COUNT: f64 = 48.0;
 /// The share that one write records in advance, and that a crash can therefore waste.
 pub const PREPAID_BUDGET_SHARE: f64 = 0.002;
+/// The ledger's clock is stored at this interval, which is the most that a stop sets it back.
+pub const CLOCK_SAVE_INTERVAL_S: f64 = 60.0;
 /// The shares up to which hints are sent, normal messages are not paced, and normal messages, urgent ones and any
 /// frames are sent. The rest is the margin for lost disks.
 pub const SPARE_BUDGET_SHARE: f64 = 0.05;
@@ -181,6 +183,12 @@ pub const MIN_LEAD_BYTES_PER_LINK: f64 = 500.0;
 pub const UNCONFIRMED_BUDGET_SHARE: f64 = 0.02;
 /// Initiations stop at this part of it, so that enough is left for a session.
 pub const UNCONFIRMED_DIAL_SHARE: f64 = 0.5;
+/// After this many unanswered ones, their interval grows with the square of the part that is spent, up to this share of the time
+/// in which the margin regains one. A cut of a few hours then does not use it up.
+pub const PROMPT_DIAL_COUNT: u32 = 3;
+pub const MAX_REDIAL_INTERVAL_SHARE: f64 = 0.25;
+/// For this long, the frames of a new session are not paced as upkeep.
+pub const SESSION_START_S: f64 = 120.0;
 /// After the first neighbour on a shared modem has answered, the others are waited for this long.
 pub const CONFIRMATION_TIMEOUT_S: f64 = 120.0;
 /// Under an allowance, probes of an unresponsive peer are up to this share of its silence apart.

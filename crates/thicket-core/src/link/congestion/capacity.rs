@@ -38,6 +38,15 @@ impl PathEstimate {
     /// Returns the rate of an ordinary link that would carry as many messages as this one. Outages do not count. It is below the line rate
     /// under a budget, with short frames or high loss, and where each frame needs a preamble or a turnaround.
     pub fn get_sustained_bps(&self) -> f64 {
+        self.compute_sustained_bps(self.paced_bps)
+    }
+
+    /// Like [`Self::get_sustained_bps`], for urgent messages, which an allowance does not pace.
+    pub fn get_urgent_bps(&self) -> f64 {
+        self.compute_sustained_bps(f64::INFINITY)
+    }
+
+    fn compute_sustained_bps(&self, paced_bps: f64) -> f64 {
         let (mtu_bytes, frame_s) = (self.get_max_frame_bytes(), self.get_airtime_s(self.get_target_frame_bytes()));
         let get_efficiency = |bytes| (bytes - EMPTY_FRAME_BYTES - UNFILLED_BYTES) as f64 / self.get_wire_bits(bytes);
         let mtu_factor = get_efficiency(mtu_bytes.min(ORDINARY_MTU_BYTES)) / get_efficiency(ORDINARY_MTU_BYTES);
@@ -49,7 +58,7 @@ impl PathEstimate {
         let ordinary_share =
             if self.is_half_duplex() { RADIO_DELIVERY_PROBABILITY } else { ORDINARY_DELIVERY_PROBABILITY };
         let loss_factor = (delivered_share / ordinary_share).min(1.0);
-        (self.bps * frame_s / (frame_s + gap_s)).min(self.budget_bps).min(self.paced_bps).min(throttled_bps)
+        (self.bps * frame_s / (frame_s + gap_s)).min(self.budget_bps).min(paced_bps).min(throttled_bps)
             * mtu_factor
             * loss_factor
     }

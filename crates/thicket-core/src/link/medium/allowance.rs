@@ -33,6 +33,42 @@ pub struct Ledger {
     announced_s: f64,
 }
 
+impl Ledger {
+    pub fn count_window_bytes(&self) -> u64 {
+        self.slots.iter().map(|slot| slot.bytes).sum()
+    }
+
+    fn insert_slot(&mut self, slot: Slot) {
+        self.slots.insert(self.slots.partition_point(|other| other.end_s <= slot.end_s), slot);
+        self.total_bytes += slot.bytes;
+    }
+
+    fn remove_oldest_bytes(&mut self, mut byte_count: u64) {
+        for slot in &mut self.slots {
+            let removed_count = byte_count.min(slot.bytes);
+            slot.bytes -= removed_count;
+            byte_count -= removed_count;
+        }
+    }
+
+    /// Advances the clock by `stopped_s`. The last `later_bytes` may have been spent after the stop, so they keep their age.
+    fn add_stopped_time(&mut self, stopped_s: f64, mut later_bytes: u64) {
+        self.clock_s += stopped_s;
+        for index in (0..self.slots.len()).rev().take_while(|_| stopped_s > 0.0) {
+            let Slot { end_s, bytes } = self.slots[index];
+            if later_bytes < bytes {
+                if later_bytes > 0 {
+                    self.slots[index].bytes -= later_bytes;
+                    self.slots.insert(index + 1, Slot { end_s: end_s + stopped_s, bytes: later_bytes });
+                }
+                return;
+            }
+            self.slots[index].end_s += stopped_s;
+            later_bytes -= bytes;
+        }
+    }
+}
+
 /// When each kind of frame may be offered.
 #[derive(Clone, Copy, Default)]
 pub struct AllowanceTimes {
@@ -40,6 +76,10 @@ pub struct AllowanceTimes {
     /// Any frame without an urgent message.
     pub upkeep_at: Instant,
     pub dial_at: Instant,
+    /// An initiation after [`PROMPT_DIAL_COUNT`] unanswered ones.
+    pub redial_at: Instant,
+    /// Replaces `upkeep_at` for the frames that start a session, without which no urgent message could cross.
+    pub session_start_at: Instant,
     pub urgent_at: Instant,
     pub normal_at: Instant,
     /// From this time, which is at most `normal_at`, a frame that is sent anyway may carry normal messages.
@@ -79,6 +119,8 @@ pub struct Allowance {
     /// The part of the newest slot that is recorded and not yet offered.
     prepaid_bytes: u64,
     is_saved: bool,
+    /// The reading of [`Ledger::clock_s`] that is stored.
+    saved_clock_s: f64,
     /// The ledger's total and announced bound at the start, and what neighbours have added to the total since.
     initial_total_bytes: u64,
     initial_bound: u32,
@@ -86,6 +128,7 @@ pub struct Allowance {
     /// Until this time, the ledger may lack spending that a neighbour knows of, and `margin` limits all frames.
     confirmed_at: Instant,
     margin: TokenBucket,
+    next_dial_at: Instant,
     /// Paces normal messages at `paced_bps` once most of the budget is spent.
     pacing: TokenBucket,
     paced_bps: f64,
@@ -93,8 +136,8 @@ pub struct Allowance {
     /// and starting them again can take all that the next window allows.
     upkeep_debt_bytes: f64,
     upkeep_bps: f64,
-    /// The last update at which `times.normal_at` had passed.
-    normal_allowed_at: Instant,
+    /// The reading of [`Ledger::clock_s`] at the last update at which `times.normal_at` had passed. It is stored after the ledger.
+    normal_allowed_s: f64,
     times: AllowanceTimes,
 }
 
@@ -113,16 +156,18 @@ impl Allowance {
             updated_at: now,
             prepaid_bytes: 0,
             is_saved: true,
+            saved_clock_s: 0.0,
             initial_total_bytes: 0,
             initial_bound: 0,
             recovered_bytes: 0,
             confirmed_at: Instant::NEVER,
             margin: TokenBucket::default(),
+            next_dial_at: now,
             pacing: TokenBucket::default(),
             paced_bps: f64::INFINITY,
             upkeep_debt_bytes: 0.0,
             upkeep_bps: f64::INFINITY,
-            normal_allowed_at: now,
+            normal_allowed_s: 0.0,
             times: AllowanceTimes::default(),
         })
     }
@@ -133,15 +178,21 @@ impl Allowance {
     }
 
     /// Continues from the ledger of an earlier run. Call it before the first offer.
-    pub fn load_ledger(&mut self, now: Instant, ledger: Ledger) {
+    pub fn load_ledger(&mut self, now: Instant, ledger: Ledger, normal_allowed_s: Option<f64>) {
+        (self.saved_clock_s, self.normal_allowed_s) = (ledger.clock_s, normal_allowed_s.unwrap_or(ledger.clock_s));
         (self.initial_total_bytes, self.initial_bound) = (ledger.total_bytes, ledger.announced.total_units);
         self.ledger = ledger;
+        self.times.normal_at = Instant::NEVER;
         self.update_times(now);
     }
 
-    /// Returns the ledger if it has changed. It must be durable before the next datagram or record leaves the node.
-    pub fn take_unsaved_ledger(&mut self) -> Option<&Ledger> {
-        (!std::mem::replace(&mut self.is_saved, true)).then_some(&self.ledger)
+    /// Returns the arguments for [`Self::load_ledger`] if they have changed. They must be durable before the next datagram or record
+    /// leaves the node.
+    pub fn take_unsaved_ledger(&mut self) -> Option<(Ledger, f64)> {
+        (!std::mem::replace(&mut self.is_saved, true)).then(|| {
+            self.saved_clock_s = self.ledger.clock_s;
+            (self.ledger.clone(), self.normal_allowed_s)
+        })
     }
 
     pub fn get_times(&self) -> AllowanceTimes {
@@ -184,13 +235,15 @@ impl Allowance {
     }
 
     fn get_window_bytes(&self) -> f64 {
-        (self.ledger.slots.iter().map(|slot| slot.bytes).sum::<u64>() - self.prepaid_bytes) as f64
+        (self.ledger.count_window_bytes() - self.prepaid_bytes) as f64
     }
 
     fn advance_clock(&mut self, now: Instant) {
         let (ledger, elapsed_s) =
             (&mut self.ledger, now.get_seconds_since(std::mem::replace(&mut self.updated_at, now)));
         ledger.clock_s += elapsed_s;
+        // A node that may send nothing changes nothing else, and each start would set its clock back.
+        self.is_saved &= ledger.slots.is_empty() || ledger.clock_s < self.saved_clock_s + CLOCK_SAVE_INTERVAL_S;
         if self.upkeep_bps.is_finite() {
             self.upkeep_debt_bytes = (self.upkeep_debt_bytes - elapsed_s * self.upkeep_bps / 8.0).max(0.0);
         }
@@ -213,13 +266,15 @@ impl Allowance {
     pub fn record_offer(&mut self, now: Instant, wire_bytes: usize) {
         self.advance_clock(now);
         if self.prepaid_bytes < wire_bytes as u64 {
-            let bytes = ((PREPAID_BUDGET_SHARE * self.budget_bytes) as u64).max(wire_bytes as u64 - self.prepaid_bytes);
+            let bytes = self.count_max_prepaid_bytes().max(wire_bytes as u64 - self.prepaid_bytes);
             self.add_bytes(bytes);
             self.prepaid_bytes += bytes;
         }
         self.prepaid_bytes -= wire_bytes as u64;
-        self.margin
-            .spend_seconds(now, self.window_s * wire_bytes as f64 / (UNCONFIRMED_BUDGET_SHARE * self.budget_bytes));
+        let margin_s = self.window_s * wire_bytes as f64 / (UNCONFIRMED_BUDGET_SHARE * self.budget_bytes);
+        self.margin.spend_seconds(now, margin_s);
+        let spent_share = (self.margin.get_deficit_s(now) / (UNCONFIRMED_DIAL_SHARE * self.window_s)).min(1.0);
+        self.next_dial_at = now.add_seconds(margin_s * spent_share.powi(2).min(MAX_REDIAL_INTERVAL_SHARE));
         // Acknowledgements do not wait for this bucket, so they could otherwise run up a deficit of days.
         let deficit_s = self.pacing.get_deficit_s(now) + 8.0 * wire_bytes as f64 / self.paced_bps;
         self.pacing = TokenBucket::with_deficit(now, deficit_s.min(self.window_s / ALLOWANCE_SLOT_COUNT));
@@ -229,6 +284,17 @@ impl Allowance {
         self.update_times(now);
     }
 
+    fn count_max_prepaid_bytes(&self) -> u64 {
+        (PREPAID_BUDGET_SHARE * self.budget_bytes) as u64
+    }
+
+    /// Returns an upper bound of the bytes that were recorded after the ledger's announcement.
+    fn count_unannounced_bytes(&self) -> u64 {
+        let bound_bytes = u64::from(self.ledger.announced.total_units.saturating_sub(1)) * SPENDING_UNIT_BYTES;
+        let announced_bytes = bound_bytes.saturating_sub(self.lead_bytes as u64);
+        self.ledger.total_bytes.saturating_sub(announced_bytes).max(self.prepaid_bytes)
+    }
+
     /// Adopts what a neighbour had stored before this run, `age_s` ago or earlier.
     pub fn recover_spending(&mut self, now: Instant, recorded: Spending, age_s: f64) {
         self.advance_clock(now);
@@ -236,12 +302,22 @@ impl Allowance {
             let [total_bytes, window_bytes] =
                 [recorded.total_units, recorded.window_units].map(|units| u64::from(units) * SPENDING_UNIT_BYTES);
             let missing_bytes = total_bytes.saturating_sub(self.initial_total_bytes).min(window_bytes);
-            self.add_bytes(missing_bytes.saturating_sub(self.recovered_bytes));
+            if self.recovered_bytes == 0 {
+                // The neighbour's bound includes what a restored ledger has of the present window.
+                let earlier_bytes = self.ledger.count_window_bytes().saturating_sub(self.count_unannounced_bytes());
+                self.ledger.remove_oldest_bytes((earlier_bytes + missing_bytes).saturating_sub(window_bytes));
+            }
+            // Only the lead can have been spent since the announcement.
+            let added_bytes = missing_bytes.saturating_sub(self.recovered_bytes);
+            let aged_bytes = added_bytes.saturating_sub(self.lead_bytes as u64 + self.count_max_prepaid_bytes());
+            self.ledger.insert_slot(Slot { end_s: self.ledger.clock_s - RATE_MARGIN * age_s, bytes: aged_bytes });
+            self.add_bytes(added_bytes - aged_bytes);
             self.recovered_bytes = self.recovered_bytes.max(missing_bytes);
             self.ledger.total_bytes = self.ledger.total_bytes.max(total_bytes);
         } else if recorded == self.ledger.announced {
             // The neighbour's clock has kept running while this node was stopped.
-            self.ledger.clock_s = self.ledger.clock_s.max(self.ledger.announced_s + RATE_MARGIN * age_s);
+            let stopped_s = (self.ledger.announced_s + RATE_MARGIN * age_s - self.ledger.clock_s).max(0.0);
+            self.ledger.add_stopped_time(stopped_s, self.count_unannounced_bytes());
         }
         self.update_times(now);
     }
@@ -273,7 +349,7 @@ impl Allowance {
             (get_lasting_bps(NORMAL_BUDGET_SHARE), get_lasting_bps(UPKEEP_BUDGET_SHARE));
         self.upkeep_debt_bytes = if is_paced { self.upkeep_debt_bytes } else { 0.0 };
         if self.times.normal_at <= now {
-            self.normal_allowed_at = now;
+            self.normal_allowed_s = self.ledger.clock_s;
         }
         let excess_bits = 8.0 * (self.upkeep_debt_bytes - UPKEEP_BURST_SHARE * self.budget_bytes);
         let find_time =
@@ -283,11 +359,13 @@ impl Allowance {
             if excess_bits > 0.0 { now.add_seconds(excess_bits / self.upkeep_bps) } else { Instant::default() };
         let normal_at = find_time(NORMAL_BUDGET_SHARE).max(self.pacing.get_refill_time(0.0));
         // `UPKEEP_BUDGET_SHARE` exceeds `NORMAL_BUDGET_SHARE`, so the records that a backlog causes can block it indefinitely.
-        let is_starved = now.get_seconds_since(self.normal_allowed_at) > self.window_s;
+        let is_starved = self.ledger.clock_s - self.normal_allowed_s > self.window_s;
         self.times = AllowanceTimes {
             frame_at: find_time(FRAME_BUDGET_SHARE).max(get_margin_time(1.0)),
             upkeep_at,
             dial_at: get_margin_time(UNCONFIRMED_DIAL_SHARE),
+            redial_at: self.next_dial_at.min(self.confirmed_at),
+            session_start_at: upkeep_at.min(find_time(UPKEEP_BUDGET_SHARE)),
             urgent_at: find_time(URGENT_BUDGET_SHARE),
             normal_at,
             piggyback_at: if is_starved { normal_at.min(upkeep_at) } else { normal_at },
@@ -340,6 +418,38 @@ mod tests {
         assert!(now < times.normal_at && times.piggyback_at == times.normal_at);
         let (now, times) = offer_upkeep_until(100_000.0);
         assert!(now < times.normal_at && times.piggyback_at <= now);
+    }
+
+    const DAY_BUDGET: Budget = Budget { bytes: 100_000, window: std::time::Duration::from_secs(86_400) };
+
+    /// Returns an allowance that has started with `ledger` and spent `byte_count` bytes.
+    fn spend_bytes(ledger: &Ledger, is_confirmed: bool, byte_count: usize) -> Allowance {
+        let mut allowance = Allowance::new(Instant::default(), DAY_BUDGET, 76, 268).unwrap();
+        allowance.load_ledger(Instant::default(), ledger.clone(), None);
+        if is_confirmed {
+            allowance.confirm_ledger(Instant::default(), true);
+        }
+        (0..byte_count / 100).for_each(|_| allowance.record_offer(Instant::default(), 100));
+        allowance
+    }
+
+    #[test]
+    fn credit_for_stopped_time_does_not_expire_later_spending() {
+        let before_stop = spend_bytes(&Ledger::default(), true, 30_000);
+        let mut allowance = spend_bytes(&spend_bytes(&before_stop.ledger, false, 20_000).ledger, false, 0);
+        allowance.recover_spending(Instant::default(), before_stop.get_announcement(), 100_000.0);
+        assert!((20_000.0..23_000.0).contains(&allowance.get_window_bytes()), "{}", allowance.get_window_bytes());
+    }
+
+    #[test]
+    fn restored_ledger_counts_only_spending_of_present_window() {
+        let backup = spend_bytes(&Ledger::default(), true, 40_000).ledger;
+        let newest = spend_bytes(&Ledger { clock_s: 200_000.0, ..backup.clone() }, true, 50_000).get_announcement();
+        for (age_s, expected_bytes) in [(60.0, 50_000.0..56_000.0), (100_000.0, 0.0..6000.0)] {
+            let mut allowance = spend_bytes(&backup, false, 0);
+            allowance.recover_spending(Instant::default(), newest, age_s);
+            assert!(expected_bytes.contains(&allowance.get_window_bytes()), "{}", allowance.get_window_bytes());
+        }
     }
 
     #[test]
