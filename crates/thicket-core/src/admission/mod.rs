@@ -193,7 +193,11 @@ impl Admission {
                 let get_price_s = if is_quiet { Prices::get_base_price_s } else { Prices::get_price_s };
                 self.limiter.charge_draft(now, draft, |room| get_price_s(&self.prices, federation, room))
             };
-            result.inspect_err(|_| self.prices.record_refusal(now)).map_err(|wait_s| wait_s.min(quota_wait_s))?;
+            // A refusal for length does not limit this server's rate, so it must not keep the price from falling.
+            if result.is_err_and(f64::is_finite) {
+                self.prices.record_refusal(now);
+            }
+            result.map_err(|wait_s| wait_s.min(quota_wait_s))?;
         }
         if member_count >= WIDE_ROOM_SIZE {
             self.slow_start.record_send(now, &draft.user, draft.payload.estimate_item_bits());

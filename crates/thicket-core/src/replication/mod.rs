@@ -134,6 +134,9 @@ impl Replicator {
             }
             view.list_replicas().for_each(|replica| self.update_requests(view, SubscriptionKey { log, replica }));
         }
+        for (&link, peer) in &mut self.peers {
+            peer.scheduler.review_urgent_backlog(view, link, &mut peer.subscriptions);
+        }
     }
 
     /// Spreads along the tree the existence of a log, or of messages, that no later log of the origin declares.

@@ -60,8 +60,11 @@ impl Peer {
                     && channel.subscriptions[replica].is_scheduled[ScanKind::CatchUp as usize]
                     && view.links[channel.link].path.peer_modem.is_some()
                     && view.forest.is_leaf_child(view.get_tree(log, replica), channel.link);
-                if !(is_live && !is_held && self.scheduler.enqueue_message(view, channel, replica, message)) {
-                    let key = SubscriptionKey { log, replica };
+                let (key, should_enqueue) = (SubscriptionKey { log, replica }, is_live && !is_held);
+                if !(should_enqueue && self.scheduler.enqueue_message(view, channel, replica, message)) {
+                    if should_enqueue {
+                        self.scheduler.record_overflow(key, message);
+                    }
                     self.subscriptions.schedule_scan(view.now, key, ScanKind::CatchUp);
                     if message.priority == Priority::Urgent {
                         self.subscriptions.schedule_urgent_scan(view.now, key, message.id.sequence);

@@ -56,8 +56,8 @@ pub const SHORT_OUTAGE_MINUTES: u32 = 3;
 pub const MAX_RECENT_COUNT: u32 = 256;
 /// The urgent messages among this many of a log's last numbers go ahead of the rest of a backlog.
 pub const MAX_URGENT_SCAN_LENGTH: u32 = 16_384;
-/// The most batches that are read in search of them at one step of filling a frame.
-pub const MAX_URGENT_SCANS_PER_FRAME: usize = 256;
+/// The most batches that are read in search of the next one at once.
+pub const MAX_URGENT_SCANS_PER_CALL: usize = 256;
 /// A frame whose catch-up is at least this many messages, all urgent, shows that its sender has more of them.
 pub const MIN_URGENT_RUN_LENGTH: usize = 3;
 /// A supplier's urgent backlog is taken to have ended when no such frame has arrived for this long.
@@ -110,7 +110,7 @@ pub const LIVE_EFFICIENCY: f64 = 0.8;
 pub const FILTERED_RANGE_BITS: usize = 40;
 /// A frame that has other content takes a fragment only if this much space remains.
 pub const MIN_FRAGMENT_BITS: usize = 200;
-/// A sender starts no further transfer on a link while this many can make progress.
+/// A sender starts no further transfer on a link while this many of its class can make progress.
 pub const MAX_ACTIVE_TRANSFERS: usize = 8;
 /// A transfer that the peer has stopped requesting is forgotten after this time.
 pub const PAUSED_TRANSFER_TIMEOUT_S: f64 = 3600.0;

@@ -183,3 +183,60 @@ fn convergence_check_accepts_delivery_that_still_progresses_after_two_days() {
     assert!(!simulator.is_complete());
     assert_convergence(simulator);
 }
+
+/// Returns a link of which node 0 has spent about 67% of the allowance at the returned time.
+fn build_paced_link() -> (Scenario, f64) {
+    let mut scenario = build_metered_star(1);
+    add_reports(&mut scenario, START_S, 58_000);
+    (scenario, START_S + 3600.0)
+}
+
+fn find_arrival_time_s(events: &EventLog, node: usize, body: &str) -> Option<f64> {
+    events.find_held_time_s(node, body).or(events.find_shown_time_s(node, body))
+}
+
+#[test]
+fn urgent_messages_are_not_paced_with_normal_ones() {
+    let (mut scenario, start_s) = build_paced_link();
+    let orders = Vec::from_iter((0..8).map(|index| (start_s + f64::from(index) * 120.0, format!("{index:040}"))));
+    orders.iter().for_each(|(at_s, body)| scenario.add_room_message(*at_s, 0, ALL_NODES_ROOM, Priority::Urgent, body));
+    let (_, events) = run_scenario(&scenario);
+    orders.iter().for_each(|(at_s, body)| assert_at_most(find_arrival_time_s(&events, 1, body), at_s + 30.0));
+}
+
+#[test]
+fn urgent_catch_up_is_not_paced_with_normal_messages() {
+    let (mut scenario, start_s) = build_paced_link();
+    scenario.add_node_fault(start_s, Some(900.0), 1, NodeFault::Kill);
+    let orders = ["evacuate".to_owned(), "long order ".repeat(60)];
+    orders.iter().for_each(|body| scenario.add_room_message(start_s + 10.0, 0, ALL_NODES_ROOM, Priority::Urgent, body));
+    let (_, events) = run_scenario(&scenario);
+    orders.iter().for_each(|body| assert_at_most(find_arrival_time_s(&events, 1, body), start_s + 900.0 + 120.0));
+}
+
+#[test]
+fn spent_allowance_renews_at_node_that_restarts_often() {
+    let (mut scenario, start_s) = build_paced_link();
+    // Each start spends some bytes on its session, until no frame is allowed.
+    (0..60).for_each(|index| scenario.add_node_fault(start_s + f64::from(index) * 60.0, Some(1.0), 0, NodeFault::Kill));
+    (1..=20).for_each(|index| scenario.add_node_fault(f64::from(index) * DAY_S / 10.0, Some(1.0), 0, NodeFault::Kill));
+    scenario.add_room_message(0.52 * DAY_S, 0, ALL_NODES_ROOM, Priority::Urgent, "order");
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, 0.45 * DAY_S);
+    assert_at_most(get_link_status(&simulator, 0, 1).remaining_budget_bytes.unwrap() as f64, 1000.0);
+    run_until_second(&mut simulator, 2.0 * DAY_S);
+    assert_at_most(find_arrival_time_s(&events, 1, "order"), 1.1 * DAY_S);
+    assert_convergence(simulator);
+}
+
+#[test]
+fn link_returns_soon_after_cut_during_which_both_ends_restarted() {
+    for cut_s in [1800.0, 4000.0, 7200.0] {
+        let mut scenario = build_metered_star(1);
+        scenario.add_cut(START_S, cut_s, 0);
+        (0..2).for_each(|node| scenario.add_node_fault(START_S, Some(5.0), node, NodeFault::Kill));
+        scenario.add_room_message(START_S + 10.0, 0, ALL_NODES_ROOM, Priority::Urgent, "order");
+        assert_at_most(find_arrival_time_s(&run_scenario(&scenario).1, 1, "order"), START_S + cut_s + 900.0);
+    }
+}

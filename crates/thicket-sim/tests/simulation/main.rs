@@ -12,6 +12,7 @@ mod healthy_network;
 mod healthy_path;
 mod hints;
 mod link_reports;
+mod long_messages;
 mod net_health;
 mod nets;
 mod operations;

@@ -221,3 +221,31 @@ fn cut_off_server_accepts_up_to_byte_limit_across_restart() {
     let status = simulator.get_status(0).unwrap();
     assert_eq!((status.unsent_count, status.is_shedding), (Some(0), false));
 }
+
+#[test]
+fn relay_queue_beyond_its_memory_limit_causes_busy_replies() {
+    let mut scenario = build_network(2000, [(0, 1), (0, 2)]);
+    scenario.links[0].bps = 600;
+    for (index, at_s) in (0..14_400).map(|index| (index, START_S + f64::from(index) / 8.0)) {
+        let kind =
+            ActionKind::Message { room: ALL_NODES_ROOM, priority: Priority::Normal, body: format!("{index:012}") };
+        scenario.add_action(at_s, 2, &format!("user{}", index % 40), kind);
+    }
+    let (result, _) = run_scenario(&scenario);
+    assert!(result.replies.busy > 0);
+    assert_at_most(result.latency.all.max, 900.0);
+}
+
+#[test]
+fn retries_of_long_message_do_not_prolong_overload() {
+    let mut scenario = build_chain(2, 300);
+    (0..300).for_each(|index| scenario.add_message(START_S + f64::from(index) * 0.1, 1, &format!("{index:0100}")));
+    (0..300).for_each(|index| scenario.add_message(START_S + f64::from(index) * 0.1, 0, &format!("{index:0100}")));
+    let mut simulator = start_simulator(&scenario);
+    let is_accepted = |&time_s: &f64| {
+        run_until_second(&mut simulator, time_s);
+        find_busy_reason(&mut simulator, 1, build_draft("jean", 900)).is_none()
+    };
+    // The queue drains within 1,000 s.
+    assert_at_most((1..200).map(|index| START_S + f64::from(index) * 40.0).find(is_accepted), START_S + 1500.0);
+}

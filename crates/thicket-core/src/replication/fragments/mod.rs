@@ -4,7 +4,7 @@ mod reassembly;
 mod transfers;
 
 pub use reassembly::Reassembler;
-pub use transfers::{Transfer, Transfers};
+pub use transfers::{Transfer, TransferClass, Transfers};
 
 use crate::log::LogIndex;
 

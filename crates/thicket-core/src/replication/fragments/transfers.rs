@@ -8,7 +8,7 @@ use super::{MAX_PARTIAL_MESSAGES, MessageKey};
 use crate::federation::Federation;
 use crate::log::LogIndex;
 use crate::message::{Message, MessageId, MessageKind, Priority};
-use crate::range_set::{OPEN_END, RangeSet};
+use crate::range_set::RangeSet;
 use crate::replication::tuning::PAUSED_TRANSFER_TIMEOUT_S;
 use crate::time::Instant;
 use crate::wire::bits::BitWriter;
@@ -18,10 +18,41 @@ use crate::wire::room_clock::ClockCode;
 use crate::wire::room_code::RoomCode;
 use crate::wire::user_code::UserCode;
 
+/// Each class has its own limit on active transfers. The order is that of their priority.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TransferClass {
+    UrgentLive,
+    Live,
+    UrgentCatchUp,
+    CatchUp,
+}
+
+impl TransferClass {
+    /// A live record of the transport is urgent, as in the queues.
+    pub fn new(message: &Message, is_live: bool) -> Self {
+        match (is_live, message.priority) {
+            (true, Priority::Normal) if message.kind.is_from_user() => Self::Live,
+            (true, _) => Self::UrgentLive,
+            (false, Priority::Urgent) => Self::UrgentCatchUp,
+            (false, Priority::Normal) => Self::CatchUp,
+        }
+    }
+
+    pub fn is_live(self) -> bool {
+        matches!(self, Self::UrgentLive | Self::Live)
+    }
+
+    pub fn is_urgent(self) -> bool {
+        matches!(self, Self::UrgentLive | Self::UrgentCatchUp)
+    }
+}
+
 pub struct Transfer {
     pub log: LogIndex,
     pub message: Arc<Message>,
     is_live: bool,
+    /// Orders the transfers of one class, so that no origin starves another.
+    pub deadline: Instant,
     encoding: Vec<u8>,
     pub unsent: RangeSet,
     unacknowledged: RangeSet,
@@ -48,9 +79,8 @@ impl Transfer {
         now.get_seconds_since(self.requested_at) > PAUSED_TRANSFER_TIMEOUT_S && self.unsent == self.unacknowledged
     }
 
-    /// Returns a key that sorts live, urgent and nearly finished transfers first.
-    pub fn get_rank(&self) -> impl Ord + use<> {
-        (!self.is_live, self.message.priority != Priority::Urgent, self.unsent.count_below(OPEN_END))
+    pub fn get_class(&self) -> TransferClass {
+        TransferClass::new(&self.message, self.is_live)
     }
 }
 
@@ -63,11 +93,10 @@ pub struct Transfers {
 }
 
 impl Transfers {
-    /// Returns whether fragments go ahead of live messages in this frame, which they do in every second frame.
+    /// Returns whether live transfers go ahead of the queued live messages in this frame, which they do in every second frame.
     pub fn take_turn(&mut self) -> bool {
         self.had_turn = !self.had_turn;
         self.had_turn
-            || self.unfinished.iter().any(|transfer| transfer.is_live && transfer.message.priority == Priority::Urgent)
     }
 
     pub fn record_partial(&mut self, key: MessageKey, bytes: RangeSet) {
@@ -93,6 +122,7 @@ impl Transfers {
         log: LogIndex,
         message: &Arc<Message>,
         is_live: bool,
+        deadline: Instant,
     ) {
         let mut writer = BitWriter::default();
         let encode_user = |name: &Arc<str>| UserCode::Literal { name: name.clone(), new_index: None };
@@ -115,6 +145,7 @@ impl Transfers {
             log,
             message,
             is_live,
+            deadline,
             encoding,
             unsent,
             unacknowledged,
@@ -145,7 +176,7 @@ mod tests {
     fn expired_transfer_resumes_after_its_acknowledged_bytes() {
         let (federation, mut transfers) = (Federation::new(Vec::new(), 1, 1).unwrap(), Transfers::default());
         let message = Arc::new(Draft::from_lineage(vec![7; 200].into()).into_message(MessageId::MIN, 0, 0));
-        transfers.start_transfer(Instant::default(), &federation, 0, &message, true);
+        transfers.start_transfer(Instant::default(), &federation, 0, &message, true, Instant::default());
         transfers.unfinished[0].unsent.remove(0..80);
         let now = Instant::default().add_seconds(PAUSED_TRANSFER_TIMEOUT_S + 1.0);
         for (bytes, is_lost, expected_count) in [(0..40, true, 1), (40..80, false, 0)] {
@@ -153,7 +184,7 @@ mod tests {
             transfers.retain_transfers(|transfer| !transfer.has_expired(now));
             assert_eq!(transfers.unfinished.len(), expected_count);
         }
-        transfers.start_transfer(now, &federation, 0, &message, true);
+        transfers.start_transfer(now, &federation, 0, &message, true, now);
         let Transfer { unsent, encoding, .. } = &transfers.unfinished[0];
         assert_eq!(Vec::from_iter(unsent.iter()), [0..40, 80..encoding.len() as u32]);
     }

@@ -17,7 +17,7 @@ use crate::time::Instant;
 use crate::token_bucket::TokenBucket;
 
 /// Returns the time that `message` takes at its origin's share of the link.
-fn compute_share_s(message: &Message, link_bps: f64) -> f64 {
+pub fn compute_share_s(message: &Message, link_bps: f64) -> f64 {
     let bit_count = message.estimate_item_bits();
     let is_room_change = message.kind == MessageKind::Directory;
     (if is_room_change { bit_count.min(MAX_ROOM_CHANGE_SHARE_BITS) } else { bit_count }) as f64
@@ -44,6 +44,8 @@ pub struct QueuedMessage {
     pub key: SubscriptionKey,
     pub message: Arc<Message>,
     pub is_resend: bool,
+    /// The message would be in the urgent queue, if its origin had not exceeded its share.
+    pub is_deferred: bool,
     queued_at: Instant,
     deadline: Instant,
 }
@@ -52,6 +54,7 @@ pub struct QueuedMessage {
 pub struct FairQueue {
     messages: VecDeque<QueuedMessage>,
     bit_count: usize,
+    deferred_count: usize,
 }
 
 impl FairQueue {
@@ -63,6 +66,7 @@ impl FairQueue {
         key: SubscriptionKey,
         message: &Arc<Message>,
         link_bps: f64,
+        is_deferred: bool,
     ) -> bool {
         let subscription_messages =
             self.messages.iter().filter(|queued| queued.key == key && queued.message.id.sequence < message.id.sequence);
@@ -76,17 +80,26 @@ impl FairQueue {
         let index = self.messages.partition_point(|queued| queued.deadline <= deadline);
         // A message with a lead takes over the wait of the one that it overtakes, so that the head still shows the delay.
         let queued_at = self.messages.get(index).map_or(now, |next| next.queued_at.max(earliest_start));
-        self.insert_at(index, QueuedMessage { key, message: message.clone(), is_resend: false, queued_at, deadline });
+        let message = message.clone();
+        self.insert_at(index, QueuedMessage { key, message, is_resend: false, is_deferred, queued_at, deadline });
         true
     }
 
     pub fn insert_resend(&mut self, now: Instant, key: SubscriptionKey, message: Arc<Message>) {
         let queued_at = self.messages.front().map_or(now, |head| head.queued_at);
-        self.push_front(QueuedMessage { key, message, is_resend: true, queued_at, deadline: Instant::default() });
+        self.push_front(QueuedMessage {
+            key,
+            message,
+            is_resend: true,
+            is_deferred: false,
+            queued_at,
+            deadline: Instant::default(),
+        });
     }
 
     pub fn insert_at(&mut self, index: usize, queued: QueuedMessage) {
         self.bit_count += queued.message.estimate_item_bits();
+        self.deferred_count += usize::from(queued.is_deferred);
         self.messages.insert(index, queued);
     }
 
@@ -95,7 +108,29 @@ impl FairQueue {
     }
 
     pub fn remove_at(&mut self, index: usize) -> Option<QueuedMessage> {
-        self.messages.remove(index).inspect(|queued| self.bit_count -= queued.message.estimate_item_bits())
+        let queued = self.messages.remove(index)?;
+        self.bit_count -= queued.message.estimate_item_bits();
+        self.deferred_count -= usize::from(queued.is_deferred);
+        Some(queued)
+    }
+
+    pub fn has_deferred_messages(&self) -> bool {
+        self.deferred_count > 0
+    }
+
+    /// Offers `promote` the deferred messages of each subscription in order, until it returns `false`. Removes the others.
+    pub fn promote_messages(&mut self, mut promote: impl FnMut(&QueuedMessage) -> bool) {
+        let (mut index, mut refused_keys) = (0, Vec::new());
+        while let Some(queued) = self.messages.get(index).filter(|_| self.has_deferred_messages()) {
+            if queued.is_deferred && !refused_keys.contains(&queued.key) {
+                if promote(queued) {
+                    self.remove_at(index);
+                    continue;
+                }
+                refused_keys.push(queued.key);
+            }
+            index += 1;
+        }
     }
 
     /// Removes the longest message near the head that fits into `free_bits` and is the first of its subscription. Also returns
@@ -153,7 +188,7 @@ mod tests {
         let message = Arc::new(Draft::from_lineage(Default::default()).into_message(id, 0, 0));
         let now = start.add_seconds(40.0);
         for (log, queued_at, lead_s) in [(0, start, 0.0), (1, now, 0.0), (2, now, 60.0)] {
-            queue.insert_message(queued_at, lead_s, SubscriptionKey { log, replica: 0 }, &message, 100.0);
+            queue.insert_message(queued_at, lead_s, SubscriptionKey { log, replica: 0 }, &message, 100.0, false);
         }
         assert_eq!(queue.get_wait_s(now), 40.0);
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| Some(queue.pop_front()?.key.log))), [2, 0, 1]);

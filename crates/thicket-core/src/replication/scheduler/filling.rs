@@ -5,12 +5,13 @@
 use std::sync::Arc;
 
 use super::Scheduler;
-use super::fair_queue::{FairQueue, QueuedMessage};
+use super::fair_queue::{FairQueue, QueuedMessage, compute_share_s};
 use super::writer::{DataWriter, FrameContents, SentItem};
 use crate::link::FrameBuilder;
 use crate::log::LogIndex;
 use crate::message::{Message, MessageKind, Priority};
 use crate::range_set::OPEN_END;
+use crate::replication::fragments::TransferClass;
 use crate::replication::session::Session;
 use crate::replication::subscriptions::{Answer, ScanKind, SubscriptionKey, Subscriptions, Supply};
 use crate::replication::tuning::*;
@@ -35,6 +36,9 @@ pub struct FrameFiller<'a, 'b> {
     subscriptions: &'a mut Subscriptions,
     scheduler: &'a mut Scheduler,
     writer: DataWriter<'a>,
+    /// How many transfers this frame has started, and how many it has not because their class has too many.
+    started_transfer_count: usize,
+    refused_transfer_count: usize,
 }
 
 impl<'a, 'b> FrameFiller<'a, 'b> {
@@ -46,18 +50,28 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
         frame: &'a mut FrameBuilder,
     ) -> Self {
         let writer = DataWriter::new(frame, &mut session.compressor, view.minute);
-        Self { view, session, subscriptions, scheduler, writer }
+        Self { view, session, subscriptions, scheduler, writer, started_transfer_count: 0, refused_transfer_count: 0 }
     }
 
     /// Appends the data section.
     pub fn fill_frame(mut self) -> FrameContents {
-        if self.writer.frame.is_urgent_only {
-            self.write_messages(Priority::Urgent);
-            self.scheduler.has_urgent_fragments = !self.write_fragments();
+        let (view, link, is_urgent_only) = (self.view, self.session.link, self.writer.frame.is_urgent_only);
+        if self.scheduler.live.has_deferred_messages() {
+            self.scheduler.promote_deferred_messages(view.now, view.links[link].path.get_urgent_bps(), is_urgent_only);
+        }
+        if is_urgent_only {
+            let _ = self.write_messages(Priority::Urgent)
+                && self.write_fragments(|class| class == TransferClass::UrgentLive)
+                && self.write_urgent_backlog();
+            self.scheduler.has_urgent_fragments = !self.write_fragments(TransferClass::is_urgent);
         } else {
             self.write_all_classes();
-            self.scheduler.has_urgent_fragments = !self.scheduler.transfers.unfinished.is_empty();
+            let mut transfers = self.scheduler.transfers.unfinished.iter();
+            self.scheduler.has_urgent_fragments =
+                transfers.any(|transfer| transfer.get_class().is_urgent() && !transfer.unsent.is_empty());
         }
+        self.scheduler.overflows.update_estimates(self.subscriptions);
+        self.scheduler.review_urgent_backlog(view, link, self.subscriptions);
         let (data, contents) =
             self.writer.finish_section(&self.session.compressor, self.scheduler.waiting_since.is_none());
         self.scheduler.sent_data.extend(data);
@@ -82,29 +96,37 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
             self.writer.frame.expedite_content();
         }
         let is_drained = is_drained
-            && (!is_transfer_turn || self.write_fragments())
+            && self.write_fragments(|class| class == TransferClass::UrgentLive)
+            && (!is_transfer_turn || has_credit || self.write_fragments(TransferClass::is_live))
             // On a small share, live messages would hide the urgent backlog from the peer, which would then give that share away.
             && (!self.subscriptions.has_peer_returned || self.write_urgent_backlog())
             && self.write_scans(ScanKind::Repair, usize::MAX)
             && (!has_credit || self.write_urgent_backlog() && self.write_scans(ScanKind::CatchUp, 1))
             && self.write_messages(Priority::Normal)
             && self.write_scans(ScanKind::Repair, usize::MAX)
-            && self.write_fragments()
+            && self.write_fragments(TransferClass::is_live)
             && self.write_urgent_backlog()
             && self.write_scans(ScanKind::CatchUp, usize::MAX);
         if !is_drained {
             self.pack_short_messages();
         }
-        let is_drained = self.write_fragments() && is_drained;
+        let is_drained = self.write_fragments(|_| true) && is_drained;
 
+        let (mut has_live_fragments, mut has_catch_up_fragments) = (false, false);
+        for (index, _) in self.list_active_transfers() {
+            let transfer = &self.scheduler.transfers.unfinished[index];
+            *(if transfer.get_class().is_live() { &mut has_live_fragments } else { &mut has_catch_up_fragments }) |=
+                !transfer.unsent.is_empty();
+        }
         let Self { subscriptions, scheduler, writer, .. } = self;
         let has_scans = subscriptions.has_due_scans();
         // Only frames that leave both kinds waiting count, so that the use of spare capacity is free.
-        scheduler.catch_up_credit = if has_scans && scheduler.live.get_bit_count() > 0 {
-            scheduler.catch_up_credit.min(0) + writer.get_bit_count() as i64
-        } else {
-            -INITIAL_DEBT_BITS
-        };
+        scheduler.catch_up_credit =
+            if (has_scans || has_catch_up_fragments) && (scheduler.live.get_bit_count() > 0 || has_live_fragments) {
+                scheduler.catch_up_credit.min(0) + writer.get_bit_count() as i64
+            } else {
+                -INITIAL_DEBT_BITS
+            };
         if is_drained && !has_scans {
             (scheduler.waiting_since, subscriptions.waiting_since) = (None, None);
         }
@@ -140,39 +162,62 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
     }
 
     /// Gives up to `turn_count` subscriptions a turn: one answer for a repair, and up to the rest of the frame for catch-up,
-    /// whose headers are shorter in a run.
+    /// whose headers are shorter in a run. A transfer ends its subscription's turn, and precedes the next turn of catch-up.
     fn write_scans(&mut self, kind: ScanKind, turn_count: usize) -> bool {
+        let write_transfers = |filler: &mut Self| {
+            kind != ScanKind::CatchUp || filler.write_fragments(|class| class == TransferClass::CatchUp)
+        };
+        if !write_transfers(self) {
+            return false;
+        }
         if kind == ScanKind::CatchUp && self.subscriptions.is_paused {
             return true;
         }
         let prefers_oldest =
             kind == ScanKind::CatchUp && !self.writer.frame.number.is_multiple_of(ROUND_ROBIN_PERIOD_FRAMES);
-        let mut written_bits = 0;
-        for turn_index in 0..turn_count {
+        let (mut written_bits, mut turn_index, mut refused_keys) = (0, 0, Vec::new());
+        let mut has_space = true;
+        while has_space && turn_index < turn_count {
             if prefers_oldest && (turn_index == 0 || written_bits > 0) {
                 self.subscriptions.promote_oldest_scan(self.view.minute.saturating_sub(MIN_ORDERED_BACKLOG_MINUTES));
             }
             let Some(key) = self.subscriptions.scans[kind as usize].pop_front() else { break };
-            let start_bits = self.writer.get_bit_count();
+            let (start_bits, transfer_count) = (self.writer.get_bit_count(), self.started_transfer_count);
+            let refused_count = self.refused_transfer_count;
             let mut outcome = self.write_next_answer(key, kind);
-            while kind == ScanKind::CatchUp && outcome == ScanOutcome::Written {
+            while kind == ScanKind::CatchUp
+                && outcome == ScanOutcome::Written
+                && self.started_transfer_count == transfer_count
+            {
                 outcome = self.write_next_answer(key, kind);
             }
             written_bits = self.writer.get_bit_count() - start_bits;
-            if outcome == ScanOutcome::FrameFull && written_bits == 0 {
-                self.subscriptions.scans[kind as usize].push_front(key);
-                return false;
+            // The fragments of a live transfer are not charged, so the scan would otherwise take every free slot.
+            let started =
+                self.scheduler.transfers.unfinished.last().filter(|_| self.started_transfer_count > transfer_count);
+            if let Some(transfer) =
+                started.filter(|transfer| kind == ScanKind::CatchUp && transfer.get_class().is_live())
+            {
+                written_bits += transfer.message.payload.bit_count;
             }
             self.charge_catch_up(written_bits);
-            self.subscriptions.get_channel(key.log).subscriptions[key.replica].is_scheduled[kind as usize] = false;
-            if outcome != ScanOutcome::Exhausted {
-                self.subscriptions.schedule_scan(self.view.now, key, kind);
-            }
-            if outcome == ScanOutcome::FrameFull {
-                return false;
+            if self.refused_transfer_count > refused_count {
+                refused_keys.push(key);
+            } else if outcome == ScanOutcome::FrameFull && written_bits == 0 {
+                self.subscriptions.scans[kind as usize].push_front(key);
+                has_space = false;
+            } else {
+                self.subscriptions.get_channel(key.log).subscriptions[key.replica].is_scheduled[kind as usize] = false;
+                if outcome != ScanOutcome::Exhausted {
+                    self.subscriptions.schedule_scan(self.view.now, key, kind);
+                }
+                has_space = outcome != ScanOutcome::FrameFull && write_transfers(self);
+                turn_index += 1;
             }
         }
-        true
+        // A subscription that waits for another transfer to end does not hold up the others.
+        self.subscriptions.scans[kind as usize].extend(refused_keys);
+        has_space
     }
 
     fn charge_catch_up(&mut self, bit_count: usize) {
@@ -181,28 +226,20 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
 
     /// Gives the subscriptions one urgent message a turn, so that the oldest of all logs go first.
     fn write_urgent_backlog(&mut self) -> bool {
-        const URGENT: usize = ScanKind::Urgent as usize;
-        for _ in 0..MAX_URGENT_SCANS_PER_FRAME {
-            let Some(&key) = self.subscriptions.scans[URGENT].front() else { break };
-            let (channel, start_bits) = (&*self.subscriptions.get_channel(key.log), self.writer.get_bit_count());
-            let start = channel.subscriptions[key.replica].urgent_start;
-            let supply = Supply::open(self.view, channel, key.replica);
-            let is_open = supply.is_some();
-            let (answer, next_start) = supply.map_or((None, start), |supply| supply.scan_urgent(start));
-            if answer.is_some_and(|answer| !self.write_answer(answer, false, false)) {
-                self.scheduler.has_urgent_backlog = true;
-                return false;
+        self.scheduler.has_urgent_backlog = true;
+        while self.write_fragments(|class| class == TransferClass::UrgentCatchUp) {
+            let Some((answer, next_start)) = self.subscriptions.find_urgent_answer(self.view) else {
+                self.scheduler.has_urgent_backlog = false;
+                return true;
+            };
+            let start_bits = self.writer.get_bit_count();
+            if !self.write_answer(answer, false, false) {
+                break;
             }
             self.charge_catch_up(self.writer.get_bit_count() - start_bits);
-            self.subscriptions.scans[URGENT].pop_front();
-            let subscription = &mut self.subscriptions.get_channel(key.log).subscriptions[key.replica];
-            (subscription.is_scheduled[URGENT], subscription.urgent_start) = (false, next_start);
-            if is_open {
-                self.subscriptions.schedule_urgent_scan(self.view.now, key, OPEN_END);
-            }
+            self.subscriptions.finish_urgent_turn(self.view.now, Some(next_start));
         }
-        self.scheduler.has_urgent_backlog = false;
-        true
+        false
     }
 
     fn write_next_answer(&mut self, key: SubscriptionKey, kind: ScanKind) -> ScanOutcome {
@@ -353,32 +390,46 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
         active
     }
 
-    /// Returns `false` if too many transfers have bytes to send. Normal ones do not count against an urgent message, because a
-    /// budget may stop them for hours.
+    /// Returns `false` if too many transfers of the message's class have bytes to send.
     fn start_transfer(&mut self, log: LogIndex, message: &Arc<Message>, is_live: bool) -> bool {
-        let (active, transfers) = (self.list_active_transfers(), &mut self.scheduler.transfers);
-        // The urgent queue also has records of normal priority, and a frame for urgent messages must get past them.
-        let is_urgent = message.priority == Priority::Urgent || self.writer.frame.is_urgent_only;
-        let competing = active.iter().map(|&(index, _)| &transfers.unfinished[index]).filter(|transfer| {
-            !transfer.unsent.is_empty() && (!is_urgent || transfer.message.priority == Priority::Urgent)
-        });
-        if competing.count() >= MAX_ACTIVE_TRANSFERS {
+        let (view, active, transfers) = (self.view, self.list_active_transfers(), &mut self.scheduler.transfers);
+        let class = TransferClass::new(message, is_live);
+        let competing = active.iter().map(|&(index, _)| &transfers.unfinished[index]);
+        let competing = competing.filter(|transfer| !transfer.unsent.is_empty() && transfer.get_class() == class);
+        // The urgent queue also has resends of normal priority, and a frame for urgent messages must get past them.
+        let is_limited = class.is_urgent() || !self.writer.frame.is_urgent_only;
+        if is_limited && competing.clone().count() >= MAX_ACTIVE_TRANSFERS {
+            self.refused_transfer_count += 1;
             return false;
         }
-        transfers.start_transfer(self.view.now, &self.view.config.federation, log, message, is_live);
+        // As in the queues, but an origin's finished transfers leave no debt.
+        let link_bps = view.links[self.session.link].path.get_urgent_bps();
+        let earlier = competing.filter(|other| other.log == log && other.message.id.sequence < message.id.sequence);
+        let messages = earlier.clone().map(|other| &other.message).chain([message]);
+        let share_s = messages.map(|message| compute_share_s(message, link_bps)).sum();
+        let deadline = earlier.map(|other| other.deadline).fold(view.now.add_seconds(share_s), Ord::max);
+        transfers.start_transfer(view.now, &view.config.federation, log, message, is_live, deadline);
         self.subscriptions.get_channel(log).in_flight.insert(message.id.sequence..message.id.sequence + 1);
         self.writer.contents.sent_count += 1;
+        self.started_transfer_count += 1;
         true
     }
 
-    fn write_fragments(&mut self) -> bool {
-        let (mut active, transfers) = (self.list_active_transfers(), &mut self.scheduler.transfers.unfinished);
-        active.retain(|&(index, _)| {
-            !self.writer.frame.is_urgent_only || transfers[index].message.priority == Priority::Urgent
-        });
-        active.sort_by_key(|&(index, _)| transfers[index].get_rank());
+    /// Writes the transfers of the classes that satisfy `is_selected`, by class and then by deadline.
+    fn write_fragments(&mut self, is_selected: impl Fn(TransferClass) -> bool) -> bool {
+        if self.scheduler.transfers.unfinished.is_empty() {
+            return true;
+        }
+        let (mut active, transfers) = (self.list_active_transfers(), &self.scheduler.transfers.unfinished);
+        active.retain(|&(index, _)| is_selected(transfers[index].get_class()));
+        active.sort_by_key(|&(index, _)| (transfers[index].get_class(), transfers[index].deadline));
         active.into_iter().all(|(index, stream)| {
-            self.writer.write_transfer(&self.session.compressor, &mut transfers[index], stream, MIN_FRAGMENT_BITS)
+            let (transfer, start_bits) = (&mut self.scheduler.transfers.unfinished[index], self.writer.get_bit_count());
+            let is_written = self.writer.write_transfer(&self.session.compressor, transfer, stream, MIN_FRAGMENT_BITS);
+            if !transfer.get_class().is_live() {
+                self.charge_catch_up(self.writer.get_bit_count() - start_bits);
+            }
+            is_written
         })
     }
 }

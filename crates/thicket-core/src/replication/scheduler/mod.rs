@@ -2,14 +2,16 @@
 
 mod fair_queue;
 mod filling;
+mod overflows;
 mod writer;
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use fair_queue::{FairQueue, OriginShares};
+use fair_queue::{FairQueue, OriginShares, QueuedMessage};
 pub use filling::FrameFiller;
+use overflows::Overflows;
 pub use writer::FrameContents;
 use writer::{SentData, SentItem};
 
@@ -19,13 +21,14 @@ use super::subscriptions::{Answer, Channel, ScanKind, SubscriptionKey, Subscript
 use super::tuning::*;
 use super::view::{Action, View};
 use crate::log::LogIndex;
-use crate::message::{Message, Priority};
+use crate::message::{LinkId, Message, Priority};
 use crate::time::Instant;
 
 #[derive(Default)]
 pub struct Scheduler {
     urgent: FairQueue,
     live: FairQueue,
+    overflows: Overflows,
     urgent_shares: OriginShares,
     upward_shares: OriginShares,
     /// Catch-up goes ahead of live messages while this is positive.
@@ -37,6 +40,8 @@ pub struct Scheduler {
     pub transfers: Transfers,
     /// Whether the urgent messages of the catch-up did not fit into the last frame that took them.
     pub has_urgent_backlog: bool,
+    /// Whether the catch-up has an urgent message to send. It is kept only while an allowance paces the link.
+    has_paced_urgent_backlog: bool,
     /// Whether an urgent transfer may have bytes to send.
     has_urgent_fragments: bool,
     /// The data sections of the unresolved frames, in ascending order of frame number.
@@ -60,16 +65,37 @@ impl Scheduler {
     }
 
     pub fn get_urgent_waiting_time(&self) -> Option<Instant> {
-        self.waiting_since.filter(|_| self.urgent.get_bit_count() > 0 || self.has_urgent_fragments)
+        let has_messages = self.urgent.get_bit_count() > 0 || self.live.has_deferred_messages();
+        self.waiting_since.filter(|_| has_messages || self.has_urgent_fragments || self.has_paced_urgent_backlog)
+    }
+
+    /// Looks for an urgent message in the catch-up of a link that an allowance paces. A scheduled scan is no reason for a
+    /// frame there, because each `Want` schedules one.
+    pub fn review_urgent_backlog(&mut self, view: &View, link: LinkId, subscriptions: &mut Subscriptions) {
+        self.has_paced_urgent_backlog =
+            view.links[link].path.paced_bps.is_finite() && subscriptions.find_urgent_answer(view).is_some();
+        if self.has_paced_urgent_backlog {
+            self.waiting_since.get_or_insert(view.now);
+        }
+    }
+
+    /// Includes the live messages that did not fit into the queues.
+    pub fn count_queued_bits(&self) -> usize {
+        self.urgent.get_bit_count() + self.live.get_bit_count() + self.overflows.count_bits()
+    }
+
+    /// Moves the deferred messages to the urgent queue as their origins' shares permit, or all of them if the frame
+    /// `is_urgent_only`, since they then delay no normal message.
+    fn promote_deferred_messages(&mut self, now: Instant, urgent_bps: f64, is_urgent_only: bool) {
+        self.live.promote_messages(|&QueuedMessage { key, ref message, .. }| {
+            (is_urgent_only || self.urgent_shares.charge_message(now, key, message, urgent_bps))
+                && self.urgent.insert_message(now, 0.0, key, message, urgent_bps, false)
+        });
     }
 
     /// Lists the subscription of each queued message.
     pub fn list_queued_keys(&self) -> impl Iterator<Item = SubscriptionKey> {
         self.urgent.list_keys().chain(self.live.list_keys())
-    }
-
-    pub fn count_queued_bits(&self) -> usize {
-        self.urgent.get_bit_count() + self.live.get_bit_count()
     }
 
     /// Returns whether the frame that starts at `now` should be filled to the MTU. `dedicated_bps` is the rate of the link, if it
@@ -99,10 +125,16 @@ impl Scheduler {
         let late_minutes = view.minute.saturating_sub(message.sent_minute).saturating_sub(1).min(RECENT_MINUTES);
         let lead_s = if has_lead { UPWARD_LEAD_S } else { 0.0 } + LEAD_PER_MINUTE_S * f64::from(late_minutes);
         let is_urgent = message.priority == Priority::Urgent || !message.kind.is_from_user();
+        let urgent_bps = || view.links[channel.link].path.get_urgent_bps();
         is_urgent
-            && self.urgent_shares.charge_message(now, key, message, link_bps)
-            && self.urgent.insert_message(now, 0.0, key, message, link_bps)
-            || self.live.insert_message(now, lead_s, key, message, link_bps)
+            && self.urgent_shares.charge_message(now, key, message, urgent_bps())
+            && self.urgent.insert_message(now, 0.0, key, message, urgent_bps(), false)
+            || self.live.insert_message(now, lead_s, key, message, link_bps, is_urgent)
+    }
+
+    /// Counts a live message for which [`Self::enqueue_message`] had no space toward the link's delay.
+    pub fn record_overflow(&mut self, key: SubscriptionKey, message: &Message) {
+        self.overflows.add_message(key, message);
     }
 
     /// Queues the log's header if the peer still waits for it, since the peer holds every live message until it has that.
@@ -144,6 +176,7 @@ impl Scheduler {
     /// Drops the messages of a subscription that the peer has cancelled, so that they no longer count as congestion.
     pub fn cancel_subscription(&mut self, key: SubscriptionKey) {
         self.live.remove_messages(|queued| queued.key == key);
+        self.overflows.remove_subscription(key);
     }
 
     /// Drops the messages of rooms that have left the peer's subtree. Filtered ranges answer their sequence numbers.

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 pub use supply::{Answer, Supply};
 
 use super::session::{ReceivedAnswer, Session, StreamTarget};
-use super::tuning::{MAX_QUERY_RANGES, MAX_REPAIR_BACKLOG};
+use super::tuning::{MAX_QUERY_RANGES, MAX_REPAIR_BACKLOG, MAX_URGENT_SCANS_PER_CALL};
 use super::view::{Action, View};
 use crate::log::LogIndex;
 use crate::message::LinkId;
@@ -124,6 +124,32 @@ impl Subscriptions {
         subscription.urgent_start = subscription.urgent_start.min(start);
         if subscription.urgent_start != OPEN_END {
             self.schedule_scan(now, key, ScanKind::Urgent);
+        }
+    }
+
+    /// Advances the scans of [`ScanKind::Urgent`] until the first one is at a message. Returns the answer that carries it, and
+    /// the `next_start` for [`Self::finish_urgent_turn`]. It gives up after [`MAX_URGENT_SCANS_PER_CALL`] batches.
+    pub fn find_urgent_answer(&mut self, view: &View) -> Option<(Answer, u32)> {
+        for _ in 0..MAX_URGENT_SCANS_PER_CALL {
+            let key = *self.scans[ScanKind::Urgent as usize].front()?;
+            let channel = &*self.get_channel(key.log);
+            let start = channel.subscriptions[key.replica].urgent_start;
+            match Supply::open(view, channel, key.replica).map(|supply| supply.scan_urgent(start)) {
+                Some((Some(answer), next_start)) => return Some((answer, next_start)),
+                result => self.finish_urgent_turn(view.now, result.map(|(_, next_start)| next_start)),
+            }
+        }
+        None
+    }
+
+    /// Moves the first urgent scan to the end of its queue. Without a `next_start` it stops, since its subscription is blocked.
+    pub fn finish_urgent_turn(&mut self, now: Instant, next_start: Option<u32>) {
+        let Some(key) = self.scans[ScanKind::Urgent as usize].pop_front() else { return };
+        let subscription = &mut self.get_channel(key.log).subscriptions[key.replica];
+        subscription.is_scheduled[ScanKind::Urgent as usize] = false;
+        if let Some(next_start) = next_start {
+            subscription.urgent_start = next_start;
+            self.schedule_urgent_scan(now, key, OPEN_END);
         }
     }
 
@@ -335,6 +361,7 @@ impl Subscriptions {
             session.add_action(Action::Review(key.log));
             if self.get_channel(key.log).subscriptions[key.replica].outgoing.is_some() {
                 self.schedule_scan(view.now, key, ScanKind::Repair);
+                self.schedule_urgent_scan(view.now, key, OPEN_END);
             }
         }
     }

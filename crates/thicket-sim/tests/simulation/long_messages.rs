@@ -1,0 +1,67 @@
+//! Messages that are longer than a frame: their share of a link, and their progress across restarts.
+
+use thicket_sim::scenario::{Priority, Scenario};
+
+use crate::support::*;
+
+/// Returns a star of 8 nodes in which only node 1 has a slow link.
+fn build_star(slow_bps: u32) -> Scenario {
+    let mut scenario = build_network(2000, (1..8).map(|leaf| (0, leaf)));
+    scenario.links.iter_mut().for_each(|link| link.mtu_bytes = 240);
+    scenario.links[0].bps = slow_bps;
+    scenario
+}
+
+/// Returns a star whose slow node has just returned from a cut, and lacks 100 long messages of node 2. Also returns that time.
+fn build_star_with_backlog() -> (Scenario, f64) {
+    let mut scenario = build_star(300);
+    scenario.add_cut(START_S, 3600.0, 0);
+    (0..100)
+        .for_each(|index| scenario.add_message(START_S + 60.0 + f64::from(index) * 5.0, 2, &format!("{index:0400}")));
+    (scenario, START_S + 3600.0 + 150.0)
+}
+
+#[test]
+fn long_live_messages_overtake_backlog_of_long_messages() {
+    let (mut scenario, send_s) = build_star_with_backlog();
+    (0..14).for_each(|index| scenario.add_message(send_s, 0, &format!("live{index:0400}")));
+    scenario.add_message(send_s, 0, "shift change");
+    // The live messages need 180 s of the link, and the backlog 1,300 s.
+    assert_at_most(run_scenario(&scenario).1.find_shown_time_s(1, "shift change"), send_s + 300.0);
+}
+
+#[test]
+fn backlog_of_long_messages_takes_fifth_of_link_that_live_messages_need() {
+    let (mut scenario, start_s) = build_star_with_backlog();
+    // These need about 70% of the link.
+    (0..600).for_each(|index| scenario.add_message(start_s + f64::from(index) * 1.4, 0, &format!("{index:030}")));
+    let (_, events) = run_scenario(&scenario);
+    assert_at_most(events.find_shown_time_s(1, &format!("{:030}", 599)), start_s + 840.0 + 60.0);
+}
+
+#[test]
+fn backlog_of_long_messages_progresses_while_live_messages_fill_link() {
+    let (mut scenario, start_s) = build_star_with_backlog();
+    (0..90).for_each(|index| scenario.add_message(start_s + f64::from(index) * 10.0, 0, &format!("live{index:0400}")));
+    let (_, events) = run_scenario(&scenario);
+    assert_at_most(events.find_shown_time_s(1, &format!("{:0400}", 18)), start_s + 900.0);
+}
+
+#[test]
+fn long_messages_of_one_origin_do_not_starve_longer_message_of_another() {
+    let (mut scenario, send_s) = (build_star(300), START_S + 300.0);
+    (0..150).for_each(|index| scenario.add_message(START_S + f64::from(index) * 10.0, 2, &format!("{index:0400}")));
+    scenario.add_message(send_s, 3, &"report ".repeat(100));
+    scenario.add_message(send_s, 3, "shift change");
+    assert_at_most(run_scenario(&scenario).1.find_shown_time_s(1, "shift change"), send_s + 150.0);
+}
+
+#[test]
+fn order_that_follows_long_order_overtakes_normal_queue_of_its_origin() {
+    let (mut scenario, send_s) = (build_star(100), START_S + 300.0);
+    // These need 30 minutes of the link.
+    (0..200).for_each(|index| scenario.add_message(START_S + f64::from(index), 0, &format!("{index:0100}")));
+    scenario.add_room_message(send_s, 0, ALL_NODES_ROOM, Priority::Urgent, &"evacuate ".repeat(30));
+    scenario.add_room_message(send_s + 5.0, 0, ALL_NODES_ROOM, Priority::Urgent, "correction");
+    assert_at_most(run_scenario(&scenario).1.find_held_time_s(1, "correction"), send_s + 120.0);
+}
