@@ -99,6 +99,7 @@ fn build_signed_seed(index: usize, room: &Room) -> RoomSeed {
         past_servers: BTreeSet::new(),
         administrators: BTreeSet::new(),
         is_restricted: false,
+        unrestricted_version: None,
         is_signed: true,
         administering_servers: BTreeSet::new(),
     }

@@ -478,7 +478,8 @@ impl Storage for SqliteStorage {
     fn find_account(&mut self, name: &str) -> Result<Option<Account>, StorageError> {
         let user = self.read(|connection| accounts::find_user(connection, name))?;
         let is_reclaiming = self.read(|connection| room_requests::has_reclaim_request(connection, name))?;
-        Ok(user.map(|user| Account { id: user.account_id, is_disabled: user.is_disabled, is_reclaiming }))
+        let is_new = self.read(|connection| room_requests::has_add_request(connection, name))?;
+        Ok(user.map(|user| Account { id: user.account_id, is_disabled: user.is_disabled, is_reclaiming, is_new }))
     }
 
     fn read_room_history(&mut self, room: RoomId, limit: usize) -> Result<Vec<Arc<Message>>, StorageError> {

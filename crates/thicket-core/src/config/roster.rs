@@ -51,6 +51,8 @@ pub struct RoomSeed {
     pub administrators: BTreeSet<UserId>,
     /// Whether only administrators may post, until one of them changes that or names others.
     pub is_restricted: bool,
+    /// The last version of the seed before its present restriction. What an administrator did until then does not override it.
+    pub unrestricted_version: Option<u16>,
     /// Whether every message and change carries its origin's signature. It never changes.
     pub is_signed: bool,
     /// The servers of the present and of all former administrators.

@@ -7,12 +7,54 @@ use super::marks::{Mark, MarkKind};
 use super::state::{Member, RoomState};
 use super::{Directory, Room, UserId};
 use crate::message::{LogId, MessageId, RoomId, ServerId};
+use crate::time::Instant;
+
+/// A server waits this long for the record that authorizes the removal of one of its users. That record may be destroyed.
+const AUTHORITY_TIMEOUT_S: f64 = 1800.0;
+
+pub(super) struct UnauthorizedExit {
+    /// The local users whose membership the record would end, each with the tag of that exit.
+    local_users: Vec<(UserId, u64)>,
+    deadline: Instant,
+}
 
 impl Directory {
     /// Returns whether `origin` reports the exit of a local user from `room`, in a record that waits for its authority.
     /// Its messages wait too, since that user would read them.
     pub(super) fn has_unauthorized_exit(&self, room: RoomId, origin: ServerId) -> bool {
         self.list_unauthorized_exits(room, origin).any(|(_, is_local)| is_local)
+    }
+
+    /// Records whether `state`, of the record `id`, has an exit that `room` lacks. `is_pending` is whether that record is.
+    pub(super) fn track_unauthorized_exits(
+        &mut self,
+        now: Instant,
+        room: &Room,
+        id: MessageId,
+        state: &RoomState,
+        is_pending: bool,
+    ) {
+        let previous = self.unauthorized_exits.remove(&(room.id, id));
+        let difference = if is_pending { state.get_difference(&room.state) } else { RoomState::default() };
+        if difference.members.iter().any(|member| member.marks.count(&MarkKind::EXITS) > 0) {
+            let deadline = previous.map_or(now.add_seconds(AUTHORITY_TIMEOUT_S), |previous| previous.deadline);
+            let local_users = room.list_lost_users(self.server, &difference);
+            self.deadlines.extend((!local_users.is_empty()).then_some((deadline, room.id)));
+            self.unauthorized_exits.insert((room.id, id), UnauthorizedExit { local_users, deadline });
+        }
+    }
+
+    /// Makes each local user leave whose removal is still unauthorized at its deadline, so that the server's other users get
+    /// the messages that follow it. A server that is known to be removed gets no such effect.
+    pub(super) fn accept_overdue_exits(&self, now: Instant, room: &mut Room) {
+        let entries =
+            self.unauthorized_exits.range((room.id, MessageId::MIN)..).take_while(|((id, _), _)| *id == room.id);
+        let overdue = entries.filter(|((_, id), exit)| exit.deadline <= now && !room.has_removed_user(id.log.origin));
+        for (user, tag) in Vec::from_iter(overdue.flat_map(|(_, exit)| &exit.local_users)) {
+            let mut state = room.state.clone();
+            state.edit_member(user).marks.add(MarkKind::LEFT, *tag);
+            room.apply_own_state(state);
+        }
     }
 
     /// Lists the entries of `unauthorized_exits` for the records of `origin` in `room`.
@@ -23,19 +65,32 @@ impl Directory {
     ) -> impl Iterator<Item = (MessageId, bool)> {
         let first_id = MessageId { log: LogId { origin, incarnation: 0 }, sequence: 0 };
         let entries = self.unauthorized_exits.range((room, first_id)..);
-        entries.map_while(move |(&(other, id), &is_local)| {
-            ((other, id.log.origin) == (room, origin)).then_some((id, is_local))
+        entries.map_while(move |(&(other, id), exit)| {
+            ((other, id.log.origin) == (room, origin)).then_some((id, !exit.local_users.is_empty()))
         })
     }
 }
 
 impl Room {
-    /// Returns whether merging `state` would end the membership of a user of `server`.
-    pub(super) fn would_lose_user(&self, server: ServerId, state: &RoomState) -> bool {
-        state.get_difference(&self.state).list_server_members(server).any(|member| {
-            member.marks.has_active(&MarkKind::EXITS)
-                && self.state.find_member(&member.user).is_none_or(|known| !known.marks.has_active(&MarkKind::EXITS))
-        })
+    /// Lists the users of `server` whose membership `difference` would end, each with the tag of that exit. An exit that the
+    /// server has turned into a leave does not count, also after a new invitation.
+    fn list_lost_users(&self, server: ServerId, difference: &RoomState) -> Vec<(UserId, u64)> {
+        let find_exit = |member: &Member| {
+            let known = self.state.find_member(&member.user).map(|known| known.marks.clone()).unwrap_or_default();
+            let is_accepted = |tag| known.iter().any(|mark| (mark.kind, mark.tag) == (MarkKind::LEFT, tag));
+            let mut exits =
+                member.marks.iter().filter(|mark| !mark.is_cancelled && MarkKind::EXITS.contains(&mark.kind));
+            let exit = exits.find(|mark| !is_accepted(mark.tag)).filter(|_| !known.has_active(&MarkKind::EXITS))?;
+            Some((member.user.clone(), exit.tag))
+        };
+        difference.list_server_members(server).filter_map(find_exit).collect()
+    }
+
+    /// Accepts the appointments in `state`, which a server with authority has sent, as proof of themselves.
+    pub(super) fn confirm_appointments(&mut self, state: &RoomState) {
+        self.extension
+            .unproven_administrators
+            .retain(|user| !state.find_member(user).is_some_and(Member::has_role_grant));
     }
 
     /// Without a named administrator every member is one. If that holds before or after the change to `state`, this marks

@@ -39,9 +39,10 @@ pub enum Change {
 /// What an operator has done to a local account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AccountChange {
+    Added,
     Disabled,
     Enabled,
-    /// The account is given the private rooms of the earlier accounts with its name, or only the room specified.
+    /// The account is given the private rooms and the roles of the earlier accounts with its name, or only the private room specified.
     Reclaimed(Option<RoomId>),
 }
 
@@ -96,11 +97,19 @@ pub(crate) struct Plan {
     pub(super) state: RoomState,
     pub(super) author: Arc<str>,
     pub(super) priority: Priority,
+    /// Whether the author has asked for a direct room, which may exist already.
+    pub(super) opens_direct_room: bool,
 }
 
 impl Plan {
     fn new(room: Room, author: &Arc<str>) -> Self {
-        Self { state: room.state.clone(), room, author: author.clone(), priority: Priority::Normal }
+        Self {
+            state: room.state.clone(),
+            room,
+            author: author.clone(),
+            priority: Priority::Normal,
+            opens_direct_room: false,
+        }
     }
 
     pub fn get_room(&self) -> RoomId {
@@ -175,6 +184,7 @@ impl Directory {
         };
         let mut plan = Plan::new(self.copy_room(id), author);
         plan.state.description.get_or_insert(description);
+        plan.opens_direct_room = access == Access::Direct;
         if access == Access::Open {
             plan.room.local.has_history = true;
             plan.join_server(self.server);
@@ -326,7 +336,7 @@ impl Directory {
             }
             Change::SetRestricted(false) if plan.room.is_restricted() => {
                 // A cancelled mark overrides the restriction of a seed.
-                plan.state.marks.add(MarkKind::RESTRICTED, 0);
+                plan.state.marks.add(MarkKind::RESTRICTED, plan.room.get_override_tag());
                 plan.state.marks.cancel(&[MarkKind::RESTRICTED]);
             }
             _ => {}
@@ -446,6 +456,14 @@ impl Directory {
             }
             room.apply_own_state(state);
             self.review_room(now, store, room);
+        }
+        if change == AccountChange::Reclaimed(None) {
+            for room in self.table.clone().list_rooms().filter(|room| room.extension.lost_role_holders.contains(&user))
+            {
+                let mut room = Room::clone(room);
+                room.extension.lost_role_holders.remove(&user);
+                self.save_room(now, store, room);
+            }
         }
     }
 }

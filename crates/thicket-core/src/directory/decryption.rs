@@ -16,7 +16,10 @@ impl Directory {
 
     /// Like [`Self::preview_message`], but `None` for a message that may be shown only as history.
     pub fn preview_held_message(&self, message: &Arc<Message>) -> Option<Arc<Message>> {
-        self.open_message(message).filter(|(_, verdict)| *verdict == Verdict::Valid).map(|(plaintext, _)| plaintext)
+        let (plaintext, _) = self.open_message(message).filter(|(_, verdict)| *verdict == Verdict::Valid)?;
+        Some(plaintext).filter(|plaintext| {
+            !self.table.get_room(plaintext.room).is_some_and(|room| room.precedes_entry(self.server, message))
+        })
     }
 
     pub(super) fn open_message(&self, message: &Arc<Message>) -> Option<(Arc<Message>, Verdict)> {

@@ -8,14 +8,14 @@ use crate::message::{Delivery, Message};
 use crate::storage::Store;
 
 impl Directory {
-    fn has_own_leave(&self, room: &Room, state: &RoomState) -> bool {
+    pub(super) fn has_own_leave(&self, room: &Room, state: &RoomState) -> bool {
         room.get_access() == Some(Access::Direct)
             && state.list_server_members(self.server).any(|member| member.marks.has_active(&[MarkKind::LEFT]))
     }
 
     /// If `difference` has the local user's leave of the direct `room`, records which of the peer's messages precede it.
     pub(super) fn record_direct_leave(
-        &self,
+        &mut self,
         store: &mut Store,
         room: &mut Room,
         difference: &RoomState,
@@ -23,6 +23,7 @@ impl Directory {
         if !self.has_own_leave(room, difference) {
             return None;
         }
+        self.opened_direct_rooms.remove(&room.id);
         let history = store.run_operation(|storage| storage.read_room_history(room.id, usize::MAX));
         let peer_messages = history.iter().filter(|message| message.id.log.origin != self.server);
         let rank = peer_messages.map(|message| message.get_rank()).max().unwrap_or(0);
@@ -48,16 +49,28 @@ impl Directory {
         }
     }
 
+    /// Cancels the local user's leave, which has just been received, if that user has opened `room` since this start. The leave
+    /// is then from a lost disk, and older. In a room of two local users, it is unknown which of them has opened it.
+    pub(super) fn cancel_recovered_leave(&self, room: &mut Room) {
+        if self.opened_direct_rooms.contains(&room.id) && room.state.list_known_servers().len() > 1 {
+            self.cancel_own_leave(room);
+        }
+    }
+
+    fn cancel_own_leave(&self, room: &mut Room) {
+        let mut state = room.state.clone();
+        let own_members = state.members.iter_mut().filter(|member| member.user.server == self.server);
+        own_members.for_each(|member| member.marks.cancel(&[MarkKind::LEFT]));
+        room.apply_own_state(state);
+    }
+
     pub(super) fn review_direct_leave(&self, room: &mut Room) {
         if room.extension.peer_text_rank == 0 || self.is_recovering() {
             return;
         }
         let text_rank = std::mem::take(&mut room.extension.peer_text_rank);
         if room.extension.leave_rank.is_some_and(|rank| text_rank > rank) && self.has_own_leave(room, &room.state) {
-            let mut state = room.state.clone();
-            let own_members = state.members.iter_mut().filter(|member| member.user.server == self.server);
-            own_members.for_each(|member| member.marks.cancel(&[MarkKind::LEFT]));
-            room.apply_own_state(state);
+            self.cancel_own_leave(room);
         }
     }
 }

@@ -140,7 +140,8 @@ impl Directory {
             fragment.filter(|last| last.is_last).and_then(|last| self.join_fragments(store, history.id, &last)),
         );
         messages.retain(|message| {
-            ![history.id.log.origin, message.id.log.origin].contains(&self.server)
+            message.is_well_formed()
+                && ![history.id.log.origin, message.id.log.origin].contains(&self.server)
                 && !message.addressing.recipients.contains(&self.server)
         });
         let mut room = self.copy_room(history.room);

@@ -22,6 +22,12 @@ impl Frontier {
         self.0.len()
     }
 
+    /// Keeps only the messages that `other` has too.
+    pub fn intersect(&mut self, other: &Self) {
+        self.0.iter_mut().for_each(|rank| *rank = other.get_rank(get_origin(*rank)).min(*rank));
+        self.0.retain(|&rank| rank > 0);
+    }
+
     pub fn merge(&mut self, other: &Self) {
         self.extend(other.0.iter().copied());
     }

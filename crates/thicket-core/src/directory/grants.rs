@@ -129,6 +129,21 @@ impl Directory {
         }
     }
 
+    /// Sends the former member `server` a new key that decrypts nothing else, and returns the encryption of one message for it.
+    pub(super) fn send_pairwise_key(&mut self, room: &Room, server: ServerId, is_author_known: bool) -> Encryption {
+        let key = self.draw_unusable_key();
+        let encryption = Encryption { secret: key.secret, wraps_key: false, is_author_known };
+        let other_keys =
+            Vec::from_iter(room.keys.iter().find(|key| key.has_holder(server)).map(RoomKey::without_holders));
+        self.send_grant(
+            room,
+            Grant { key, other_keys, state: RoomState::default(), attachments: &[] },
+            &[server],
+            Priority::Normal,
+        );
+        encryption
+    }
+
     /// If the state needs several records, all but the last have a key of their own. The room's keys then follow every exit.
     fn send_grant(&mut self, room: &Room, grant: Grant, servers: &[ServerId], priority: Priority) {
         let Grant { key, other_keys, state, attachments } = grant;

@@ -5,10 +5,12 @@
 //! room since. The inviter also forwards those, since their origin may never hear of the invitation.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::frontier::Frontier;
 use super::record::{Attachment, Invitation, encode_value};
 use super::state::RoomState;
 use super::{Access, Directory, Room};
@@ -100,18 +102,40 @@ impl Room {
         }
     }
 
-    pub(super) fn add_unserved_invitee(&mut self, server: ServerId, invitee: UnservedInvitee) {
+    /// Treats each other server that is not among `previous_servers` as an invitee whose frontier may never arrive.
+    pub(super) fn add_new_servers(&mut self, own_server: ServerId, previous_servers: &BTreeSet<ServerId>) {
+        for &server in self.list_servers().difference(previous_servers).filter(|&&server| server != own_server) {
+            self.add_unserved_invitee(server, UnservedInvitee::WithoutFrontier);
+        }
+    }
+
+    fn add_unserved_invitee(&mut self, server: ServerId, invitee: UnservedInvitee) {
         let entry = self.extension.unserved_invitees.entry(server).or_insert(invitee);
         *entry = std::cmp::max_by_key(*entry, invitee, |invitee| invitee.get_precedence());
     }
 
-    /// Records what `invitation`, which `inviter` has sent, requires of `own_server`.
-    pub(super) fn apply_invitation(&mut self, own_server: ServerId, inviter: ServerId, invitation: &Invitation) {
-        let &Invitation { server, exit_count, ref frontier, is_truncated } = invitation;
+    /// Returns whether `message`, which a subscription has brought, is from before this server's first invitation. Such a message
+    /// is shown only as part of the inviter's history, which has a limit and includes the withdrawals.
+    pub(super) fn precedes_entry(&self, own_server: ServerId, message: &Message) -> bool {
+        // After its origin's disk loss, a later message can have a lower rank.
+        let is_earlier = |(frontier, minute): &(Frontier, u32)| {
+            (1..=frontier.get_rank(message.id.log.origin)).contains(&message.get_rank())
+                && message.sent_minute <= *minute
+        };
+        !is_addressed(own_server, message) && self.extension.entry.as_ref().is_some_and(is_earlier)
+    }
+
+    /// Records what `invitation`, which is attached to `record`, requires of `own_server`.
+    pub(super) fn apply_invitation(&mut self, own_server: ServerId, record: &Message, invitation: &Invitation) {
+        let &Invitation { server, exit_count, ref frontier, is_truncated, is_first } = invitation;
         if server == own_server {
+            if is_first {
+                let entry = self.extension.entry.get_or_insert_with(|| (frontier.clone(), record.sent_minute));
+                entry.0.intersect(frontier);
+            }
             self.extension.inherited_frontier.merge(frontier);
             self.extension.is_history_truncated |= is_truncated;
-        } else if inviter != own_server {
+        } else if record.id.log.origin != own_server {
             self.add_unserved_invitee(
                 server,
                 UnservedInvitee::AfterRank { exit_count, rank: frontier.get_rank(own_server) },
@@ -132,7 +156,13 @@ impl Directory {
         let server = invitees.find(|member| member.user.server != self.server)?.user.server;
         let (mut history, mut frontier) = (read_history(store, room), room.extension.inherited_frontier.clone());
         frontier.extend(history.iter().map(|message| message.get_rank()));
-        let mut invitation = Invitation { server, exit_count: 0, frontier, is_truncated: false };
+        let mut invitation = Invitation {
+            server,
+            exit_count: 0,
+            frontier,
+            is_truncated: false,
+            is_first: room.state.list_server_members(server).next().is_none(),
+        };
         if room.has_server(server) {
             return Some(PlannedHistory { invitation, messages: Vec::new() });
         }
@@ -223,12 +253,15 @@ impl Directory {
         let mut messages = Vec::new();
         for (index, message) in history.iter().enumerate().rev() {
             // After a disk loss, a later message can have a lower rank.
+            // A message of wire version 6 has none, so the frontier cannot name it.
             let is_later = message.get_rank() > rank
+                || message.get_rank() == 0 && index < HISTORY_MESSAGE_COUNT
                 || last.is_some_and(|(last_index, last)| {
                     message.id.log != last.id.log && (index < last_index || message.sent_minute > last.sent_minute)
                 });
             // The lost disk knew which of these the server's subscription has brought it, and nearly always it was all.
-            let is_subscribed = message.room == room.id && message.get_rank() <= room.extension.recovered_rank;
+            let is_subscribed =
+                message.room == room.id && (1..=room.extension.recovered_rank).contains(&message.get_rank());
             if message.id.log.origin == self.server
                 && !is_addressed(server, message)
                 && !is_subscribed
@@ -245,6 +278,9 @@ impl Directory {
 
     /// Reports that the chat message `plaintext` has been shown for the first time.
     pub fn handle_shown_message(&mut self, now: Instant, store: &mut Store, plaintext: &Message, delivery: Delivery) {
+        if plaintext.kind == MessageKind::WITHDRAWAL && self.is_signed(plaintext.room) {
+            self.record_verified_withdrawal(now, store, plaintext);
+        }
         let Some(room) = self.table.get_room(plaintext.room).filter(|room| room.is_private()) else { return };
         let (origin, rank) = (plaintext.id.log.origin, plaintext.get_rank());
         let (may_end_leave, is_recovered) =

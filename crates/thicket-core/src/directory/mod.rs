@@ -10,6 +10,7 @@
 //! `Directory` is the only reconciler. Its inputs are requests (`changes`, `sending`), released messages (`receiving`)
 //! and the roster. After each it derives what else has to follow (`reconciliation`), and queues `Action`s.
 
+mod accounts;
 mod authority;
 mod changes;
 mod comparison;
@@ -78,6 +79,10 @@ pub(crate) enum Action {
     /// Store `message` of another origin as if a neighbour had sent it. Show `plaintext` as history, unless its log has yet to
     /// release it.
     Store { message: Arc<Message>, plaintext: Arc<Message> },
+    /// Show a gap in place of this stored message, whose key may be destroyed.
+    ReportUnreadable(MessageId),
+    /// Store and apply this withdrawal of another origin. Show it only if its target is shown.
+    Withdraw(Arc<Message>),
     /// The stored [history](crate::MessageKind::ROOM_HISTORY) `enclosure` has a copy of these messages, which were no tombstones.
     Enclose { enclosure: MessageId, room: RoomId, message_ids: Vec<MessageId> },
     /// Add a room to the server's interests, or remove it.
@@ -107,8 +112,10 @@ pub(crate) struct Directory {
     comparisons: VecDeque<(Instant, RoomId, comparison::StateDigest)>,
     /// The stored messages that this server cannot use yet, by [`pending::Obstacle::get_hint`].
     pending_messages: BTreeMap<(u8, MessageId), pending::PendingMessage>,
-    /// The pending records that have an exit, and whether it would end the membership of a local user.
-    unauthorized_exits: BTreeMap<(RoomId, MessageId), bool>,
+    /// The pending records that have an exit.
+    unauthorized_exits: BTreeMap<(RoomId, MessageId), authority::UnauthorizedExit>,
+    /// The direct rooms that a local user has opened since this start, and not left since.
+    opened_direct_rooms: BTreeSet<RoomId>,
     held_messages: held::HeldMessages,
     member_starts: member_starts::MemberStarts,
     /// The rooms that have [`room::RoomExtension::unserved_invitees`].
@@ -155,6 +162,7 @@ impl Directory {
             id: AccountId::SHARED,
             is_disabled: false,
             is_reclaiming: false,
+            is_new: false,
         });
         store.run_operation(|storage| storage.find_account(name)).or(shared)
     }

@@ -39,10 +39,12 @@ fn apply_profile(name: &str, enforce: impl FnOnce(&str) -> Result<String, Precis
 
 /// Returns the form in which a user name is stored and compared: lower case, in NFC, with single spaces between words.
 pub fn normalize_user_name(name: &str) -> Result<String, NameError> {
-    let normalize_word = |word| UsernameCaseMapped::enforce(word).map(String::from);
+    let normalize_word = |word: &str| UsernameCaseMapped::enforce(word).map(String::from);
     let normalized = apply_profile(name, |_| {
         Ok(name.split_whitespace().map(normalize_word).collect::<Result<Vec<_>, _>>()?.join(" "))
     })?;
+    // Lowercasing can give characters that the profile rejects, such as those of Cherokee. No request could name that form.
+    apply_profile(name, |_| normalized.split(' ').map(normalize_word).collect())?;
     let imitates_other_script =
         |character: char| !character.is_ascii() && is_potential_mixed_script_confusable_char(character);
     if !normalized.as_str().is_single_script() && normalized.contains(imitates_other_script) {
@@ -103,7 +105,7 @@ mod tests {
         assert_eq!(normalize_user_name("ami\u{200b}na"), Err(NameError::Character("ami\u{200b}na".into(), 0x200b)));
         assert_eq!(normalize_user_name("\u{430}mina"), Err(NameError::MixedScripts("\u{430}mina".into())));
         assert_eq!(normalize_user_name(&"é".repeat(33)), Err(NameError::Length(66)));
-        for name in ["", " ", "a\u{202e}b", "a\0", "aيوسف"] {
+        for name in ["", " ", "a\u{202e}b", "a\0", "aيوسف", "ᏣᎳᎩ"] {
             assert!(normalize_user_name(name).is_err(), "{name:?}");
         }
     }

@@ -10,7 +10,7 @@ use super::persistence::{EntryKey, put_entry};
 use super::receiving::Pass;
 use super::record::Record;
 use super::{Action, Directory, Outgoing, Room};
-use crate::message::{Delivery, MessageId, MessageKind, Priority, RoomId};
+use crate::message::{Delivery, Message, MessageId, MessageKind, Priority, RoomId};
 use crate::storage::Store;
 use crate::time::Instant;
 
@@ -20,6 +20,8 @@ pub(super) const KEY_REQUEST_DELAY_S: f64 = 600.0;
 const GRANT_REQUEST_DELAY_S: f64 = 10.0;
 /// An answer may be as useless as the grant that it replaces, so the requests for one origin and hint are limited.
 const MAX_UNANSWERED_REQUESTS: usize = 4;
+/// A message is reported as a gap after this long without its key, or with the first request if its log has a gap.
+const UNREADABLE_TIMEOUT_S: f64 = 6.0 * 3600.0;
 /// The hints of keys are below this.
 const FIRST_ROOM_HINT: u8 = 0x80;
 const ROSTER_HINT: u8 = 0xfe;
@@ -30,6 +32,16 @@ pub(super) struct PendingMessage {
     /// When to ask another server for the key. [`Instant::NEVER`] once that is done.
     pub request_at: Instant,
     pub is_requested: bool,
+    /// When to report the message as unreadable. [`Instant::NEVER`] once that is done.
+    pub report_at: Instant,
+}
+
+impl PendingMessage {
+    pub fn new(request_at: Instant) -> Self {
+        let report_at =
+            if request_at == Instant::NEVER { request_at } else { request_at.add_seconds(UNREADABLE_TIMEOUT_S) };
+        Self { request_at, is_requested: false, report_at }
+    }
 }
 
 /// What a message waits for.
@@ -67,7 +79,7 @@ impl Directory {
             _ => Instant::NEVER,
         };
         let hint = obstacle.get_hint();
-        self.pending_messages.entry((hint, id)).or_insert(PendingMessage { request_at, is_requested: false });
+        self.pending_messages.entry((hint, id)).or_insert(PendingMessage::new(request_at));
         self.key_request_at = self.key_request_at.min(request_at);
         put_entry(store, &EntryKey::PendingMessage(hint, id), Some(&()));
     }
@@ -86,8 +98,8 @@ impl Directory {
             for id in ids {
                 let delivery = if is_recovered(id) { Delivery::Recovered } else { Delivery::History };
                 let message = store.read_message(id);
-                let obstacle =
-                    message.and_then(|message| self.process_message(now, store, &message, Pass::First(delivery)).err());
+                let obstacle = message
+                    .and_then(|message| self.process_message(now, store, &message, Pass::Pending(delivery)).err());
                 if obstacle.is_none_or(|obstacle| obstacle.get_hint() != hint) {
                     self.pending_messages.remove(&(hint, id));
                     put_entry::<()>(store, &EntryKey::PendingMessage(hint, id), None);
@@ -116,8 +128,37 @@ impl Directory {
         })
     }
 
+    /// Reports the messages for this server whose key is overdue. One whose key still arrives is shown then.
+    fn report_unreadable_messages(&mut self, now: Instant, store: &mut Store) {
+        for (&(hint, id), pending) in &mut self.pending_messages {
+            let is_due = pending.report_at <= now
+                || pending.request_at <= now
+                    && pending.report_at != Instant::NEVER
+                    && store
+                        .run_operation(|storage| storage.list_gaps(id.log))
+                        .iter()
+                        .any(|gap| gap.start < id.sequence);
+            if !is_due {
+                continue;
+            }
+            pending.report_at = Instant::NEVER;
+            let is_expected = |message: &Message| {
+                let room = self.table.get_room(message.room).filter(|room| room.has_server(self.server));
+                message.addressing.recipients.contains(&self.server)
+                    || id.log.origin == self.server
+                    || room.is_some_and(|room| !room.precedes_entry(self.server, message))
+            };
+            if hint < FIRST_ROOM_HINT
+                && store.read_message(id).is_some_and(|message| message.kind.has_text() && is_expected(&message))
+            {
+                self.actions.push_back(Action::ReportUnreadable(id));
+            }
+        }
+    }
+
     /// Asks for the keys of the pending messages whose delay has passed.
     pub(super) fn request_keys(&mut self, now: Instant, store: &mut Store) {
+        self.report_unreadable_messages(now, store);
         let fingerprint = get_fingerprint(&self.pairwise_keys.get_own_public_key());
         let mut unanswered_counts = BTreeMap::<_, usize>::new();
         for (&(hint, id), _) in self.pending_messages.iter().filter(|(_, pending)| pending.is_requested) {
@@ -145,7 +186,10 @@ impl Directory {
                 )));
             }
         }
-        self.key_request_at =
-            self.pending_messages.values().map(|pending| pending.request_at).fold(Instant::NEVER, Instant::min);
+        self.key_request_at = self
+            .pending_messages
+            .values()
+            .map(|pending| pending.request_at.min(pending.report_at))
+            .fold(Instant::NEVER, Instant::min);
     }
 }

@@ -12,7 +12,7 @@ use super::member_starts::MemberStarts;
 use super::pending::{KEY_REQUEST_DELAY_S, PendingMessage};
 use super::record::{decode_value, encode_value};
 use super::state::Member;
-use super::{Access, Action, Directory, Room, RoomTable, Roster, UserId, legacy};
+use super::{Access, Action, Directory, Role, Room, RoomTable, Roster, UserId, legacy};
 use crate::config::{Config, Key};
 use crate::derive_public_key;
 use crate::message::{MessageId, RoomId, ServerId};
@@ -31,6 +31,8 @@ pub(super) enum EntryKey {
     Room(RoomId),
     PendingMessage(u8, MessageId),
     RoomExtension(RoomId),
+    /// Present once no record of this server is known to exceed the payload limit.
+    RecordSizesChecked,
     AnnouncedSeed(RoomId),
     EarlyStart(RoomId, ServerId),
     /// A private key that the server had before, by its public key. Servers without the update go on encrypting for it.
@@ -46,6 +48,7 @@ pub(super) fn put_entry<T: Serialize>(store: &mut Store, key: &EntryKey, value: 
 struct StoredDirectory {
     own_public_key: Option<Key>,
     is_closed: bool,
+    are_record_sizes_checked: bool,
     is_carried_over: bool,
     rooms: BTreeMap<RoomId, Room>,
     pending_messages: Vec<(u8, MessageId)>,
@@ -63,6 +66,7 @@ impl StoredDirectory {
                 EntryKey::OwnPublicKey => {
                     stored.own_public_key = Some(decode_value(&value).ok_or_else(describe_error)?)
                 }
+                EntryKey::RecordSizesChecked => stored.are_record_sizes_checked = true,
                 EntryKey::Closed => stored.is_closed = true,
                 EntryKey::CarriedOver => stored.is_carried_over = true,
                 EntryKey::Room(id) => drop(stored.rooms.insert(id, decode_value(&value).ok_or_else(describe_error)?)),
@@ -91,7 +95,10 @@ impl StoredDirectory {
     fn take_table(&mut self, server: ServerId) -> RoomTable {
         let mut table = RoomTable::new(server);
         table.are_private_rooms_closed = self.is_closed;
-        std::mem::take(&mut self.rooms).into_values().for_each(|room| table.insert_room(room));
+        for mut room in std::mem::take(&mut self.rooms).into_values() {
+            room.extension.unproven_administrators.retain(|user| user.server == server);
+            table.insert_room(room);
+        }
         table
     }
 }
@@ -123,6 +130,17 @@ pub fn carry_over_entries(
         let mut room = restored.rooms.remove(&id).unwrap_or_else(|| Room::new(id));
         // The records of these marks may not have left the server, so they are sent again.
         let mut unsent = later.state.get_difference(&room.state);
+        // If the record of an appointment is destroyed, no other server accepts what that administrator does.
+        let is_unproven = |member: &&Member| {
+            id.has_flag(RoomId::SIGNED_FLAG)
+                && member.has_role(Role::Administrator)
+                && !room.is_administering_server(member.user.server)
+        };
+        let unproven_users =
+            Vec::from_iter(later.state.list_users().filter(is_unproven).map(|member| member.user.clone()));
+        room.extension.unproven_administrators.extend(unproven_users);
+        room.extension.verified_withdrawals.extend(&later.extension.verified_withdrawals);
+        room.extension.lost_role_holders.extend(later.extension.lost_role_holders.iter().cloned());
         // A comparison spreads the other changes of a private room. Open rooms are never compared.
         if later.get_access() != Some(Access::Open) {
             unsent.members.retain(is_restriction);
@@ -194,9 +212,10 @@ impl Directory {
             pending_messages: stored
                 .pending_messages
                 .iter()
-                .map(|&key| (key, PendingMessage { request_at, is_requested: false }))
+                .map(|&key| (key, PendingMessage::new(request_at)))
                 .collect(),
             unauthorized_exits: Default::default(),
+            opened_direct_rooms: Default::default(),
             held_messages: Default::default(),
             member_starts: std::mem::take(&mut stored.member_starts),
             unserved_rooms,
@@ -207,6 +226,11 @@ impl Directory {
         };
         if stored.own_public_key.is_none() {
             directory.import_legacy_records(store)?;
+        }
+        if !stored.are_record_sizes_checked {
+            let records = store.storage.read_legacy_records(config.server)?;
+            directory.replace_oversized_records(now, store, records);
+            put_entry(store, &EntryKey::RecordSizesChecked, Some(&()));
         }
         for room in directory.table.clone().list_rooms().filter(|room| room.local.subscription.is_some()) {
             directory.actions.push_back(Action::SetSubscription { room: room.id, is_subscribed: true });

@@ -2,22 +2,22 @@
 
 use std::sync::Arc;
 
-use super::history::UnservedInvitee;
 use super::keys::{Envelope, PeerKeys, RoomKey, Secret, UNAUTHORIZED_EPOCH, UNUSABLE_EPOCH, get_fingerprint};
 use super::marks::MarkKind;
 use super::pending::Obstacle;
 use super::record::{Attachment, KeyGrant, Record};
-use super::state::{Member, RoomState, derive_direct_room};
+use super::state::{RoomState, derive_direct_room};
 use super::{Access, Action, Directory, Room, UserId, legacy};
-use crate::message::{Delivery, Hint, HintKind, Message, MessageId, MessageKind, RoomId, ServerId};
+use crate::message::{Delivery, Hint, HintKind, Message, MessageId, MessageKind, RoomId};
 use crate::storage::Store;
 use crate::time::Instant;
 
 /// Why a message is processed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Pass {
-    /// Its log has released it for the first time, or it is pending.
+    /// Its log has released it for the first time.
     First(Delivery),
+    Pending(Delivery),
     /// Its log has released it again, for a fetch of history or after a repair. It gets no answer.
     Replay(Delivery),
     /// It is a held record, which takes effect either in whole or not at all, and gets no answer.
@@ -27,13 +27,13 @@ pub(super) enum Pass {
 impl Pass {
     fn get_delivery(self) -> Delivery {
         match self {
-            Self::First(delivery) | Self::Replay(delivery) => delivery,
+            Self::First(delivery) | Self::Pending(delivery) | Self::Replay(delivery) => delivery,
             Self::Held => Delivery::History,
         }
     }
 
     fn is_first(self) -> bool {
-        matches!(self, Self::First(_))
+        matches!(self, Self::First(_) | Self::Pending(_))
     }
 }
 
@@ -140,7 +140,14 @@ impl Directory {
         let Some(delivery) = verdict.select_delivery(message, pass.get_delivery())? else {
             return Ok(());
         };
-        if !is_record && self.has_unauthorized_exit(room.id, origin) {
+        // A fetch of another room's history releases the messages of every subscribed room.
+        let is_unrequested = pass == Pass::First(Delivery::History)
+            && !room.local.has_skipped_messages
+            && origin != self.server
+            && !message.addressing.recipients.contains(&self.server);
+        if message.kind.is_chat() && (is_unrequested || room.precedes_entry(self.server, message)) {
+            return Ok(());
+        } else if !is_record && self.has_unauthorized_exit(room.id, origin) {
             return Err(Obstacle::Authority(room.id));
         }
 
@@ -158,7 +165,7 @@ impl Directory {
             && state.description.is_none()
             && !envelope.wrapped_keys.is_empty()
             && !is_exit_notice;
-        let mut obstacle = self.apply_private_record(&mut room, message, &state, pass);
+        let mut obstacle = self.apply_private_record(now, &mut room, message, &state, pass);
         // The exits behind a key can be in this record, or in an earlier part of its state.
         let is_unauthorized = |(id, _): (MessageId, bool)| {
             id == message.id || is_continuation && id.log == message.id.log && id.sequence < message.id.sequence
@@ -172,7 +179,7 @@ impl Directory {
         if let Some(obstacle) = obstacle.filter(|_| pass == Pass::Held) {
             return Err(obstacle);
         } else if obstacle.is_none() && !matches!(pass, Pass::Replay(_)) {
-            attachments.iter().for_each(|attachment| self.apply_attachment(&mut room, origin, attachment));
+            attachments.iter().for_each(|attachment| self.apply_attachment(&mut room, message, attachment));
         }
         // A former member has answered a key request, and knows nothing of what followed its own exit.
         let is_outdated =
@@ -190,13 +197,14 @@ impl Directory {
         obstacle.map_or(Ok(()), Err)
     }
 
-    fn apply_attachment(&self, room: &mut Room, origin: ServerId, attachment: &Attachment) {
+    fn apply_attachment(&self, room: &mut Room, record: &Message, attachment: &Attachment) {
+        let origin = record.id.log.origin;
         match attachment {
             Attachment::Invitation(invitation) if origin == self.server && self.is_recovering() => {
                 room.local.sponsored_servers.insert(invitation.server);
                 room.extension.recovered_frontier.merge(&invitation.frontier);
             }
-            Attachment::Invitation(invitation) => room.apply_invitation(self.server, origin, invitation),
+            Attachment::Invitation(invitation) => room.apply_invitation(self.server, record, invitation),
             &Attachment::DirectLeave(rank) if origin == self.server => {
                 room.extension.leave_rank = room.extension.leave_rank.max(Some(rank));
             }
@@ -207,6 +215,7 @@ impl Directory {
     /// Merges the authorized part of `state`, which is empty unless `message` is a record. Returns what the rest waits for.
     fn apply_private_record(
         &mut self,
+        now: Instant,
         room: &mut Room,
         message: &Message,
         state: &RoomState,
@@ -214,19 +223,21 @@ impl Directory {
     ) -> Option<Obstacle> {
         let (origin, was_described) = (message.id.log.origin, room.get_description().is_some());
         let mut difference = state.get_difference(&room.state);
+        let is_leave_new = self.has_own_leave(room, &difference);
         let obstacle = room
             .remove_unauthorized_changes(self.server, origin, &mut difference)
             .then_some(Obstacle::Authority(room.id));
         self.merge_private_state(room, message, state.description.is_some(), difference);
+        if is_leave_new {
+            self.cancel_recovered_leave(room);
+        }
+        if obstacle.is_none() && origin != self.server {
+            room.confirm_appointments(state);
+        }
         if pass == Pass::Held {
             return obstacle;
         }
-        let has_exit = |member: &Member| member.marks.count(&MarkKind::EXITS) > 0;
-        if obstacle.is_some() && state.get_difference(&room.state).members.iter().any(has_exit) {
-            self.unauthorized_exits.insert((room.id, message.id), room.would_lose_user(self.server, state));
-        } else {
-            self.unauthorized_exits.remove(&(room.id, message.id));
-        }
+        self.track_unauthorized_exits(now, room, message.id, state, obstacle.is_some());
         // A pending record is processed repeatedly, so it gets no answer.
         let is_final = pass.is_first() && obstacle.is_none() && room.get_description().is_some();
         if is_final
@@ -273,10 +284,8 @@ impl Directory {
         let was_origin_absent = room.get_description().is_some() && !room.has_server(origin);
         let (previous_servers, was_described) = (room.list_servers(), room.get_description().is_some());
         room.merge_difference(&difference);
-        for &server in room.list_servers().difference(&previous_servers) {
-            if was_described && server != self.server && origin != self.server {
-                room.add_unserved_invitee(server, UnservedInvitee::WithoutFrontier);
-            }
+        if was_described && origin != self.server {
+            room.add_new_servers(self.server, &previous_servers);
         }
         // Only a room's creation goes to all of its servers, so this one was invited later.
         room.local.is_compared |=
@@ -334,6 +343,9 @@ impl Directory {
                 }
                 return self.apply_public_record(now, store, message, self.copy_room(id), &state);
             }
+            Some(Record::Withdrawal(withdrawal)) if origin != self.server => {
+                return self.accept_withdrawal(origin, withdrawal);
+            }
             Some(_) if !pass.is_first() => {}
             Some(Record::KeyRequest { fingerprint, message: id }) if origin != self.server => {
                 let entry = self.roster.get_server(origin);
@@ -366,7 +378,12 @@ impl Directory {
             }
             Some(_) => {}
             None => {
-                if let Some(room) = legacy::apply_record(self.server, message, |id| self.copy_room(id)) {
+                if let Some(mut room) = legacy::apply_record(self.server, message, |id| self.copy_room(id)) {
+                    let previous = self.copy_room(room.id);
+                    self.bind_legacy_invitees(store, &mut room, &previous);
+                    if room.is_private() && origin != self.server {
+                        room.add_new_servers(self.server, &previous.list_servers());
+                    }
                     self.save_room(now, store, room);
                 }
             }
@@ -397,6 +414,10 @@ impl Directory {
             .remove_unauthorized_changes(self.server, origin, &mut difference)
             .then_some(Obstacle::Authority(room.id));
         room.state.merge(&difference);
+        self.review_new_roles(store, &mut room, &difference);
+        if obstacle.is_none() && origin != self.server {
+            room.confirm_appointments(state);
+        }
         room.local.has_skipped_messages |= self.has_lost_subscription(&difference);
         self.save_room(now, store, room);
         obstacle.map_or(Ok(()), Err)

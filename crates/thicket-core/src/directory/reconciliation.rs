@@ -7,7 +7,7 @@ use super::marks::MarkKind;
 use super::persistence::{EntryKey, put_entry};
 use super::room::{Subscription, Truncation};
 use super::state::{Member, RoomState};
-use super::{Action, Directory, Room, Roster, UserId};
+use super::{Action, Directory, Role, Room, Roster, UserId};
 use crate::message::{LogId, Priority, RoomId};
 use crate::storage::Store;
 use crate::time::Instant;
@@ -83,8 +83,12 @@ impl Directory {
     }
 
     fn reconcile_room(&mut self, now: Instant, store: &mut Store, room: &mut Room) {
+        let is_open = !room.is_private();
         for member in &mut room.state.members {
-            if member.is_present() && self.roster.get_server(member.user.server).is_some_and(|entry| entry.is_retired) {
+            // An open room does not record which users are present.
+            let is_listed = member.is_present()
+                || is_open && (member.has_role(Role::Administrator) || member.has_role(Role::Poster));
+            if is_listed && self.roster.get_server(member.user.server).is_some_and(|entry| entry.is_retired) {
                 member.marks.add(MarkKind::REMOVED, RETIREMENT_TAG);
             }
         }
@@ -92,6 +96,8 @@ impl Directory {
         if room.is_private() && !is_closed {
             self.review_direct_leave(room);
             self.review_local_members(store, room);
+        } else if is_closed {
+            self.suspend_unanswered_invitations(store, room);
         }
         self.update_subscription(now, room, false);
         let has_outdated_server = room.local.outdated_servers.iter().any(|&server| room.has_server(server));
@@ -108,11 +114,12 @@ impl Directory {
         let is_user = |member: &&Member| member.is_present() && !member.is_server() && room.get_description().is_some();
         for mut member in room.state.list_server_members(self.server).filter(is_user).cloned().collect::<Vec<_>>() {
             let account = self.find_account(store, &member.user.name);
-            if let Some(account) = account.filter(|account| account.is_reclaiming || !member.is_bound()) {
+            let is_taken = member.is_bound() || member.marks.has_active(&[MarkKind::ACCOUNT_LOST]);
+            if let Some(account) = account.filter(|account| account.is_reclaiming || !is_taken) {
                 member.bind_account(account.id);
             }
             let problem = match account.filter(|account| member.belongs_to(account.id)) {
-                None if member.is_bound() => Some(MarkKind::ACCOUNT_LOST),
+                None if is_taken => Some(MarkKind::ACCOUNT_LOST),
                 None => Some(MarkKind::UNKNOWN),
                 Some(account) => {
                     // A restore can enable an account again, so only the operator's command ends `DISABLED`.
@@ -232,6 +239,7 @@ impl Directory {
             self.deadlines.pop_first();
             let mut room = self.copy_room(id);
             if !(room.is_private() && self.table.are_private_rooms_closed) {
+                self.accept_overdue_exits(now, &mut room);
                 self.send_deferred_records(&mut room, Priority::Normal);
                 self.save_room(now, store, room);
             }

@@ -3,6 +3,8 @@
 //! A server ignores a type that it does not know, and any bytes after the fields and attachments that it knows. Type bytes
 //! below 0x40 are those of wire version 6; see `legacy`.
 
+use std::sync::Arc;
+
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +12,7 @@ use super::comparison::StateDigest;
 use super::frontier::Frontier;
 use super::keys::{Epoch, RoomKey};
 use super::state::RoomState;
-use crate::message::{MAX_USER_NAME_BYTES, MessageId, RoomId, ServerId};
+use crate::message::{MAX_USER_NAME_BYTES, Message, MessageId, RoomId, ServerId};
 
 const FIRST_TYPE: u8 = 0x40;
 
@@ -38,6 +40,9 @@ pub(super) enum Record {
     StateDigest(StateDigest),
     /// Unencrypted: the origin has no room with the digest that the recipient has sent.
     StateRequest(StateDigest),
+    /// Unencrypted and to every server: a copy of the origin's withdrawal of another server's message in an open room. A server
+    /// that joins later fetches only the end of each log, which may have the target and not the withdrawal.
+    Withdrawal(Arc<Message>),
 }
 
 /// What an inviter tells the room's servers, so that the invitee gets every message from then on.
@@ -50,6 +55,8 @@ pub(super) struct Invitation {
     pub frontier: Frontier,
     /// Whether the history that the inviter sends leaves out messages that `server` may lack.
     pub is_truncated: bool,
+    /// Whether `server` has never been in the room.
+    pub is_first: bool,
 }
 
 /// Any number of these follow the fields of a record.

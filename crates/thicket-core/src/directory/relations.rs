@@ -3,12 +3,55 @@
 use std::sync::Arc;
 
 use super::keys::{Encryption, Envelope};
-use super::{Directory, Outgoing, Room, RoomError};
-use crate::message::{Addressing, Draft, Message, MessageId, MessageKind, Payload, Priority, RoomId, ServerId};
+use super::pending::Obstacle;
+use super::record::{Record, decode_value, encode_value};
+use super::{Action, Directory, Outgoing, Room, RoomError};
+use crate::message::{
+    Addressing, Delivery, Draft, Message, MessageId, MessageKind, Payload, Priority, RoomId, ServerId,
+};
 use crate::storage::Store;
 use crate::time::Instant;
 
+impl Message {
+    /// For the plaintext tombstone of a correction, returns the corrected message. A tombstone of an earlier release has none.
+    pub(crate) fn get_corrected_id(&self) -> Option<MessageId> {
+        decode_value(&self.payload.bytes)
+            .filter(|id: &MessageId| self.kind == MessageKind::TOMBSTONE && id.log.origin == self.id.log.origin)
+    }
+}
+
 impl Directory {
+    /// Sends every server a copy of this server's new withdrawal `id`, if it needs a [`Record::Withdrawal`].
+    pub fn announce_withdrawal(&mut self, store: &mut Store, id: MessageId) {
+        let is_foreign = |message: &Arc<Message>| {
+            !message.addressing.is_encrypted()
+                && message.get_target().is_some_and(|target| target.log.origin != self.server)
+        };
+        if let Some(message) = store.read_message(id).filter(is_foreign) {
+            let record = Record::Withdrawal(message);
+            self.actions.push_back(Action::Send(Outgoing::from_record(
+                RoomId::FEDERATION,
+                &record,
+                Priority::Normal,
+                Vec::new(),
+            )));
+        }
+    }
+
+    /// Applies the `withdrawal` in a record of `origin`. In a signed room it has its own signature.
+    pub(super) fn accept_withdrawal(&mut self, origin: ServerId, withdrawal: Arc<Message>) -> Result<(), Obstacle> {
+        let is_valid = withdrawal.kind == MessageKind::WITHDRAWAL
+            && withdrawal.id.log.origin == origin
+            && !withdrawal.addressing.is_encrypted()
+            && withdrawal.is_well_formed();
+        if let Some((_, verdict)) = is_valid.then(|| self.open_message(&withdrawal)).flatten()
+            && verdict.select_delivery(&withdrawal, Delivery::History)?.is_some()
+        {
+            self.actions.push_back(Action::Withdraw(withdrawal));
+        }
+        Ok(())
+    }
+
     /// Returns the plaintext of the message `id` of `room`. It has text, or is a tombstone.
     pub fn find_target(&self, store: &mut Store, room: RoomId, id: MessageId) -> Result<Arc<Message>, RoomError> {
         let stored = store.read_message(id).filter(|message| message.kind.is_chat() && room != RoomId::FEDERATION);
@@ -51,8 +94,11 @@ impl Directory {
     pub fn build_tombstone(&mut self, stored: &Message, room: RoomId) -> Option<Message> {
         // A signature would confirm a guess of the text.
         let addressing = Addressing { signature: None, ..stored.addressing.clone() };
-        let erase_text =
-            |message| Message { kind: MessageKind::TOMBSTONE, payload: Payload::default(), addressing, ..message };
+        let erase_text = |message: Message| {
+            let corrected_id = message.get_target().filter(|_| message.kind == MessageKind::CORRECTION);
+            let payload = corrected_id.map(|id| Payload::from(encode_value(&id))).unwrap_or_default();
+            Message { kind: MessageKind::TOMBSTONE, payload, addressing, ..message }
+        };
         if !stored.addressing.is_encrypted() {
             return (stored.room == room).then(|| erase_text(stored.clone()));
         }
@@ -91,6 +137,21 @@ impl Directory {
         draft: Draft,
         recipient: ServerId,
     ) -> Outgoing {
+        if let Some(room) = self
+            .table
+            .get_room(draft.room)
+            .cloned()
+            .filter(|room| room.is_private() && recipient != self.server && !room.has_server(recipient))
+        {
+            // The order's origin has left, and lacks the present key.
+            let encryption = self.send_pairwise_key(&room, recipient, draft.user.is_empty());
+            return Outgoing::new(
+                room.id,
+                Draft { room: RoomId::UNDISCLOSED, ..draft },
+                vec![recipient],
+                Some(encryption),
+            );
+        }
         let mut outgoing = self.prepare_draft(now, store, draft);
         outgoing.draft.room = RoomId::UNDISCLOSED;
         outgoing.recipients = Vec::from_iter((recipient != self.server).then_some(recipient));

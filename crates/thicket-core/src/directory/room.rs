@@ -8,10 +8,13 @@ use serde::{Deserialize, Serialize};
 use super::frontier::Frontier;
 use super::history::UnservedInvitee;
 use super::keys::RoomKey;
-use super::marks::MarkKind;
+use super::marks::{Mark, MarkKind};
 use super::state::{Member, RoomState};
 use super::{Access, AccountId, Description, Membership, Role, RoomSeed, UserId};
-use crate::message::{LogId, RoomId, ServerId};
+use crate::message::{LogId, MessageId, RoomId, ServerId};
+
+/// It is above every random tag.
+const FIRST_OVERRIDE_TAG: u64 = 1 << 21;
 
 /// How a server gets the messages that name the room instead of their recipients.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +80,14 @@ pub(super) struct RoomExtension {
     pub leave_rank: Option<u64>,
     /// The highest rank among the peer's texts that may have been shown after that.
     pub peer_text_rank: u64,
+    /// The history of this server's first invitation ended with these messages, in this minute.
+    pub entry: Option<(Frontier, u32)>,
+    /// In an open room, the local users whose roles may be those of an earlier account with their name.
+    pub lost_role_holders: BTreeSet<UserId>,
+    /// In a signed room, the local administrators whose appointment a restore has carried over without its record.
+    pub unproven_administrators: BTreeSet<UserId>,
+    /// In a signed room, each withdrawal that this server has verified, with its target.
+    pub verified_withdrawals: BTreeSet<(MessageId, MessageId)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -202,6 +213,15 @@ impl Room {
             && self.find_user(user).is_some_and(|member| member.marks.has_active(&[MarkKind::REMOVED]))
     }
 
+    /// Returns whether this private room has an invitation or a membership for the name of `user`, with whichever account.
+    pub fn has_user(&self, user: &UserId) -> bool {
+        self.find_user(user).is_some_and(Member::is_present)
+    }
+
+    pub fn has_removed_user(&self, server: ServerId) -> bool {
+        self.state.list_server_members(server).any(|member| self.is_removed(&member.user))
+    }
+
     fn is_seeded_administrator(&self, user: &UserId) -> bool {
         self.seed.as_ref().is_some_and(|seed| seed.administrators.contains(user))
     }
@@ -213,6 +233,11 @@ impl Room {
         let is_named = |member: &Member| member.has_role(Role::Administrator);
         match self.get_access() {
             _ if self.is_seeded() => self.is_seeded_administrator(user),
+            _ if self.extension.lost_role_holders.contains(user)
+                || self.extension.unproven_administrators.contains(user) =>
+            {
+                false
+            }
             Some(Access::Open) if self.state.list_users().any(is_named) => self.find_user(user).is_some_and(is_named),
             Some(Access::Open) => self.id.get_creator() == Some(user.server) && !self.is_removed(user),
             Some(Access::InviteOnly) => self.find_user(user).is_some_and(|member| {
@@ -228,15 +253,27 @@ impl Room {
 
     /// Returns whether only administrators and named posters may post.
     pub fn is_restricted(&self) -> bool {
+        // An earlier release has let any mark override a seed that was never unrestricted.
+        let tag = self.get_override_tag();
+        let is_override = |mark: Mark| mark.kind == MarkKind::RESTRICTED && (tag == 0 || mark.tag == tag);
         self.state.marks.has_active(&[MarkKind::RESTRICTED])
-            || self.seed.as_ref().is_some_and(|seed| seed.is_restricted)
-                && self.state.marks.count(&[MarkKind::RESTRICTED]) == 0
+            || self.seed.as_ref().is_some_and(|seed| seed.is_restricted) && !self.state.marks.iter().any(is_override)
+    }
+
+    /// Returns the tag of the cancelled mark that overrides the present restriction of the seed, and no later one.
+    pub(super) fn get_override_tag(&self) -> u64 {
+        let version = self.seed.as_ref().and_then(|seed| seed.unrestricted_version);
+        version.map_or(0, |version| FIRST_OVERRIDE_TAG + u64::from(version))
+    }
+
+    fn is_poster(&self, user: &UserId) -> bool {
+        self.find_user(user).is_some_and(|member| member.has_role(Role::Poster))
+            && !self.extension.lost_role_holders.contains(user)
     }
 
     /// Does not check that `user` has joined.
     pub fn may_post(&self, user: &UserId) -> bool {
-        let is_poster = || self.find_user(user).is_some_and(|member| member.has_role(Role::Poster));
-        !self.is_removed(user) && (!self.is_restricted() || is_poster() || self.is_administrator(user))
+        !self.is_removed(user) && (!self.is_restricted() || self.is_poster(user) || self.is_administrator(user))
     }
 
     /// Returns the other user of a direct room. `name` is the user of `server`, or `None` for any of them.
@@ -258,7 +295,7 @@ impl Room {
                 user: user.clone(),
                 membership: self.get_membership(user).filter(|_| !self.is_seeded_administrator(user)),
                 is_administrator: self.is_administrator(user),
-                is_poster: self.find_user(user).is_some_and(|member| member.has_role(Role::Poster)),
+                is_poster: self.is_poster(user),
                 inviter: marks.list_active_tags(MarkKind::INVITED).find_map(find_inviter),
                 revision: marks.iter().map(|mark| 1 + u32::from(mark.is_cancelled)).sum(),
             }

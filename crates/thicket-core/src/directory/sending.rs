@@ -169,7 +169,8 @@ impl Directory {
 
     /// Makes the change of `plan`.
     pub fn commit_plan(&mut self, now: Instant, store: &mut Store, plan: Plan) {
-        let Plan { mut room, mut state, author, priority } = plan;
+        let Plan { mut room, mut state, author, priority, opens_direct_room } = plan;
+        self.opened_direct_rooms.extend(opens_direct_room.then_some(room.id));
         if state.get_difference(&room.state).is_empty() {
             return;
         }

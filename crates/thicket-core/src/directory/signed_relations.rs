@@ -6,11 +6,14 @@
 use curve25519_dalek::MontgomeryPoint;
 
 use super::keys::{Secret, derive_bytes};
+use super::pending::Obstacle;
 use super::record::encode_value;
 use super::signatures::Verdict;
 use super::{Directory, UserId};
 use crate::config::Key;
 use crate::message::{Message, MessageKind, Payload, RoomId};
+use crate::storage::Store;
+use crate::time::Instant;
 use crate::wire::bits::{BitReader, BitWriter};
 
 const MAC_BYTES: usize = 8;
@@ -49,6 +52,21 @@ impl Directory {
         Some(self.classify_key(peer, is_peer_key))
     }
 
+    /// Records the shown withdrawal `plaintext`, so that it still applies after its key is replaced and this server is restored.
+    /// Also retries the tombstones that have waited for it.
+    pub(super) fn record_verified_withdrawal(&mut self, now: Instant, store: &mut Store, plaintext: &Message) {
+        let mut room = self.copy_room(plaintext.room);
+        room.extension.verified_withdrawals.extend(plaintext.get_target().map(|target| (plaintext.id, target)));
+        self.stale_hints.insert(Obstacle::Authority(room.id).get_hint());
+        self.save_room(now, store, room);
+        self.retry_pending_messages(now, store, |_| false);
+    }
+
+    /// Keeps the stored `tombstone` of a signed room pending until a withdrawal proves it.
+    pub fn defer_tombstone(&mut self, now: Instant, store: &mut Store, tombstone: &Message) {
+        self.add_pending_message(now, store, tombstone.id, Obstacle::Authority(tombstone.room));
+    }
+
     /// Like [`Self::verify_message`], for a `message` of any kind whose `plaintext` names its room.
     pub(super) fn verify_plaintext(&self, message: &Message, plaintext: &Message, secret: Option<&Secret>) -> Verdict {
         let (room, origin) = (plaintext.room, message.id.log.origin);
@@ -64,8 +82,12 @@ impl Directory {
                 let is_authorized = plaintext.get_target().is_some_and(|target| target.log.origin == origin)
                     || state
                         .is_some_and(|state| state.is_administering_server(origin) || state.is_administrator(&user));
+                let was_verified = state.zip(plaintext.get_target()).is_some_and(|(state, target)| {
+                    state.extension.verified_withdrawals.contains(&(message.id, target))
+                });
                 match self.verify_message(message, room, secret) {
                     Verdict::Valid if !is_authorized => Verdict::Unauthorized(room),
+                    Verdict::Outdated if was_verified => Verdict::Outdated,
                     // An erasure cannot be undone, and a replaced key may be stolen.
                     Verdict::Outdated => Verdict::Unsigned,
                     verdict => verdict,

@@ -98,6 +98,14 @@ impl Member {
         marks.any(|mark| mark.kind == MarkKind::INVITED || mark.is_cancelled && MarkKind::EXITS.contains(&mark.kind))
     }
 
+    /// For a member of a difference between two states: returns whether that gives the user a role.
+    pub fn has_role_grant(&self) -> bool {
+        [Role::Administrator, Role::Poster].into_iter().any(|role| {
+            let [grant, revocation] = role.get_mark_kinds();
+            self.marks.iter().any(|mark| mark.kind == grant || mark.kind == revocation && mark.is_cancelled)
+        })
+    }
+
     /// For a server in a difference between two states: returns whether that only declares a subscription.
     pub fn is_subscription_only(&self) -> bool {
         self.marks.iter().all(|mark| mark.kind == MarkKind::SUBSCRIBED)

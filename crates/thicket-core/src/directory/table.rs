@@ -51,6 +51,10 @@ impl RoomTable {
         Self { server, rooms: Map::new(), index: Set::new(), are_private_rooms_closed: false, revision: 0 }
     }
 
+    pub fn get_server(&self) -> ServerId {
+        self.server
+    }
+
     /// Returns a number that rises with each change, until the protocol restarts.
     pub fn get_revision(&self) -> u64 {
         self.revision

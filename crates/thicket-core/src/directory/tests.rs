@@ -4,6 +4,7 @@ mod cluster;
 mod concurrency;
 mod grants;
 mod invitations;
+mod recovery;
 mod signed;
 
 use std::sync::Arc;
@@ -504,6 +505,7 @@ fn recovering_server_fetches_the_whole_history_of_a_room_from_a_roster_update() 
         past_servers: BTreeSet::new(),
         administrators: BTreeSet::new(),
         is_restricted: false,
+        unrestricted_version: None,
         is_signed: false,
         administering_servers: BTreeSet::new(),
     };

@@ -23,7 +23,13 @@ impl Engine {
         let (target, priority) = self.directory.check_relation(store, &draft, target)?;
         let draft = Draft { priority, ..draft };
         if !draft.kind.is_acknowledgement() {
-            return self.send_message(now, store, draft, Some(target));
+            let is_withdrawal = draft.kind == MessageKind::WITHDRAWAL;
+            let id = self.send_message(now, store, draft, Some(target))?;
+            if is_withdrawal {
+                self.directory.announce_withdrawal(store, id);
+                self.publish_written(now, store);
+            }
+            return Ok(id);
         }
         self.directory.check_draft(store, &draft)?;
         let order = Order { id: target, room: draft.room };
@@ -46,6 +52,7 @@ impl Engine {
     /// Applies `plaintext` again, since its key may have come after it. Returns what is to be shown in its place.
     pub(super) fn apply_released_message(
         &mut self,
+        now: Instant,
         store: &mut Store,
         plaintext: Arc<Message>,
     ) -> Option<Arc<Message>> {
@@ -53,10 +60,23 @@ impl Engine {
         if plaintext.kind == MessageKind::TOMBSTONE && plaintext.user.is_empty() {
             return None;
         }
-        // Any server can make up a tombstone.
-        if plaintext.kind == MessageKind::TOMBSTONE && self.directory.is_signed(plaintext.room) {
-            let withdrawals = list_relations(store, plaintext.id, MessageKind::WITHDRAWAL);
-            return withdrawals.iter().any(|withdrawal| withdrawal.room == plaintext.room).then_some(plaintext);
+        if plaintext.kind == MessageKind::TOMBSTONE {
+            let (id, room, corrected_id) = (plaintext.id, plaintext.room, plaintext.get_corrected_id());
+            let is_withdrawn = |id| {
+                list_relations(store, id, MessageKind::WITHDRAWAL).iter().any(|withdrawal| withdrawal.room == room)
+            };
+            // Any server can make up a tombstone.
+            if self.directory.is_signed(room) && !corrected_id.into_iter().chain([id]).any(is_withdrawn) {
+                self.directory.defer_tombstone(now, store, &plaintext);
+                return None;
+            }
+            if let Some(target) = corrected_id {
+                let relation = Relation { message: id, kind: MessageKind::CORRECTION, room };
+                store.run_operation(|storage| storage.put_relation(target, relation));
+            }
+            // An enclosure may have brought the tombstone of a text that this server has stored as a relay.
+            self.erase_message(store, id, room);
+            return Some(plaintext);
         }
         match self.apply_relations(store, &plaintext, Some(&plaintext)) {
             Some(tombstone) => self.directory.preview_message(&tombstone),

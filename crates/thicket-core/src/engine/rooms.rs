@@ -1,15 +1,32 @@
 //! Connects the directory to the logs, to admission and to the trees.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::Engine;
 use crate::directory::{Action, Directory, Outgoing, Plan, RoomError};
 use crate::event::{Event, SendError};
 use crate::log::{Insertion, LogIndex};
-use crate::message::{Delivery, Draft, Hint, Message, MessageId, RoomId, SIGNATURE_BYTES, ServerId};
+use crate::message::{Delivery, Draft, Gap, Hint, Message, MessageId, RoomId, SIGNATURE_BYTES, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
+
+/// Returns the last message of `origin` that is shown in `room`. `histories` caches the rooms' messages.
+fn find_last_message(
+    store: &mut Store,
+    histories: &mut BTreeMap<RoomId, Vec<Arc<Message>>>,
+    room: RoomId,
+    origin: ServerId,
+) -> Option<MessageId> {
+    let history = histories
+        .entry(room)
+        .or_insert_with(|| store.run_operation(|storage| storage.read_room_history(room, usize::MAX)));
+    history
+        .iter()
+        .filter(|message| message.id.log.origin == origin)
+        .max_by_key(|message| message.get_rank())
+        .map(|message| message.id)
+}
 
 impl Engine {
     pub fn send_message(
@@ -109,6 +126,7 @@ impl Engine {
     }
 
     pub(super) fn run_directory_actions(&mut self, now: Instant, store: &mut Store) {
+        let mut histories = BTreeMap::new();
         while let Some(action) = self.directory.poll_action() {
             match action {
                 Action::Send(outgoing) => {
@@ -128,6 +146,20 @@ impl Engine {
                         self.show_message(now, store, plaintext, Delivery::History);
                     }
                 }
+                Action::Withdraw(withdrawal) if self.is_expired(store, &withdrawal) => {}
+                Action::Withdraw(withdrawal) => {
+                    self.store_forwarded_message(now, store, &withdrawal);
+                    self.apply_stored_message(store, &withdrawal);
+                    if withdrawal
+                        .get_target()
+                        .is_some_and(|target| store.run_operation(|storage| storage.is_shown(target)))
+                    {
+                        self.show_message(now, store, withdrawal, Delivery::History);
+                    }
+                }
+                Action::ReportUnreadable(MessageId { log, sequence }) => {
+                    self.show_gap(store, Gap { log, start: sequence, end: sequence + 1 })
+                }
                 Action::Enclose { enclosure, room, message_ids } => {
                     self.index_enclosure(store, enclosure, room, message_ids)
                 }
@@ -137,6 +169,10 @@ impl Engine {
                 }
                 Action::BackfillFrom(first) => _ = self.logs.start_backfill_from(store, first.log.origin, Some(first)),
                 Action::Backfill { room, origin, depth } => {
+                    // A server that returns to a room must get the corrections of what it has shown before.
+                    if let Some(last) = find_last_message(store, &mut histories, room, origin) {
+                        self.logs.start_backfill_after(store, last);
+                    }
                     if self.logs.start_backfill(store, origin, depth) {
                         let own_log = self.logs[self.logs.get_current()].id;
                         self.directory.mark_history_truncated(store, room, depth, own_log);

@@ -60,7 +60,7 @@ impl Engine {
     }
 
     pub(super) fn show_message(&mut self, now: Instant, store: &mut Store, message: Arc<Message>, delivery: Delivery) {
-        let Some(message) = self.apply_released_message(store, message) else { return };
+        let Some(message) = self.apply_released_message(now, store, message) else { return };
         let is_new = store.run_operation(|storage| storage.show_message(&message, delivery));
         if is_new && store.run_operation(|storage| storage.needs_send_order(&message, delivery)) {
             let order = self.logs.get_send_order(store, message.id.log);
@@ -77,7 +77,7 @@ impl Engine {
     }
 
     /// Shows the parts of `gap` that are in no earlier gap.
-    fn show_gap(&mut self, store: &mut Store, gap: Gap) {
+    pub(super) fn show_gap(&mut self, store: &mut Store, gap: Gap) {
         let shown = RangeSet::from_ranges(&store.run_operation(|storage| storage.list_gaps(gap.log)));
         for Range { start, end } in RangeSet::from(gap.start..gap.end).get_difference(&shown).iter() {
             store.run_operation(|storage| storage.show_gap(Gap { start, end, ..gap }));

@@ -37,7 +37,6 @@ impl Logs {
     }
 
     /// Backfills all that the origin of `last` has sent since that message.
-    #[cfg_attr(not(test), expect(dead_code))]
     pub fn start_backfill_after(&mut self, store: &mut Store, last: MessageId) {
         // In other stripes, the messages with the sequence number of `last` can follow it.
         self.start_backfill_from(store, last.log.origin, Some(last));

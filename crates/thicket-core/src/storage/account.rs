@@ -17,4 +17,6 @@ pub struct Account {
     pub is_disabled: bool,
     /// Whether the operator's request to give it the private rooms of earlier accounts with its name is still queued.
     pub is_reclaiming: bool,
+    /// Whether the server has yet to catch up since it was added. It may then replace an account that a lost disk had.
+    pub is_new: bool,
 }

@@ -93,9 +93,12 @@ impl Roster {
                 break;
             }
             let administrators = Vec::from_iter(updates.iter().flat_map(|update| update.administrators.clone()));
+            let unrestricted_updates = updates.iter().filter(|update| update.flags & RESTRICTED_FLAG == 0);
+            let unrestricted_version = unrestricted_updates.map(|update| update.version).max();
             if let Some(update) = self.merge_room_updates(index, updates) {
                 self.put_room(index.into(), self.build_room_entry(update));
             }
+            self.rooms[usize::from(index)].record_unrestricted_version(unrestricted_version);
             self.rooms[usize::from(index)].record_former_administrators(administrators);
         }
     }

@@ -28,6 +28,9 @@ pub struct RosterRoom {
     /// Whether only the administrators may post, until one of them changes that or names others.
     #[serde(default, skip_serializing_if = "is_default")]
     pub restricted: bool,
+    /// While `restricted`: the last `version` that was not, if any.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub unrestricted_version: Option<u16>,
     /// Whether every message and change carries its origin's signature. It never changes.
     #[serde(default, skip_serializing_if = "is_default")]
     pub signed: bool,
@@ -57,6 +60,10 @@ impl RosterRoom {
         self.former_administrators.extend(addresses.into_iter().filter(is_former));
     }
 
+    pub(super) fn record_unrestricted_version(&mut self, version: Option<u16>) {
+        self.unrestricted_version = self.unrestricted_version.max(version).filter(|_| self.restricted);
+    }
+
     pub(super) fn is_founding(&self) -> bool {
         self.get_founding_servers().is_some()
     }
@@ -74,6 +81,9 @@ impl Roster {
                 let previous = std::mem::replace(
                     current,
                     RosterRoom { founding_servers, urgent_only_servers, former_administrators, past_servers, ..room },
+                );
+                current.record_unrestricted_version(
+                    previous.unrestricted_version.or((!previous.restricted).then_some(previous.version)),
                 );
                 current.record_former_administrators(previous.administrators);
             }
@@ -136,6 +146,7 @@ impl Roster {
                     .collect(),
                 administrators: administrators.filter(is_active).collect(),
                 is_restricted: room.restricted,
+                unrestricted_version: room.unrestricted_version,
             })
         };
         let convert_server = |entry: &super::RosterServer| directory::RosterServer {

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use thicket_core::directory::UserId;
-use thicket_core::{MemoryStorage, MessageId, MessageKind, Order, Storage};
+use thicket_core::{MemoryStorage, MessageId, MessageKind, Order, RoomId, Storage};
 
 use super::convergence::count_disk_losses;
 use super::room_checks::{find_room, is_destroyed, list_servers, list_shown_messages};
@@ -12,6 +12,7 @@ use crate::simulator::Simulator;
 
 pub(super) struct SentWithdrawal {
     pub target: MessageId,
+    pub room: RoomId,
     /// Whether a relay can read and verify it, whatever it knows of the room.
     pub is_public: bool,
 }
@@ -63,7 +64,7 @@ impl RelationChecker {
                     return Err(format!("{server:?} has erased message {id}, which nobody withdrew"));
                 }
             }
-            for (id, &SentWithdrawal { target, is_public }) in &self.withdrawals {
+            for (id, &SentWithdrawal { target, is_public, .. }) in &self.withdrawals {
                 let can_read = |disk: &MemoryStorage, id| shown_ids.contains(&id) || is_public && disk.has_message(id);
                 let has_text = |&erased: &MessageId| {
                     can_read(&disk, erased) && find_stored_kind(&mut disk, erased).is_some_and(MessageKind::has_text)
@@ -92,6 +93,26 @@ impl RelationChecker {
         let may_lose_keys = has_new_keys || list_servers(simulator).any(|server| has_lost_disk(server.0));
         for origin in list_servers(simulator) {
             let mut disk = simulator.get_disk(origin.0.into()).contents.clone();
+            let shown_ids = BTreeSet::from_iter(list_shown_messages(simulator, origin).map(|(id, _)| id));
+            for (&id, &SentWithdrawal { target, room, is_public }) in &self.withdrawals {
+                let is_present = find_room(simulator, origin, room).is_some_and(|room| room.has_server(origin));
+                // A server that has left a private room does not hear that another one has returned.
+                let is_known =
+                    is_public || find_room(simulator, id.log.origin, room).is_some_and(|room| room.has_server(origin));
+                let may_be_unreadable = !is_public && (has_new_keys || has_lost_disk(id.log.origin.0));
+                if is_present
+                    && is_known
+                    && shown_ids.contains(&target)
+                    && find_stored_kind(&mut disk, target).is_some_and(MessageKind::has_text)
+                    && !may_be_unreadable
+                    && !is_destroyed(simulator, id)
+                {
+                    return Err(format!(
+                        "{origin:?} is in room {:x} and shows message {target}, despite withdrawal {id}",
+                        room.0
+                    ));
+                }
+            }
             for (&id, sent) in self.acknowledgements.iter().filter(|(_, sent)| sent.order.get_origin() == origin) {
                 // A server that is no longer in a private room gets no new key.
                 let room = find_room(simulator, sent.user.server, sent.order.room).filter(|room| room.is_private());

@@ -63,11 +63,11 @@ impl RoomDriver<'_, '_> {
             self.relations.corrections.insert(id, original);
         } else if kind == MessageKind::WITHDRAWAL {
             let is_public = !room.is_private() && !room.is_signed();
-            self.relations.withdrawals.insert(id, SentWithdrawal { target: order.id, is_public });
+            self.relations.withdrawals.insert(id, SentWithdrawal { target: order.id, room: order.room, is_public });
             self.checker.record_message(&room, id, user.server != author.server);
         }
         if kind.has_text() {
-            self.record_text(user, order.room, id);
+            self.record_text(user, order.room, id, Priority::Normal);
         }
         Ok(())
     }

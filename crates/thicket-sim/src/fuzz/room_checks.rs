@@ -4,11 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use thicket_core::directory::{Access, AccountId, Change, Membership, Role, Room, UserId};
-use thicket_core::{Delivery, MessageId, RoomId, ServerId, Storage, TimelineEntry};
+use thicket_core::directory::{Access, AccountId, Change, MemberStatus, Membership, Role, Room, UserId};
+use thicket_core::{Delivery, MessageId, Node, Priority, RoomId, ServerId, Storage, TimelineEntry};
 
 use super::convergence::count_disk_losses;
-use crate::simulator::Simulator;
+use crate::simulator::{Disk, Simulator};
 
 /// A private text consists of this byte only.
 pub(super) const PRIVATE_TEXT_BYTE: u8 = b'p';
@@ -19,6 +19,7 @@ const MAX_ADDRESSED_SERVERS: usize = 12;
 struct SentText {
     room: RoomId,
     has_text: bool,
+    is_urgent: bool,
     is_private: bool,
     is_signed: bool,
     /// A withdrawal of another server's message takes effect in a signed room only with the record that names its administrator.
@@ -27,8 +28,15 @@ struct SentText {
     reachable_users: Vec<UserId>,
     /// The users who had left or were removed, each with the revision of that state.
     former_users: Vec<(UserId, u32)>,
-    /// The users whose removal the origin had known, and had ended with an invitation.
-    reinvited_users: Vec<UserId>,
+}
+
+/// An invitation of a user of another server to an existing private room.
+struct SentInvitation {
+    room: RoomId,
+    inviter: ServerId,
+    invitee: UserId,
+    /// The texts that the inviter had shown.
+    shown_ids: BTreeSet<MessageId>,
 }
 
 struct SentExit {
@@ -43,14 +51,13 @@ pub(super) struct RoomChecker {
     /// Whether a server's key was replaced, after which it cannot unwrap the room keys that were sent to the earlier one.
     pub has_new_keys: bool,
     texts: BTreeMap<MessageId, SentText>,
+    invitations: Vec<SentInvitation>,
     /// The record of each leave or removal that no invitation or join has followed. An empty name stands for the server.
     final_exits: BTreeMap<(RoomId, UserId), SentExit>,
     /// The servers that were ever invited to each room or joined it, and those of them that had a leave or a removal.
     entered_servers: BTreeSet<(RoomId, ServerId)>,
     exited_servers: BTreeSet<(RoomId, ServerId)>,
     exited_users: BTreeSet<(RoomId, UserId)>,
-    /// The removed users whom each server has invited again.
-    reinvited_users: BTreeMap<(RoomId, ServerId), Vec<UserId>>,
     /// The records that name an administrator at each server.
     promotions: BTreeMap<(RoomId, ServerId), Vec<MessageId>>,
 }
@@ -101,12 +108,7 @@ impl RoomChecker {
     pub fn record_change(&mut self, room: &Room, author: UserId, change: Change, record: Option<MessageId>) {
         let author = if room.is_private() { author } else { UserId { name: Arc::default(), ..author } };
         let exited_user = match change {
-            Change::Invite(user) => {
-                if room.is_private() && room.is_removed(&user) {
-                    self.reinvited_users.entry((room.get_id(), author.server)).or_default().push(user.clone());
-                }
-                return self.record_entry(room.get_id(), &user);
-            }
+            Change::Invite(user) => return self.record_entry(room.get_id(), &user),
             // In a private room a join cannot undo an exit, even one that the author's server has not heard of.
             Change::Join if !room.is_private() => return self.record_entry(room.get_id(), &author),
             Change::SetRole { user, role: Role::Administrator, is_granted: true } if record.is_some() => {
@@ -133,18 +135,65 @@ impl RoomChecker {
         }
     }
 
+    pub fn record_invitation(&mut self, simulator: &Simulator, room: RoomId, inviter: ServerId, invitee: UserId) {
+        let shown_ids =
+            list_shown_messages(simulator, inviter).map(|(id, _)| id).filter(|id| self.texts.contains_key(id));
+        self.invitations.push(SentInvitation { room, inviter, invitee, shown_ids: shown_ids.collect() });
+    }
+
+    /// Returns whether a server of `room` has a gap, which may have been a record or a key of that room.
+    fn has_room_gap(&self, room: RoomId, gap_origins: &BTreeSet<ServerId>) -> bool {
+        gap_origins.iter().any(|&origin| self.entered_servers.contains(&(room, origin)))
+    }
+
+    /// Checks that an invitee that stays has every text that was on its way to its inviter.
+    fn check_invitees(&self, simulator: &Simulator, erasable_ids: &BTreeSet<MessageId>) -> Result<(), String> {
+        let has_lost_disk = |server: ServerId| count_disk_losses(simulator.get_scenario(), server.0.into()) > 0;
+        for SentInvitation { room, inviter, invitee, shown_ids } in &self.invitations {
+            let is_member =
+                |server| find_room(simulator, server, *room).is_some_and(|room| room.has_server(invitee.server));
+            if self.exited_users.contains(&(*room, invitee.clone()))
+                || !is_member(invitee.server)
+                || has_lost_disk(*inviter)
+            {
+                continue;
+            }
+            let invitee_ids = BTreeSet::from_iter(list_shown_messages(simulator, invitee.server).map(|(id, _)| id));
+            let inviter_ids = BTreeSet::from_iter(list_shown_messages(simulator, *inviter).map(|(id, _)| id));
+            let is_missing = |(id, text): &(&MessageId, &SentText)| {
+                // The inviter passes on what it gets while the invitee is a member, whatever becomes of the origin.
+                let has_source = inviter_ids.contains(id) && is_member(*inviter)
+                    || is_member(id.log.origin) && !has_lost_disk(id.log.origin);
+                text.room == *room
+                    && text.servers.contains(inviter)
+                    && has_source
+                    && !(shown_ids.contains(id)
+                        || invitee_ids.contains(id)
+                        || text.is_signed && erasable_ids.contains(id))
+                    && !(self.has_new_keys && has_lost_disk(invitee.server))
+            };
+            if let Some((id, _)) = self.texts.iter().find(is_missing) {
+                return Err(format!(
+                    "{invitee:?} lacks message {id} of room {:x}, which {inviter:?} had not shown at the invitation",
+                    room.0
+                ));
+            }
+        }
+        Ok(())
+    }
+
     pub fn record_new_key(&mut self, server: ServerId) {
         self.has_new_keys = true;
         self.final_exits.values_mut().for_each(|exit| _ = exit.key_holders.remove(&server));
     }
 
-    pub fn record_text(&mut self, room: &Room, author: &UserId, id: MessageId) {
+    pub fn record_text(&mut self, room: &Room, author: &UserId, id: MessageId, priority: Priority) {
         // A text invites the other user of a direct room again.
         if let Some(peer) = room.find_peer(author.server, Some(&author.name)) {
             self.record_entry(room.get_id(), peer);
         }
         self.record_message(room, id, false);
-        self.texts.entry(id).and_modify(|text| text.has_text = true);
+        self.texts.entry(id).and_modify(|text| (text.has_text, text.is_urgent) = (true, priority == Priority::Urgent));
     }
 
     /// Records a message that is due at all servers of `room`.
@@ -159,26 +208,33 @@ impl RoomChecker {
             reachable_users: reachable_members.into_iter().map(|member| member.user).collect(),
             room: room.get_id(),
             has_text: false,
+            is_urgent: false,
             is_private: room.is_private(),
             is_signed: room.is_signed(),
             needs_authority,
             servers: room.list_servers(),
             former_users,
-            reinvited_users: self.reinvited_users.get(&(room.get_id(), id.log.origin)).cloned().unwrap_or_default(),
         };
         self.texts.insert(id, text);
     }
 
-    /// Checks that no user can now read a text whose origin knew of an exit that the user's own server lacks.
-    pub fn check_readers(&self, simulator: &Simulator) -> Result<(), String> {
+    /// Checks that no user can now read or preview a text whose origin knew of an exit that the user's own server lacks.
+    pub fn check_readers(&self, simulator: &mut Simulator) -> Result<(), String> {
         for (id, text) in &self.texts {
             for (user, revision) in &text.former_users {
                 let table = simulator.get_node(user.server.0.into()).and_then(|node| node.get_room_table());
                 let Some((table, room)) = table.zip(find_room(simulator, user.server, text.room)) else { continue };
-                if table.get_local_membership(room, &user.name, AccountId::SHARED) == Some(Membership::Joined)
+                let (node, room) = (usize::from(user.server.0), room.clone());
+                let has_preview = |core: &mut Node<Disk>, _| {
+                    core.list_held_messages(usize::MAX).iter().any(|message| message.id == *id)
+                };
+                if table.get_local_membership(&room, &user.name, AccountId::SHARED) == Some(Membership::Joined)
                     && room.list_members().iter().any(|member| member.user == *user && member.revision < *revision)
-                    && list_shown_messages(simulator, user.server).any(|(shown_id, _)| shown_id == *id)
-                    && list_origins_with_gaps(simulator).is_empty()
+                    && simulator.get_disk(node).contents.has_message(*id)
+                    // The record of the exit may be destroyed.
+                    && !list_origins_with_gaps(simulator).iter().any(|origin| [id.log.origin, user.server].contains(origin))
+                    && (list_shown_messages(simulator, user.server).any(|(shown_id, _)| shown_id == *id)
+                        || text.is_urgent && simulator.call_node(node, has_preview).is_ok_and(|result| result == Some(true)))
                 {
                     return Err(format!(
                         "{user:?} can read message {id}, whose origin knew revision {revision}: {room:?}"
@@ -192,7 +248,6 @@ impl RoomChecker {
     /// Checks what must hold once the faults are over and everything has arrived. A signed room need not show `erasable_ids`.
     pub fn check_convergence(&self, simulator: &Simulator, erasable_ids: &BTreeSet<MessageId>) -> Result<(), String> {
         let gap_origins = list_origins_with_gaps(simulator);
-        let may_lose_keys = self.has_new_keys || !gap_origins.is_empty();
         for server in list_servers(simulator) {
             let table = simulator.get_node(server.0.into()).and_then(|node| node.get_room_table());
             if table.is_none_or(|table| table.are_private_rooms_closed()) {
@@ -209,8 +264,9 @@ impl RoomChecker {
                     |user: &UserId| user.server == server && !self.exited_users.contains(&(text.room, user.clone()));
                 let may_have_left =
                     self.exited_servers.contains(&(text.room, server)) && !text.reachable_users.iter().any(has_stayed);
-                let may_be_unsubscribed = is_large && (may_have_left || !gap_origins.is_empty());
-                let may_lack_key = text.is_private && self.may_key_be_destroyed(simulator, **id, &gap_origins);
+                let may_be_unsubscribed = is_large && (may_have_left || self.has_room_gap(text.room, &gap_origins));
+                let may_lack_key = text.is_private
+                    && self.may_key_be_destroyed(simulator, **id, self.has_room_gap(text.room, &gap_origins));
                 let may_be_erased = text.is_signed && erasable_ids.contains(id);
                 text.servers.contains(&server)
                     && !may_be_unsubscribed
@@ -225,8 +281,8 @@ impl RoomChecker {
                 // If all of its servers lose their disks and keys, the room itself is destroyed.
                 let mut copies = list_servers(simulator).filter_map(|holder| find_room(simulator, holder, text.room));
                 let is_room_destroyed = self.has_new_keys && copies.all(|room| room.get_description().is_none());
-                let has_room_gap =
-                    gap_origins.iter().any(|&origin| self.entered_servers.contains(&(text.room, origin)));
+                let has_room_gap = self.has_room_gap(text.room, &gap_origins);
+                let may_lose_keys = self.has_new_keys || has_room_gap;
                 let is_withheld = has_room_gap && follows_unprovable_removal(simulator, id.log.origin, server, text);
                 if is_member && !is_room_destroyed && !is_withheld || !may_lose_keys {
                     let rooms = [server, id.log.origin].map(|holder| find_room(simulator, holder, text.room));
@@ -237,16 +293,15 @@ impl RoomChecker {
                 }
             }
         }
-        Ok(())
+        self.check_invitees(simulator, erasable_ids)
     }
 
     /// A key at the destroyed end of a log leaves no gap, but then its origin has lost a disk and nobody can read `id`.
-    fn may_key_be_destroyed(&self, simulator: &Simulator, id: MessageId, gap_origins: &BTreeSet<ServerId>) -> bool {
+    fn may_key_be_destroyed(&self, simulator: &Simulator, id: MessageId, has_room_gap: bool) -> bool {
         let is_reader = |server| list_shown_messages(simulator, server).any(|(shown_id, _)| shown_id == id);
         let has_lost_disk = count_disk_losses(simulator.get_scenario(), id.log.origin.0.into()) > 0;
         !is_reader(id.log.origin)
-            && (!gap_origins.is_empty()
-                || has_lost_disk && (self.has_new_keys || !list_servers(simulator).any(is_reader)))
+            && (has_room_gap || has_lost_disk && (self.has_new_keys || !list_servers(simulator).any(is_reader)))
     }
 
     fn check_room(
@@ -288,14 +343,14 @@ impl RoomChecker {
                 && !is_unprovable
                 && !is_unreadable
                 && !is_destroyed(simulator, *record)
-                && (gap_origins.is_empty() || is_open)
+                && (!self.has_room_gap(id, gap_origins) || is_open)
             {
                 return Err(format!("at {server:?}, {user:?} is back in room {:x} after the exit in {record}", id.0));
             }
         }
         let peers = if is_open { list_servers(simulator).collect() } else { room.list_servers() };
         let differs = |&peer: &ServerId| find_room(simulator, peer, id).is_none_or(|other| !other.has_same_state(room));
-        match peers.into_iter().find(differs).filter(|_| is_open || gap_origins.is_empty()) {
+        match peers.into_iter().find(differs).filter(|_| is_open || !self.has_room_gap(id, gap_origins)) {
             Some(peer) => {
                 Err(format!("{server:?} has {room:?}, but {peer:?} has {:?}", find_room(simulator, peer, id)))
             }
@@ -342,18 +397,12 @@ impl RoomChecker {
     }
 }
 
-/// Returns whether `origin` sent `text` after the removal of a user of `server` from a signed room, and has lost the invitation
-/// that would make `server` accept that removal. That server then withholds `text`, which the user must not read. It cannot
-/// accept a later invitation of that user by `origin` either.
+/// Returns whether `server` knows `origin` only as a removed server of the signed room of `text`, because the later invitation
+/// is destroyed. That cannot be told from a removed server that runs modified software, so its removals have no effect there,
+/// and the texts that follow them are withheld.
 fn follows_unprovable_removal(simulator: &Simulator, origin: ServerId, server: ServerId, text: &SentText) -> bool {
-    let [Some(origin_room), Some(room)] = [origin, server].map(|holder| find_room(simulator, holder, text.room)) else {
-        return false;
-    };
-    let removed_users = text.former_users.iter().map(|(user, _)| user).filter(|user| origin_room.is_removed(user));
-    // The origin's own join can survive without the invitation, which has the description.
-    let has_lost_invitation = !origin_room.has_server(origin) || origin_room.get_description().is_none();
-    room.is_signed()
-        && has_lost_invitation
-        && !room.has_server(origin)
-        && removed_users.chain(&text.reinvited_users).any(|user| user.server == server && !room.is_removed(user))
+    find_room(simulator, server, text.room).is_some_and(|room| {
+        let is_removed = |member: &MemberStatus| member.user.server == origin && room.is_removed(&member.user);
+        room.is_signed() && !room.has_server(origin) && room.list_members().iter().any(is_removed)
+    })
 }

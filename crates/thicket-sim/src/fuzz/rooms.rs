@@ -175,6 +175,12 @@ impl RoomDriver<'_, '_> {
                 self.simulator.get_time_us() / 1000,
                 id.0
             );
+            if let Change::Invite(invitee) = &change
+                && room.get_access() == Some(Access::InviteOnly)
+                && record.is_some()
+            {
+                self.checker.record_invitation(self.simulator, id, author.server, invitee.clone());
+            }
             let is_direct_leave = room.get_access() == Some(Access::Direct) && change == Change::Leave;
             self.checker.record_change(&room, author.clone(), change, record);
             if is_direct_leave {
@@ -221,23 +227,20 @@ impl RoomDriver<'_, '_> {
     }
 
     fn send_text(&mut self, room: &Room, author: UserId) -> Result<(), SimulationError> {
-        let draft = Draft {
-            room: room.get_id(),
-            kind: MessageKind::Text,
-            priority: Priority::Normal,
-            user: author.name.clone(),
-            payload: build_text(room, &mut self.rng),
-        };
+        let payload = build_text(room, &mut self.rng);
+        let priority = if payload.bytes.len().is_multiple_of(4) { Priority::Urgent } else { Priority::Normal };
+        let draft =
+            Draft { room: room.get_id(), kind: MessageKind::Text, priority, user: author.name.clone(), payload };
         let node = usize::from(author.server.0);
         if let Some((id, _)) = self.commit_operation(node, |core, now| core.send_message(now, draft))? {
-            self.record_text(author, room.get_id(), id);
+            self.record_text(author, room.get_id(), id, priority);
         }
         Ok(())
     }
 
-    pub(super) fn record_text(&mut self, author: UserId, room: RoomId, id: MessageId) {
+    pub(super) fn record_text(&mut self, author: UserId, room: RoomId, id: MessageId, priority: Priority) {
         if let Some(view) = self.find_room(author.server.0.into(), room) {
-            self.checker.record_text(&view, &author, id);
+            self.checker.record_text(&view, &author, id, priority);
         }
         self.sent_texts.push((Order { id, room }, author));
     }

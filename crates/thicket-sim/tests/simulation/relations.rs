@@ -1,5 +1,7 @@
 //! Replies, corrections, withdrawals and acknowledgements.
 
+mod history;
+
 use std::sync::Arc;
 
 use thicket_core::directory::{Access, Change, Description, RoomError, UserId};

@@ -76,6 +76,10 @@ pub fn has_reclaim_request(connection: &Connection, user: &str) -> Result<bool> 
     connection.prepare_cached("SELECT 1 FROM room_requests WHERE action = 'reclaim' AND user = ?")?.exists([user])
 }
 
+pub fn has_add_request(connection: &Connection, user: &str) -> Result<bool> {
+    connection.prepare_cached("SELECT 1 FROM room_requests WHERE action = 'add' AND user = ?")?.exists([user])
+}
+
 pub fn delete_request(connection: &Connection, id: i64) -> Result<()> {
     connection.prepare_cached("DELETE FROM room_requests WHERE id = ?")?.execute([id]).map(drop)
 }

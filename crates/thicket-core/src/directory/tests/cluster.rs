@@ -17,6 +17,7 @@ pub struct Server {
     /// The depth of the last [`Action::Backfill`].
     pub backfill_depth: u32,
     pub shown: Vec<(Arc<Message>, Delivery)>,
+    pub unreadable_ids: Vec<MessageId>,
 }
 
 pub struct Cluster {
@@ -63,8 +64,19 @@ impl Cluster {
         let incarnation = self.servers.get(index).map_or(0, |previous| previous.incarnation + 1);
         let rng = ChaCha12Rng::seed_from_u64((index as u64) << 32 | u64::from(incarnation));
         let directory = Directory::load(self.now, &config, &mut *store, rng).unwrap();
-        let (received, skipped, subscriptions, backfill_depth, shown) = Default::default();
-        Server { directory, store, private_key, incarnation, received, skipped, subscriptions, backfill_depth, shown }
+        let (received, skipped, subscriptions, backfill_depth, shown, unreadable_ids) = Default::default();
+        Server {
+            directory,
+            store,
+            private_key,
+            incarnation,
+            received,
+            skipped,
+            subscriptions,
+            backfill_depth,
+            shown,
+            unreadable_ids,
+        }
     }
 
     /// Starts server `index` on an empty disk that has only its accounts.
@@ -103,7 +115,10 @@ impl Cluster {
     pub fn set_account(&mut self, address: &str, id: u32, is_disabled: bool) {
         let user = get_user(address);
         let accounts = &mut self.servers[usize::from(user.server.0)].store.storage.accounts;
-        accounts.insert(user.name.to_string(), Account { id: AccountId(id), is_disabled, is_reclaiming: false });
+        accounts.insert(
+            user.name.to_string(),
+            Account { id: AccountId(id), is_disabled, is_reclaiming: false, is_new: false },
+        );
     }
 
     pub fn edit_roster(&mut self, edit: impl FnOnce(&mut Roster)) {
@@ -152,7 +167,8 @@ impl Cluster {
                     server.backfill_depth = depth;
                     server.skipped.retain(|&other| self.messages[other].id.log.origin != origin)
                 }
-                Action::Show(..) | Action::Report(_) => {}
+                Action::Show(..) | Action::Report(_) | Action::Withdraw(_) => {}
+                Action::ReportUnreadable(id) => server.unreadable_ids.push(id),
             }
         }
         output

@@ -129,3 +129,45 @@ fn releasing_every_message_again_sends_nothing() {
     cluster.synchronize_all();
     assert_eq!((cluster.messages.len(), cluster.list_texts(2).len()), (message_count, 100));
 }
+
+#[test]
+fn oversized_record_of_an_earlier_release_is_emptied_and_sent_in_parts() {
+    for access in [Access::InviteOnly, Access::Open] {
+        let mut cluster = Cluster::new();
+        let id = cluster.create_room("amina@0", access, if access == Access::Open { &[] } else { &["jean@1"] });
+        cluster.synchronize_all();
+        let outgoing = cluster.call_directory(0, |directory, now, store| {
+            let (mut room, mut change) = (directory.copy_room(id), state::RoomState::default());
+            (0..3000).for_each(|tag| change.marks.add(marks::MarkKind::RESTRICTED, 1 << 20 | tag));
+            room.state.merge(&change);
+            directory.save_room(now, store, room.clone());
+            let Some(key) = room.keys.first() else {
+                return Outgoing::from_record(
+                    RoomId::FEDERATION,
+                    &record::Record::Public(id, change),
+                    Priority::Normal,
+                    Vec::new(),
+                );
+            };
+            let encryption = keys::Encryption { secret: key.secret, wraps_key: false, is_author_known: true };
+            Outgoing::from_private_record(
+                id,
+                (&record::Record::Private(change), &[]),
+                Priority::Normal,
+                vec![ServerId(1)],
+                encryption,
+            )
+        });
+        let message_id = MessageId { log: LogId { origin: ServerId(0), incarnation: 7 }, sequence: 1 };
+        let mut message = outgoing.draft.clone().into_message(message_id, 0, 0);
+        cluster.call_directory(0, |directory, now, store| {
+            directory.finish_message(&outgoing, &mut message);
+            store.storage.insert_message(&Arc::new(message.clone())).unwrap();
+            assert!(!message.has_valid_size());
+            directory.replace_oversized_records(now, store, vec![message]);
+            assert!(store.read_message(message_id).unwrap().has_valid_size());
+        });
+        (0..2).for_each(|_| cluster.synchronize_all());
+        assert!(cluster.get_room(1, id).has_same_state(cluster.get_room(0, id)), "{access:?}");
+    }
+}

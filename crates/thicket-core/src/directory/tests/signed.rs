@@ -269,3 +269,21 @@ fn text_does_not_wait_for_author_name_in_unauthorized_withdrawal() {
     assert_eq!(cluster.list_texts(2), ["reply"]);
     assert_eq!(cluster.servers[2].shown[0].1, Delivery::InOrder);
 }
+
+#[test]
+fn verified_withdrawal_applies_after_key_replacement_and_restore() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_signed_room(Access::Open, &["jean@1", "jean@2"]);
+    let order = cluster.send_text("amina@0", room, "cross the river").unwrap().id;
+    let backup = cluster.servers[1].store.storage.clone();
+    let withdrawal = cluster.force_relation("amina@0", room, MessageKind::WITHDRAWAL, order);
+    cluster.call_directory(1, |directory, now, store| {
+        directory.handle_shown_message(now, store, &withdrawal, Delivery::InOrder)
+    });
+    cluster.edit_roster(|roster| {
+        roster.replaced_keys.push((ServerId(0), roster.servers[0].public_key));
+        roster.servers[0] = RosterServer { public_key: derive_public_key(&[99; 32]), version: 1, is_retired: false }
+    });
+    cluster.restore_server(1, backup);
+    assert_eq!([1, 2].map(|index| cluster.can_decrypt(index, &withdrawal)), [true, false]);
+}

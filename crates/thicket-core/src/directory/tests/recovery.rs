@@ -1,0 +1,134 @@
+//! What a lost disk, a restore or a retirement must neither give nor take.
+
+use super::*;
+
+#[test]
+fn new_account_gets_unanswered_invitation_and_role_only_from_the_operator() {
+    for is_new in [true, false] {
+        let mut cluster = Cluster::new();
+        let open_room = cluster.create_room("amina@0", Access::Open, &[]);
+        cluster.appoint_administrator("amina@0", open_room, "jean@1");
+        let rooms =
+            [Access::Direct, Access::InviteOnly].map(|access| cluster.create_room("amina@0", access, &["jean@1"]));
+        cluster.servers[1].store.storage.accounts.get_mut("jean").unwrap().is_new = is_new;
+        cluster.call_directory(1, |directory, _, store| directory.handle_rollback(store));
+        cluster.synchronize_all();
+        cluster.call_directory(1, |directory, now, store| directory.finish_recovery(now, store));
+        let list_rights = |cluster: &mut Cluster| {
+            cluster.synchronize_all();
+            let jean = get_user("jean@1");
+            let is_member = |room| {
+                cluster
+                    .get_room(1, room)
+                    .get_account_membership(&jean, AccountId(1))
+                    .is_some_and(Membership::is_reachable)
+            };
+            let is_listed = cluster.get_membership(0, rooms[0], "jean@1") == Some(Membership::Joined);
+            [
+                is_member(rooms[0]),
+                is_member(rooms[1]),
+                is_listed,
+                cluster.get_room(1, open_room).is_administrator(&jean),
+            ]
+        };
+        assert_eq!(list_rights(&mut cluster), [!is_new; 4]);
+        cluster.call_directory(1, |directory, now, store| {
+            directory.update_account(now, store, &"jean".into(), AccountChange::Reclaimed(None))
+        });
+        assert_eq!(list_rights(&mut cluster), [true; 4]);
+    }
+}
+
+#[test]
+fn invitation_of_wire_version_6_goes_to_the_present_account() {
+    let mut cluster = Cluster::new();
+    let room = RoomId::from_creator(ServerId(0), 7);
+    // The creation of a direct room, and the invitation of jean@1.
+    for payload in [vec![3 << 3 | 2], [&[4 << 3, 1][..], b"jean"].concat()] {
+        let (kind, priority) = (MessageKind::Directory, Priority::Normal);
+        let draft = Draft { room, kind, priority, user: "amina".into(), payload: payload.into() };
+        cluster.append_message(0, Outgoing::new(room, draft, Vec::new(), None));
+        (0..2).for_each(|index| cluster.deliver_message(index, cluster.messages.len() - 1));
+    }
+    cluster.synchronize_all();
+    let membership = cluster.get_room(1, room).get_account_membership(&get_user("jean@1"), AccountId(1));
+    assert_eq!([membership, cluster.get_membership(0, room, "jean@1")], [Some(Membership::Joined); 2]);
+}
+
+#[test]
+fn carried_over_appointment_gives_no_power_until_its_record_returns() {
+    for (access, is_destroyed) in
+        [(Access::Open, true), (Access::InviteOnly, true), (Access::Open, false), (Access::InviteOnly, false)]
+    {
+        let mut cluster = Cluster::new();
+        let room = cluster.create_signed_room(access, &["jean@1", "jean@2"]);
+        let (backup, message_count) = (cluster.servers[1].store.storage.clone(), cluster.messages.len());
+        cluster.appoint_administrator("amina@0", room, "jean@1");
+        cluster.pass_whole_log(1, 0);
+        if is_destroyed {
+            cluster.messages.truncate(message_count);
+            cluster.wipe_server(0);
+        }
+        cluster.restore_server(1, backup);
+        let result = cluster.change_room("jean@1", room, Change::Remove(get_user("jean@2")));
+        assert_eq!(result.err(), is_destroyed.then(|| RoomError::NotAdministrator("jean".into())), "{access:?}");
+    }
+}
+
+#[test]
+fn removal_whose_authority_never_arrives_becomes_a_leave() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_signed_room(Access::InviteOnly, &["amina@1", "jean@1"]);
+    cluster.invite_user("amina@0", room, "jean@2");
+    cluster.appoint_administrator("amina@0", room, "jean@2");
+    cluster.pass_whole_log(2, 0);
+    cluster.change_room("jean@2", room, Change::Join).unwrap();
+    cluster.change_room("jean@2", room, Change::Remove(get_user("jean@1"))).unwrap();
+    cluster.send_text("jean@2", room, "later").unwrap();
+    cluster.pass_whole_log(1, 2);
+    assert!(cluster.list_texts(1).is_empty());
+    (0..3).for_each(|_| cluster.synchronize_servers(&[1]));
+    assert_eq!(
+        (cluster.get_membership(1, room, "jean@1"), cluster.list_texts(1)),
+        (Some(Membership::Left), vec!["later"])
+    );
+}
+
+#[test]
+fn text_whose_key_is_destroyed_becomes_a_gap() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_room("amina@0", Access::Direct, &["jean@1"]);
+    let message = cluster.send_text("amina@0", room, "evacuate").unwrap();
+    let gap = crate::Gap { log: message.id.log, start: 0, end: message.id.sequence };
+    cluster.servers[1].store.storage.show_gap(gap).unwrap();
+    cluster.deliver_message(1, cluster.messages.len() - 1);
+    (0..30).for_each(|_| cluster.synchronize_servers(&[1]));
+    assert_eq!(cluster.servers[1].unreadable_ids, [message.id]);
+}
+
+#[test]
+fn recovered_leave_does_not_undo_later_opening_of_direct_room() {
+    let mut cluster = Cluster::new();
+    let snapshot = cluster.servers[1].store.storage.clone();
+    let room = cluster.create_room("jean@1", Access::Direct, &["amina@0"]);
+    cluster.change_room("jean@1", room, Change::Leave).unwrap();
+    cluster.synchronize_all();
+    cluster.servers[1] = cluster.start_server(1, cluster.servers[1].private_key, snapshot);
+    cluster.create_room("jean@1", Access::Direct, &["amina@0"]);
+    (0..2).for_each(|_| cluster.synchronize_all());
+    assert_eq!([0, 1].map(|index| cluster.get_membership(index, room, "jean@1")), [Some(Membership::Joined); 2]);
+}
+
+#[test]
+fn open_room_loses_the_administrator_of_a_retired_server() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_room("amina@0", Access::Open, &[]);
+    cluster.appoint_administrator("amina@0", room, "jean@1");
+    let demotion = Change::SetRole { user: get_user("amina@0"), role: Role::Administrator, is_granted: false };
+    cluster.change_room("amina@0", room, demotion).unwrap();
+    cluster.edit_roster(|roster| roster.servers[1].is_retired = true);
+    assert_eq!(
+        ["amina@0", "jean@1"].map(|user| cluster.get_room(0, room).is_administrator(&get_user(user))),
+        [true, false]
+    );
+}

@@ -1,0 +1,226 @@
+//! What a server that joins, returns or is behind gets of a room: every revision, nothing twice, and urgent messages first.
+
+use thicket_core::directory::{Access, Change, Description, Role, UserId};
+use thicket_core::{Draft, Event, MessageId, MessageKind, Priority, RoomId, ServerId, Storage};
+
+use super::{Clients, ROOM_KINDS, USER};
+use crate::support::*;
+
+fn get_user(node: usize) -> UserId {
+    UserId { server: ServerId(node as u16), name: USER.into() }
+}
+
+impl Clients<'_> {
+    fn change_room(&mut self, node: usize, change: Change) {
+        let room = self.room;
+        self.simulator
+            .call_node(node, |core, now| core.change_room(now, room, &USER.into(), change))
+            .unwrap()
+            .unwrap()
+            .unwrap();
+    }
+
+    fn create_room(&mut self, node: usize, access: Access, invitees: Vec<UserId>) -> RoomId {
+        let description = Description { name: "other".to_owned(), access, is_urgent: false };
+        self.simulator
+            .call_node(node, |core, now| core.create_room(now, &USER.into(), description, invitees))
+            .unwrap()
+            .unwrap()
+            .unwrap()
+    }
+
+    /// Sends `count` texts to `room`, one every 2 s.
+    fn send_texts(&mut self, node: usize, room: RoomId, count: usize, text: &str) -> Vec<MessageId> {
+        let previous_room = std::mem::replace(&mut self.room, room);
+        let send_text = |_| {
+            self.advance_time(2.0);
+            self.send_text(node, text)
+        };
+        let ids = (0..count).map(send_text).collect();
+        self.room = previous_room;
+        ids
+    }
+
+    fn is_listed(&self, node: usize, id: MessageId) -> bool {
+        self.simulator.get_disk(node).contents.clone().is_shown(id).unwrap()
+    }
+
+    fn count_stored_bytes(&self, node: usize, first: MessageId) -> usize {
+        let messages = self.simulator.get_disk(node).contents.clone().read_messages(
+            first.log,
+            first.sequence..u32::MAX,
+            usize::MAX,
+        );
+        messages.unwrap().iter().map(|message| message.payload.bytes.len()).sum()
+    }
+}
+
+#[test]
+fn returning_server_gets_the_revisions_of_what_it_has_shown() {
+    for (access, is_signed) in ROOM_KINDS.into_iter().chain([(Access::Direct, false)]) {
+        let scenario = build_chain(3, 20_000);
+        let mut clients = Clients::start(&scenario, (access, is_signed), &[2]);
+        let [dose, order] = ["dose 50 mg", "north bridge"].map(|text| clients.send_text(0, text));
+        clients.advance_time(60.0);
+        clients.change_room(2, Change::Leave);
+        clients.advance_time(120.0);
+        clients.send_relation(0, MessageKind::WITHDRAWAL, "", order);
+        let correction = clients.send_relation(0, MessageKind::CORRECTION, "dose 5 mg", dose);
+        clients.send_texts(0, clients.room, if access == Access::Open { 1100 } else { 105 }, "bed");
+        match access {
+            Access::Open => clients.change_room(2, Change::Join),
+            _ => clients.change_room(0, Change::Invite(get_user(2))),
+        }
+        clients.advance_time(600.0);
+        assert!(clients.is_listed(2, correction), "{access:?}");
+        assert_eq!(clients.find_stored_kind(2, order), Some(MessageKind::TOMBSTONE), "{access:?}");
+    }
+}
+
+#[test]
+fn joiner_of_open_room_erases_text_that_an_administrator_withdrew_long_before() {
+    for is_signed in [false, true] {
+        // The root of the withdrawal's tree is in at most one of the two branches.
+        let scenario = build_network(20_000, [(0, 1), (1, 2), (0, 3), (3, 4)]);
+        let mut clients = Clients::start(&scenario, (Access::Open, is_signed), &[2, 4]);
+        let ids = [2, 4].map(|node| clients.send_text(node, "tent 4 is positive"));
+        clients.advance_time(60.0);
+        [2, 4].into_iter().for_each(|node| clients.change_room(node, Change::Leave));
+        clients.advance_time(300.0);
+        ids.into_iter().for_each(|id| _ = clients.send_relation(0, MessageKind::WITHDRAWAL, "", id));
+        let other_room = clients.create_room(0, Access::Open, Vec::new());
+        clients.send_texts(0, other_room, 700, "note");
+        [1, 3].into_iter().for_each(|node| clients.change_room(node, Change::Join));
+        clients.advance_time(600.0);
+        for (node, id) in [1, 3].into_iter().flat_map(|node| ids.map(|id| (node, id))) {
+            assert!(clients.is_listed(node, id), "node={node}");
+            assert_eq!(clients.find_stored_kind(node, id), Some(MessageKind::TOMBSTONE), "node={node}");
+        }
+    }
+}
+
+#[test]
+fn invitee_of_large_room_gets_no_more_history_by_joining_an_open_room() {
+    let scenario = build_network(20_000, (1..15).map(|node| (0, node)));
+    let mut clients = Clients::start(&scenario, (Access::InviteOnly, false), &Vec::from_iter(1..14));
+    let ids = clients.send_texts(0, clients.room, 150, "report");
+    clients.change_room(0, Change::Invite(get_user(14)));
+    clients.room = clients.create_room(0, Access::Open, Vec::new());
+    clients.advance_time(300.0);
+    clients.change_room(14, Change::Join);
+    clients.advance_time(600.0);
+    assert_eq!(ids.iter().filter(|&&id| clients.is_listed(14, id)).count(), 100);
+}
+
+#[test]
+fn new_invitation_does_not_show_expired_text_again() {
+    let scenario = build_chain(3, 20_000);
+    let mut clients = Clients::start(&scenario, (Access::InviteOnly, false), &[1]);
+    clients.change_room(0, Change::SetRole { user: get_user(1), role: Role::Administrator, is_granted: true });
+    let id = clients.send_text(0, "evacuate");
+    clients.change_room(0, Change::Invite(get_user(2)));
+    clients.advance_time(120.0);
+    assert!(clients.is_listed(2, id));
+    clients.simulator.call_node(2, |core, _| core.expire_text(id.log, id.sequence + 1)).unwrap();
+    clients.change_room(2, Change::Leave);
+    clients.advance_time(120.0);
+    clients.change_room(1, Change::Invite(get_user(2)));
+    clients.advance_time(120.0);
+    assert!(!clients.is_listed(2, id));
+}
+
+#[test]
+fn withdrawal_sends_only_a_small_part_of_the_history_again() {
+    let scenario = build_chain(2, 20_000);
+    let mut clients = Clients::start(&scenario, (Access::InviteOnly, false), &[]);
+    let ids = clients.send_texts(0, clients.room, 100, "patient needs transport to the clinic");
+    clients.change_room(0, Change::Invite(get_user(1)));
+    clients.advance_time(300.0);
+    let withdrawal = clients.send_relation(0, MessageKind::WITHDRAWAL, "", ids[50]);
+    clients.advance_time(300.0);
+    assert_eq!(clients.find_stored_kind(1, ids[50]), Some(MessageKind::TOMBSTONE));
+    assert!(clients.count_stored_bytes(0, withdrawal) < 1000);
+}
+
+/// Node 2 is cut off from 30 to 600 s after [`START_S`], in which node 0 builds up a backlog of about 10 minutes for it.
+fn build_backlog_scenario() -> thicket_sim::scenario::Scenario {
+    let mut scenario = build_chain(3, 300);
+    scenario.links[0].bps = 20_000;
+    scenario.add_cut(START_S + 30.0, 570.0, 1);
+    (0..150).for_each(|index| scenario.add_message(START_S + 40.0 + f64::from(index), 0, &format!("{index:0150}")));
+    scenario
+}
+
+#[test]
+fn urgent_private_message_is_previewed_behind_a_backlog() {
+    for change in ["key", "author", "room"] {
+        let scenario = build_backlog_scenario();
+        let mut clients = Clients::start(&scenario, (Access::InviteOnly, false), &[1, 2]);
+        clients.advance_time(200.0);
+        match change {
+            "key" => clients.change_room(1, Change::Leave),
+            "room" => clients.room = clients.create_room(0, Access::Direct, vec![get_user(2)]),
+            _ => {}
+        }
+        clients.advance_time(60.0);
+        let user = if change == "author" { "jean" } else { USER };
+        for (priority, text) in [(Priority::Normal, "report"), (Priority::Urgent, "evacuate")] {
+            let draft = Draft { priority, user: user.into(), ..clients.build_draft(MessageKind::Text, text) };
+            clients.simulator.call_node(0, |core, now| core.send_message(now, draft)).unwrap().unwrap().unwrap();
+        }
+        clients.advance_time(3000.0);
+        let [held_s, shown_s] =
+            [clients.events.find_held_time_s(2, "evacuate"), clients.events.find_shown_time_s(2, "evacuate")];
+        assert!(held_s.is_some_and(|held_s| held_s + 300.0 < shown_s.unwrap()), "{change}: {held_s:?} {shown_s:?}");
+    }
+}
+
+#[test]
+fn withdrawal_does_not_wait_for_the_backlog_before_its_appointment() {
+    let scenario = build_backlog_scenario();
+    let mut clients = Clients::start(&scenario, (Access::Open, true), &[1, 2]);
+    let id = clients.send_text(0, "wrong order");
+    clients.advance_time(300.0);
+    clients.change_room(0, Change::SetRole { user: get_user(1), role: Role::Administrator, is_granted: true });
+    clients.advance_time(60.0);
+    clients.send_relation(1, MessageKind::WITHDRAWAL, "", id);
+    clients.advance_time(480.0);
+    assert!(clients.events.find_shown_time_s(2, &format!("{:0150}", 149)).is_none());
+    assert_eq!(clients.find_stored_kind(2, id), Some(MessageKind::TOMBSTONE));
+}
+
+#[test]
+fn withdrawn_message_and_its_correction_are_listed_after_a_cut() {
+    for room_kind in ROOM_KINDS {
+        let mut scenario = build_chain(3, 1200);
+        scenario.add_cut(START_S, 1500.0, 0);
+        let mut clients = Clients::start(&scenario, room_kind, &[2]);
+        clients.advance_time(600.0);
+        let order = clients.send_text(0, "12 injured");
+        let correction = clients.send_relation(0, MessageKind::CORRECTION, "21 injured", order);
+        clients.send_relation(0, MessageKind::WITHDRAWAL, "", order);
+        clients.advance_time(2000.0);
+        let relations = clients.simulator.get_disk(2).contents.clone().list_relations(order).unwrap();
+        assert!(relations.iter().any(|relation| relation.message == correction), "{room_kind:?}");
+        for id in [order, correction] {
+            let is_tombstone = |event: &Event| matches!(event, Event::Shown(message, _) if message.id == id && message.kind == MessageKind::TOMBSTONE);
+            assert!(clients.events.find_time_s(2, is_tombstone).is_some(), "{room_kind:?}");
+        }
+    }
+}
+
+#[test]
+fn former_member_gets_and_reports_acknowledgements_of_its_order() {
+    for is_signed in [false, true] {
+        let scenario = build_chain(3, 1200);
+        let mut clients = Clients::start(&scenario, (Access::InviteOnly, is_signed), &[1, 2]);
+        let order = clients.send_text(0, "evacuate");
+        clients.change_room(0, Change::Leave);
+        clients.advance_time(120.0);
+        clients.send_relation(2, MessageKind::ACKNOWLEDGEMENT, "", order);
+        clients.advance_time(120.0);
+        clients.send_relation(1, MessageKind::ACKNOWLEDGEMENT_QUERY, "", order);
+        clients.advance_time(300.0);
+        assert_eq!(clients.list_acknowledging_nodes(1, order), [2]);
+    }
+}
