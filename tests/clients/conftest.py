@@ -57,6 +57,13 @@ def start_federation(tmp_path):
 
 
 @pytest.fixture
+def colleagues(start_federation):
+    """Two users of a federation with one camp."""
+    federation = start_federation(["hq"])
+    return federation.add_user("hq", "amina"), federation.add_user("hq", "jean")
+
+
+@pytest.fixture
 async def open_matrix_client():
     async with AsyncExitStack() as stack:
 

@@ -5,6 +5,7 @@ import json
 from dataclasses import asdict
 
 import pytest
+from page_support import find_row
 from playwright.async_api import expect
 from support import PHONE, REPOSITORY, TIMEOUT_S, click_button, open_room, send_from_page
 
@@ -43,17 +44,6 @@ async def open_sdk_client():
         await process.wait()
 
 
-def find_row(page, body):
-    return page.locator("#timeline .message").filter(has=page.locator(f'.body:text-is("{body}")')).first
-
-
-async def press_row_button(page, body, name):
-    """Uses the keyboard, since a row may move between a click's mousedown and mouseup while the page is updated."""
-    button = find_row(page, body).get_by_role("button", name=name, exact=True)
-    await expect(button).to_be_enabled()
-    await button.press("Enter")
-
-
 async def test_page_and_js_sdk_exchange_relations_across_a_cut(start_federation, open_page, open_sdk_client):
     federation = start_federation(["hq", "relay", "field"])
     amina, jean = federation.add_user("hq", "amina"), federation.add_user("field", "jean")
@@ -72,14 +62,14 @@ async def test_page_and_js_sdk_exchange_relations_across_a_cut(start_federation,
     await expect(page.locator("#timeline .body")).to_have_count(6)
 
     federation.stop_server("relay")
-    await press_row_button(page, "3 trucks", "Reply")
+    await click_button(find_row(page, "3 trucks"), "Reply")
     await expect(page.locator("#reply-target")).to_contain_text("Reply to jean@field: 3 trucks")
     await send_from_page(page, "send them north")
-    await press_row_button(page, "12 injured", "Correct")
+    await click_button(find_row(page, "12 injured"), "Correct")
     await page.get_by_label("Correct text").fill("21 injured")
     await click_button(page, "Send correction")
-    await press_row_button(page, "patient Okoro", "Withdraw")
-    await press_row_button(page, "@room hold position", "Acknowledge")
+    await click_button(find_row(page, "patient Okoro"), "Withdraw")
+    await click_button(find_row(page, "@room hold position"), "Acknowledge")
     await expect(find_row(page, "@room hold position")).to_contain_text("You acknowledged this")
     await expect(find_row(page, "3 trucks").get_by_role("button")).to_have_text(["Reply"])
     await client.send_request("reply", "12 injured", "medics coming")
@@ -109,14 +99,15 @@ async def test_page_and_js_sdk_exchange_relations_across_a_cut(start_federation,
         await expect(find_row(page, "evacuate")).to_contain_text("1 camp acknowledged")
         await expect(find_row(page, "4 trucks").locator("del")).to_have_text("3 trucks")
         await expect(find_row(page, "21 injured").locator("del")).to_have_text("12 injured")
-        await expect(find_row(page, "medics coming")).to_contain_text("Reply to amina@hq: 21 injured")
+        quotation = find_row(page, "medics coming").locator(".quotation")
+        await expect(quotation).to_have_text("Reply to amina@hq: 12 injured Corrected to: 21 injured")
         await expect(find_row(page, "noted")).to_contain_text("This message was withdrawn.")
         await expect(page.get_by_text("jean@field withdrew this message.")).to_have_count(1)
         await expect(page.locator("body")).not_to_contain_text("patient")
 
-    for body, expected_user in [("evacuate", "jean"), ("@room hold position", "amina")]:
-        await press_row_button(page, body, "Who acknowledged?")
-        await expect(page.locator("#dialog-title")).to_have_text("Acknowledged by 1 of 2 camps")
+    for body, origin, expected_user in [("evacuate", "hq", "jean"), ("@room hold position", "field", "amina")]:
+        await click_button(find_row(page, body), "Who acknowledged?")
+        await expect(page.locator("#dialog-title")).to_have_text("Acknowledged by 1 of 3 camps")
         await expect(page.locator("#acknowledged")).to_contain_text(expected_user)
-        await expect(page.locator("#unacknowledged p")).to_have_text("relay")
+        await expect(page.locator("#unacknowledged p")).to_have_text(f"{origin}, relay")
         await click_button(page, "Close")

@@ -4,8 +4,13 @@ import { createParser } from "./libraries.js";
 import { checkSession, endSession, isSessionCurrent, token } from "./session.js";
 import { getText, hasString } from "./strings.js";
 
-/** Longer than the interval of the event stream's keep-alive comments. */
 const TIMEOUT_MS = 40_000;
+/** The server sends a keep-alive comment after 15 s of silence. */
+const STREAM_TIMEOUT_MS = 18_000;
+const RESTART_REASON = "restart";
+
+/** @type {Set<AbortController>} Those of the `GET` requests in progress. */
+const readControllers = new Set();
 
 /** Its message is in the user's language. The server's own message is for programmers, and is kept as the cause. */
 export class ApiError extends Error {
@@ -42,11 +47,32 @@ async function sendRequest(path, options) {
  * @param {string} path Relative to `/v1/`.
  * @param {object} [body]
  * @param {Record<string, string>} [headers]
+ * @returns {Promise<any>}
  */
 export async function callApi(method, path, body, headers) {
-  const signal = AbortSignal.timeout(TIMEOUT_MS);
-  const response = await sendRequest(path, { method, headers, body: JSON.stringify(body), signal });
-  return response.status === 204 ? null : await response.json().catch(throwNoAnswer);
+  const controller = new AbortController();
+  const timer = setTimeout(() => controller.abort(), TIMEOUT_MS);
+  if (method === "GET") readControllers.add(controller);
+  try {
+    const response = await sendRequest(path, {
+      method,
+      headers,
+      body: JSON.stringify(body),
+      signal: controller.signal,
+    });
+    return response.status === 204 ? null : await response.json().catch(throwNoAnswer);
+  } catch (error) {
+    if (controller.signal.reason === RESTART_REASON) return callApi(method, path, body, headers);
+    throw error;
+  } finally {
+    clearTimeout(timer);
+    readControllers.delete(controller);
+  }
+}
+
+/** Repeats the `GET` requests in progress on new connections, since theirs may have died silently. */
+export function restartReads() {
+  readControllers.forEach((controller) => controller.abort(RESTART_REASON));
 }
 
 /**
@@ -66,6 +92,11 @@ export function getRoomPath(roomId) {
   return `rooms/${encodeURIComponent(roomId)}`;
 }
 
+/** @param {Pick<Message, "room" | "message_id">} message */
+export function getMessagePath({ room, message_id: id }) {
+  return `${getRoomPath(room)}/messages/${id}`;
+}
+
 /**
  * Passes each server-sent event to `handleEvent` until the stream ends, stalls, or `controller` aborts it.
  * `EventSource` cannot send a token.
@@ -73,7 +104,7 @@ export function getRoomPath(roomId) {
  * @param {(type: string, data: unknown) => void} handleEvent
  */
 export async function readEvents(controller, handleEvent) {
-  const startTimer = () => setTimeout(() => controller.abort(), TIMEOUT_MS);
+  const startTimer = () => setTimeout(() => controller.abort(), STREAM_TIMEOUT_MS);
   const parser = createParser({ onEvent: ({ event, data }) => handleEvent(event ?? "message", JSON.parse(data)) });
   let timer = startTimer();
   try {

@@ -2,9 +2,11 @@
 
 import { callApi } from "./api.js";
 import { render } from "./libraries.js";
+import { finishLoad, startLoad } from "./model/refresh.js";
 import * as rooms from "./model/rooms.js";
 import { getSender, isOwnAddress, requestRender, setRenderer, store } from "./model/store.js";
 import * as timeline from "./model/timeline.js";
+import { flushReadMarks } from "./model/unread.js";
 import { sleep } from "./scheduling.js";
 import { isSessionCurrent, revokeTokens, token } from "./session.js";
 import { playUrgentAlert } from "./sound.js";
@@ -20,7 +22,9 @@ const PRESENCE_INTERVAL_MS = 300_000;
 function handleMessage(message) {
   if (message.priority === "urgent" && !message.previewed && !isOwnAddress(getSender(message))) playUrgentAlert();
   rooms.refreshRooms();
-  if (message.shown_at_ms === null || store.heldMessages.size > 0) rooms.refreshHeldMessages();
+  if (message.shown_at_ms === null) rooms.refreshHeldMessages();
+  else rooms.refreshKnownHeldMessages();
+  if (message.corrects) store.searchResults?.recordChanges([message.corrects]);
   if (message.room === store.timeline?.roomId) timeline.loadNewMessages();
 }
 
@@ -28,6 +32,7 @@ function handleMessage(message) {
 const EVENT_HANDLERS = {
   // Events may have been missed while the stream was closed.
   ready() {
+    finishLoad("events");
     store.typingUsers.clear();
     rooms.refreshRooms();
     rooms.refreshHeldMessages();
@@ -35,18 +40,28 @@ const EVENT_HANDLERS = {
     rooms.refreshPresence();
     timeline.loadNewMessages();
     timeline.refreshForwardedFlags();
-    timeline.flushReadMarks();
+    store.searchResults?.recordMissedChanges();
+    flushReadMarks();
     if (!document.hidden) rooms.reportPresence();
   },
-  close: rooms.refreshStatus,
+  connect: () => startLoad("events"),
+  close() {
+    startLoad("events");
+    rooms.refreshStatus();
+  },
   message: handleMessage,
   preview: handleMessage,
-  withdrawal({ room }) {
+  withdrawal(withdrawal) {
     rooms.refreshRooms();
-    if (store.heldMessages.size > 0) rooms.refreshHeldMessages();
+    rooms.refreshKnownHeldMessages();
+    store.searchResults?.recordChanges([], [withdrawal]);
+    if (withdrawal.room === store.timeline?.roomId) timeline.loadNewMessages();
+    requestRender();
+  },
+  acknowledgements({ room }) {
+    rooms.refreshKnownHeldMessages();
     if (room === store.timeline?.roomId) timeline.loadNewMessages();
   },
-  acknowledgements: ({ room }) => room === store.timeline?.roomId && timeline.loadNewMessages(),
   held: rooms.refreshHeldMessages,
   typing({ room, users }) {
     store.typingUsers.set(room, users);
@@ -92,12 +107,14 @@ async function runApplication() {
   }
   if (!isSessionCurrent()) return;
   addEventListener("hashchange", rooms.updateSelection);
+  // Another tab may have changed or sent a draft.
+  addEventListener("storage", requestRender);
   repeatDuringSession(PRESENCE_INTERVAL_MS, rooms.reportPresence);
   repeatDuringSession(STATUS_INTERVAL_MS, () => {
     if (document.hidden) return;
     rooms.refreshStatus();
-    // No event reports the end of a fetch that finds nothing, and the first page may have failed to load.
-    if (store.timeline?.isFetchingEarlier || !store.timeline?.next) timeline.loadNewMessages();
+    // No event reports the end of a fetch that finds nothing.
+    if (store.timeline?.isFetchingEarlier) timeline.loadNewMessages();
   });
   rooms.refreshRooms();
   followEvents((type, data) => EVENT_HANDLERS[type]?.(data));

@@ -1,5 +1,8 @@
 // Timing utilities.
 
+const MIN_RETRY_INTERVAL_MS = 1000;
+const MAX_RETRY_INTERVAL_MS = 4000;
+
 /** @param {number} durationMs */
 export function sleep(durationMs) {
   return new Promise((resolve) => setTimeout(resolve, durationMs));
@@ -7,7 +10,7 @@ export function sleep(durationMs) {
 
 /**
  * Returns a function that requests a run of `refresh`. Runs never overlap, and are at least `intervalMs` apart.
- * A failure is only logged, because all data is refreshed when the event stream reconnects.
+ * A run that fails is repeated until one succeeds, or until the server no longer accepts the session.
  * @param {number} intervalMs
  * @param {() => Promise<unknown>} refresh
  */
@@ -18,10 +21,18 @@ export function coalesceCalls(intervalMs, refresh) {
     isRequested = true;
     if (isRunning) return;
     isRunning = true;
+    let retryIntervalMs = 0;
     while (isRequested) {
       isRequested = false;
-      await refresh().catch(console.warn);
-      await sleep(intervalMs);
+      try {
+        await refresh();
+        retryIntervalMs = 0;
+      } catch (error) {
+        console.warn(error);
+        isRequested = /** @type {{code?: string}} */ (error).code !== "unauthorized";
+        retryIntervalMs = Math.min(2 * retryIntervalMs || MIN_RETRY_INTERVAL_MS, MAX_RETRY_INTERVAL_MS);
+      }
+      await sleep(Math.max(intervalMs, retryIntervalMs));
     }
     isRunning = false;
   };

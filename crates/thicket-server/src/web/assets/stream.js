@@ -3,7 +3,7 @@
 // The tab that claimed the stream last reads it and broadcasts its events. A tab claims it when it opens or becomes
 // visible, and when the reading tab closes or goes silent. Web Locks would need HTTPS, which a camp may not have.
 
-import { readEvents } from "./api.js";
+import { readEvents, restartReads } from "./api.js";
 import { sleep } from "./scheduling.js";
 import { isSessionCurrent } from "./session.js";
 
@@ -12,7 +12,8 @@ const HEARTBEAT_INTERVAL_MS = 5000;
 const HEARTBEAT_TIMEOUT_MS = 15_000;
 
 /**
- * Calls `handleEvent` for each event until the session ends. The event `close` reports that the stream broke.
+ * Calls `handleEvent` for each event until the session ends. The event `close` reports that the stream broke, and
+ * `connect` that it is being opened. `ready` follows once it is open.
  * @param {(type: string, data: any) => void} handleEvent
  */
 export function followEvents(handleEvent) {
@@ -41,6 +42,7 @@ export function followEvents(handleEvent) {
     channel.postMessage({ claim: highestClaim });
     while (reader === ownReader) {
       ownReader.controller = new AbortController();
+      publishEvent("connect", null);
       await readEvents(ownReader.controller, publishEvent).catch(() => {});
       if (reader === ownReader) publishEvent("close", null);
       await sleep(RECONNECT_INTERVAL_MS);
@@ -64,10 +66,18 @@ export function followEvents(handleEvent) {
     releaseStream();
   }
 
+  /** After a sleep or a change of network, a connection may be dead without having been closed. */
+  function reconnect() {
+    restartReads();
+    releaseStream();
+    claimStream();
+  }
+
   for (const type of ["freeze", "pagehide"]) addEventListener(type, handOverStream, true);
   for (const type of ["visibilitychange", "pageshow", "resume"]) {
-    addEventListener(type, () => document.hidden || claimStream(), true);
+    addEventListener(type, () => document.hidden || reconnect(), true);
   }
+  addEventListener("online", () => (reader || !document.hidden) && reconnect());
   addEventListener("session-ended", () => {
     releaseStream();
     clearInterval(timer);

@@ -1,6 +1,7 @@
 // The objects of the HTTP API and of the store, for type checking. This file is not served.
 
 type StringKey = keyof typeof import("./strings/en.json");
+type MessageCache = import("./model/message_cache.js").MessageCache;
 
 interface UserAddress {
   user: string;
@@ -40,6 +41,7 @@ interface Room {
   peer_membership?: Exclude<Member["membership"], "invited">;
   restricted: boolean;
   signed: boolean;
+  seeded: boolean;
   administrator: boolean;
   may_post: boolean;
   server_count: number;
@@ -146,12 +148,12 @@ interface Delivery {
 /** A contiguous part of a room's history. */
 interface Timeline {
   roomId: string;
-  /** By ID. It also has new arrivals that sort outside `firstOrder..lastOrder`. */
-  entries: Map<string, Message | Gap>;
-  /** The other messages that entries refer to, by ID. One is `undefined` while it loads, and `null` if the server lacks it. */
-  targets: Map<string, Message | null | undefined>;
-  /** The withdrawals that have arrived since the first page, by the ID of each message that they erase. */
-  withdrawals: Map<string, Withdrawal>;
+  /** Distinguishes the names of its actions from those of earlier timelines. */
+  id: number;
+  /** Its entries include new arrivals that sort outside `start..end`. */
+  cache: MessageCache;
+  /** Loads the first page, or the messages that have arrived since. */
+  refresh: ReturnType<typeof import("./model/refresh.js").createRefresher>;
   /** The order of the first loaded entry, and the cursor before it. Unset at the start of the history. */
   start?: { order: string; cursor: string };
   /** Likewise for the last loaded entry. Unset at the end of the history. */
@@ -171,6 +173,13 @@ interface Draft {
   isUrgent: boolean;
   /** The ID of the message that the draft answers. */
   replyTo?: string;
-  /** The last send of this draft, whose outcome is unknown. */
-  attempt?: { body: string; priority: Message["priority"]; replyTo?: string; idempotencyKey: string };
+  /** The first send of this text, which the server may have saved. */
+  attempt?: {
+    body: string;
+    priority: Message["priority"];
+    replyTo?: string;
+    idempotencyKey: string;
+    /** Whether a later send with this key had another priority. */
+    hasPriorityChanged?: boolean;
+  };
 }

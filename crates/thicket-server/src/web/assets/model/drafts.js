@@ -1,13 +1,14 @@
 // A draft is kept, across reloads too, until the server has saved it.
 
-import { callApi, getRoomPath } from "../api.js";
+import { ApiError, callApi, getRoomPath } from "../api.js";
 import { DRAFT_KEY_PREFIX, isSessionCurrent } from "../session.js";
+import { getText } from "../strings.js";
 import { createIdempotencyKey } from "./relations.js";
-import { formatAddress, store } from "./store.js";
+import { formatAddress, getStableRoomId, store } from "./store.js";
 
 /** @param {Room} room */
 function getDraftKey(room) {
-  return `${DRAFT_KEY_PREFIX}${formatAddress(store.identity)}.${room.room}`;
+  return `${DRAFT_KEY_PREFIX}${formatAddress(store.identity)}.${getStableRoomId(room)}`;
 }
 
 /**
@@ -32,7 +33,20 @@ function collapseWhitespace(text) {
 }
 
 /**
- * A draft that differs from its last attempt only in whitespace repeats that attempt, so it cannot be saved twice.
+ * Text that is deleted or overwritten ends its attempt, so the same words can later be sent as another message.
+ * @param {Room} room
+ * @param {string} body
+ * @param {boolean} isOverwritten Whether one input has replaced the whole text.
+ */
+export function editDraft(room, body, isOverwritten) {
+  const text = collapseWhitespace(body);
+  const isNewMessage = text === "" || (isOverwritten && text !== collapseWhitespace(loadDraft(room).body));
+  updateDraft(room, isNewMessage ? { body, attempt: undefined } : { body });
+}
+
+/**
+ * Sends the draft as it is now. One that differs from its attempt only in whitespace or priority has the attempt's key,
+ * so the server saves only one of them, and answers `conflict` to the other.
  * @param {Room} room
  */
 export async function sendDraft(room) {
@@ -40,19 +54,28 @@ export async function sendDraft(room) {
   /** @type {Message["priority"]} */
   const priority = isUrgent || room.urgent ? "urgent" : "normal";
   const isRetry =
-    previous?.priority === priority &&
-    previous.replyTo === replyTo &&
-    collapseWhitespace(previous.body) === collapseWhitespace(body);
-  const attempt = isRetry ? previous : { body: body.trim(), priority, replyTo, idempotencyKey: createIdempotencyKey() };
-  updateDraft(room, { attempt });
+    previous && previous.replyTo === replyTo && collapseWhitespace(previous.body) === collapseWhitespace(body);
+  const attempt = isRetry ? previous : { body, priority, replyTo, idempotencyKey: createIdempotencyKey() };
+  const hasPriorityChanged = isRetry && (previous.hasPriorityChanged || previous.priority !== priority);
+  updateDraft(room, { attempt: { ...attempt, hasPriorityChanged } });
   const headers = { "Idempotency-Key": attempt.idempotencyKey };
-  await callApi(
-    "POST",
-    `${getRoomPath(room.room)}/messages`,
-    { body: attempt.body, priority, reply_to: replyTo },
-    headers,
-  );
-  // Another tab may have started a new draft meanwhile.
-  if (loadDraft(room).body === body) localStorage.removeItem(getDraftKey(room));
-  else updateDraft(room, { attempt: undefined });
+  try {
+    await callApi(
+      "POST",
+      `${getRoomPath(room.room)}/messages`,
+      { body: body.trim(), priority, reply_to: replyTo },
+      headers,
+    );
+  } catch (error) {
+    if (!(isRetry && error instanceof ApiError && error.code === "conflict")) throw error;
+    if (hasPriorityChanged) {
+      updateDraft(room, { attempt: undefined });
+      throw new Error(getText("composer.already_sent"), { cause: error });
+    }
+  }
+  // Another tab may have started a new draft meanwhile, and a tap on Reply may have chosen the next message's target.
+  const current = loadDraft(room);
+  if (current.body !== body) return updateDraft(room, { attempt: undefined });
+  localStorage.removeItem(getDraftKey(room));
+  if (current.replyTo !== replyTo) updateDraft(room, { replyTo: current.replyTo });
 }

@@ -3,8 +3,14 @@
 import { callApi, getRoomPath } from "../api.js";
 import { coalesceCalls } from "../scheduling.js";
 import { playUrgentAlert } from "../sound.js";
+import { createRefresher } from "./refresh.js";
 import { formatAddress, getRoomLink, getSelectedRoom, requestRender, store } from "./store.js";
 import { openTimeline } from "./timeline.js";
+
+let roomRequestCount = 0;
+/** That of the room list in the store. The responses to earlier requests are ignored. */
+let appliedRequestNumber = 0;
+let isLoadingHeldMessages = false;
 
 /** Opens the timeline of the selected room, unless it is open. */
 export function updateSelection() {
@@ -15,8 +21,11 @@ export function updateSelection() {
 }
 
 export async function loadRooms() {
+  const requestNumber = ++roomRequestCount;
   /** @type {{rooms: Room[]}} */
   const { rooms } = await callApi("GET", "rooms");
+  if (requestNumber < appliedRequestNumber) return;
+  appliedRequestNumber = requestNumber;
   rooms.sort((first, second) => first.name.localeCompare(second.name));
   // This also reports the urgent messages that arrived while the event stream was closed.
   if (rooms.some((room) => room.unread_urgent_count > (store.rooms.get(room.room)?.unread_urgent_count ?? Infinity)))
@@ -25,7 +34,7 @@ export async function loadRooms() {
   updateSelection();
 }
 
-export const refreshRooms = coalesceCalls(500, loadRooms);
+export const refreshRooms = createRefresher(500, loadRooms);
 
 /** @param {object} settings */
 export async function createRoom(settings) {
@@ -44,20 +53,25 @@ export async function changeMembership(room, action) {
   await loadRooms();
 }
 
-export const refreshStatus = coalesceCalls(500, async () => {
+export const refreshStatus = createRefresher(500, async () => {
   const listUnreachable = () => (typeof store.status === "object" ? store.status.unreachable_servers.join() : "");
   const previousServers = listUnreachable();
   store.status = await callApi("GET", "status").catch(() => "unreachable");
   if (listUnreachable() !== previousServers) refreshRooms();
-  requestRender();
 });
 
-export const refreshHeldMessages = coalesceCalls(500, async () => {
+export const refreshHeldMessages = createRefresher(500, async () => {
+  isLoadingHeldMessages = true;
   /** @type {{held: Message[]}} */
   const { held } = await callApi("GET", "held");
   store.heldMessages = new Map(held.map((message) => [message.message_id, message]));
-  requestRender();
+  isLoadingHeldMessages = false;
 });
+
+/** For an event that can change or release a held message, also one of a response that is on its way. */
+export function refreshKnownHeldMessages() {
+  if (store.heldMessages.size > 0 || isLoadingHeldMessages) refreshHeldMessages();
+}
 
 /** @param {(UserAddress & {status: "online" | "unavailable" | "offline"})[]} users */
 export function updatePresence(users) {

@@ -1,5 +1,7 @@
 // The state that the views render. Code that changes it calls `requestRender`.
 
+import { waitForPressEnd } from "../pointer.js";
+
 export const store = {
   /** @type {UserAddress} */
   identity: { user: "", server: "" },
@@ -9,6 +11,8 @@ export const store = {
   rooms: new Map(),
   /** @type {Timeline | undefined} That of the selected room, if it is joined. */
   timeline: undefined,
+  /** @type {MessageCache | undefined} The results of the open search dialog. */
+  searchResults: undefined,
   /** @type {Map<string, Message>} By message ID. */
   heldMessages: new Map(),
   /** @type {Map<string, UserAddress[]>} By room ID. */
@@ -28,11 +32,11 @@ export function setRenderer(renderer) {
   requestRender();
 }
 
-/** Renders the page once the running code has finished its changes. */
+/** Renders the page once the running code has finished its changes, and no press is in progress. */
 export function requestRender() {
   if (isRenderRequested) return;
   isRenderRequested = true;
-  queueMicrotask(() => {
+  waitForPressEnd().then(() => {
     isRenderRequested = false;
     renderPage();
   });
@@ -61,13 +65,22 @@ export function isActionRunning(name) {
   return store.actions.get(name)?.isRunning ?? false;
 }
 
+/**
+ * A seeded room's `room` is its name only while the user has no other room of that name.
+ * @param {Room} room
+ */
+export function getStableRoomId(room) {
+  return room.seeded ? room.name : room.room;
+}
+
 export function getSelectedRoom() {
-  return store.rooms.get(new URLSearchParams(location.hash.slice(1)).get("room") ?? "");
+  const id = new URLSearchParams(location.hash.slice(1)).get("room") ?? "";
+  return store.rooms.get(id) ?? [...store.rooms.values()].find((room) => getStableRoomId(room) === id);
 }
 
 /** @param {Room} room */
 export function getRoomLink(room) {
-  return `#${new URLSearchParams({ room: room.room })}`;
+  return `#${new URLSearchParams({ room: getStableRoomId(room) })}`;
 }
 
 /** @param {UserAddress} address */

@@ -4,9 +4,10 @@
 // where its `order` puts it, which may be above messages that arrived earlier.
 
 import { ApiError, callApi, getRoomPath } from "../api.js";
-import { coalesceCalls } from "../scheduling.js";
-import { applyRelations, applyWithdrawal } from "./relations.js";
+import { isMessage, MessageCache } from "./message_cache.js";
+import { createRefresher } from "./refresh.js";
 import { requestRender, store } from "./store.js";
+import { findUnreadMessage } from "./unread.js";
 
 const PAGE_LIMIT = 50;
 /** The most entries that are kept while the user stays at the end of the history. */
@@ -15,16 +16,7 @@ const MAX_FORWARDED_ID_COUNT = 1000;
 
 /** @type {Set<string>} A `forwarded` event may precede the page that has its message. */
 const forwardedIds = new Set();
-/** @type {Map<string, Set<string>>} The messages that were seen and are not yet marked on the server, by room ID. */
-const seenIds = new Map();
-
-/**
- * @param {Message | Gap} entry
- * @returns {entry is Message}
- */
-export function isMessage(entry) {
-  return "message_id" in entry;
-}
+let openedCount = 0;
 
 /** @param {Message | Gap} entry */
 export function getEntryId(entry) {
@@ -35,8 +27,8 @@ export function getEntryId(entry) {
  * Returns the entries of the loaded part, in the room's order.
  * @param {Timeline} timeline
  */
-export function listEntries({ entries, start, end }) {
-  return [...entries.values()]
+export function listEntries({ cache, start, end }) {
+  return [...cache.entries.values()]
     .filter((entry) => !(isMessage(entry) && entry.withdrawn && entry.corrects))
     .filter(({ order }) => (!start || order >= start.order) && (!end || order <= end.order))
     .sort((first, second) => (first.order < second.order ? -1 : 1));
@@ -48,18 +40,22 @@ export function listEntries({ entries, start, end }) {
  */
 export function openTimeline(roomId, anchor) {
   const firstUnreadId = roomId === store.timeline?.roomId ? store.timeline?.firstUnreadId : undefined;
-  store.timeline = roomId
+  store.timeline?.refresh.stop();
+  store.timeline?.cache.refreshOutdated.stop();
+  /** @type {Timeline | undefined} */
+  const timeline = roomId
     ? {
         roomId,
-        entries: new Map(),
-        targets: new Map(),
-        withdrawals: new Map(),
+        id: ++openedCount,
+        cache: new MessageCache(),
+        refresh: createRefresher(50, async () => timeline && (timeline.next ? loadArrivals : loadFirstPage)(timeline)),
         anchorId: anchor,
         firstUnreadId,
         hasEarlier: false,
         isFetchingEarlier: false,
       }
     : undefined;
+  store.timeline = timeline;
   requestRender();
   loadNewMessages();
 }
@@ -71,22 +67,20 @@ export function openTimeline(roomId, anchor) {
  */
 async function loadPage(timeline, range) {
   const query = new URLSearchParams({ limit: `${PAGE_LIMIT}`, ...range });
+  const { changeCount } = timeline.cache;
   /** @type {MessagePage} */
   const page = await callApi("GET", `${getRoomPath(timeline.roomId)}/messages?${query}`).catch((error) => {
     const isStale = error instanceof ApiError && ["stale_cursor", "not_found"].includes(error.code);
     if (isStale && timeline === store.timeline && range.before !== "end") openTimeline(timeline.roomId, "end");
     throw error;
   });
-  const entries = [
-    ...page.messages.map((message) => applyWithdrawal(timeline, message)),
-    ...page.gaps,
-    ...page.disk_losses,
-  ];
-  entries.forEach((entry) => timeline.entries.set(getEntryId(entry), entry));
+  const gaps = [...page.gaps, ...page.disk_losses];
+  gaps.forEach((gap) => timeline.cache.entries.set(getEntryId(gap), gap));
+  page.messages.forEach((message) => timeline.cache.addEntry(message, changeCount));
   page.messages.forEach((message) => store.heldMessages.delete(message.message_id));
   timeline.hasEarlier = page.has_earlier;
   timeline.isFetchingEarlier = page.fetching_earlier;
-  return { ...page, orders: entries.map((entry) => entry.order).sort() };
+  return { ...page, orders: [...page.messages, ...gaps].map((entry) => entry.order).sort() };
 }
 
 /**
@@ -105,19 +99,10 @@ function extendEnd(timeline, { orders, later }) {
   timeline.end = later ? { order: orders[orders.length - 1], cursor: later } : undefined;
 }
 
-/**
- * @param {string} roomId
- * @returns {Promise<{first_message_id: string | null, first_urgent_message_id: string | null}>}
- */
-export async function findUnreadMessages(roomId) {
-  await sendReadMarks();
-  return callApi("GET", `${getRoomPath(roomId)}/unread`);
-}
-
 /** @param {Timeline} timeline */
 async function loadFirstPage(timeline) {
   if (timeline.anchorId === undefined) {
-    timeline.firstUnreadId = (await findUnreadMessages(timeline.roomId)).first_message_id ?? undefined;
+    timeline.firstUnreadId = await findUnreadMessage(timeline.roomId, false);
     timeline.anchorId = timeline.firstUnreadId ?? "end";
   }
   const page = await loadPage(
@@ -129,19 +114,19 @@ async function loadFirstPage(timeline) {
   timeline.next = page.next;
 }
 
-export const loadNewMessages = coalesceCalls(50, async () => {
-  const { timeline } = store;
-  if (!timeline) return;
-  if (timeline.next) {
-    const page = await loadPage(timeline, { after: timeline.next });
-    await applyRelations(timeline, page);
-    timeline.next = page.next;
-    if (page.has_more) loadNewMessages();
-  } else {
-    await loadFirstPage(timeline);
-  }
-  requestRender();
-});
+/** @param {Timeline} timeline */
+async function loadArrivals(timeline) {
+  const page = await loadPage(timeline, { after: `${timeline.next}` });
+  const correctedIds = [...page.messages, ...page.previews].map((message) => message.corrects);
+  const acknowledgedIds = page.acknowledgements.map((batch) => batch.acknowledges);
+  timeline.cache.recordChanges([...correctedIds, ...acknowledgedIds], page.withdrawals);
+  timeline.next = page.next;
+  if (page.has_more) timeline.refresh();
+}
+
+export function loadNewMessages() {
+  store.timeline?.refresh();
+}
 
 /** @param {Timeline} timeline */
 export async function loadOlderMessages(timeline) {
@@ -163,7 +148,7 @@ export async function loadLaterMessages(timeline) {
  * @param {Timeline} timeline
  */
 export function discardOldEntries(timeline) {
-  if (timeline.entries.size > MAX_ENTRY_COUNT && !timeline.end) openTimeline(timeline.roomId, "end");
+  if (timeline.cache.entries.size > MAX_ENTRY_COUNT && !timeline.end) openTimeline(timeline.roomId, "end");
 }
 
 /** @param {Message} message */
@@ -173,47 +158,29 @@ export function isForwarded(message) {
 
 /** @param {string} messageId */
 export function markForwarded(messageId) {
-  const entry = store.timeline?.entries.get(messageId) ?? store.heldMessages.get(messageId);
-  if (entry && isMessage(entry)) entry.forwarded = true;
+  const entry = store.timeline?.cache.findMessage(messageId) ?? store.heldMessages.get(messageId);
+  if (entry) entry.forwarded = true;
   if (forwardedIds.size >= MAX_FORWARDED_ID_COUNT) forwardedIds.clear();
   forwardedIds.add(messageId);
   requestRender();
 }
 
 /** `forwarded` events are not replayed, so this asks for the ones that a closed stream has missed. */
-export const refreshForwardedFlags = coalesceCalls(0, async () => {
-  for (const entry of [...(store.timeline?.entries.values() ?? [])]) {
-    if (!isMessage(entry) || entry.forwarded !== false || entry.user !== store.identity.user) continue;
-    const message = await callApi("GET", `${getRoomPath(entry.room)}/messages/${entry.message_id}`);
-    if (message.forwarded) markForwarded(entry.message_id);
-  }
-});
-
-/** @param {Message} message */
-export function markSeen(message) {
-  message.unread = false;
-  seenIds.set(message.room, (seenIds.get(message.room) ?? new Set()).add(message.message_id));
-  flushReadMarks();
-  requestRender();
-}
-
-async function sendReadMarks() {
-  for (const [roomId, ids] of seenIds) {
-    const messageIds = [...ids];
-    if (messageIds.length > 0 && store.rooms.get(roomId)?.membership === "joined")
-      await callApi("PUT", `${getRoomPath(roomId)}/read`, { message_ids: messageIds });
-    messageIds.forEach((id) => ids.delete(id));
+export function refreshForwardedFlags() {
+  const cache = store.timeline?.cache;
+  for (const message of cache?.listMessages() ?? []) {
+    if (message.forwarded === false && message.user === store.identity.user) cache?.markOutdated(message);
   }
 }
 
-export const flushReadMarks = coalesceCalls(300, async () => {
-  // The other messages of the same viewport are marked in this task too.
-  await Promise.resolve();
-  await sendReadMarks();
-});
-
-/** @param {Timeline} timeline */
-export async function markAllRead(timeline) {
-  await callApi("PUT", `${getRoomPath(timeline.roomId)}/read`, { cursor: timeline.next });
-  openTimeline(timeline.roomId, "end");
+/**
+ * @param {Timeline} timeline
+ * @param {() => boolean} confirmUrgent Is called if that would mark an urgent message which the user has not seen.
+ */
+export async function markAllRead(timeline, confirmUrgent) {
+  const cursor = timeline.next;
+  // The counts of the room list may be older than `cursor`.
+  if ((await findUnreadMessage(timeline.roomId, true)) && !confirmUrgent()) return;
+  await callApi("PUT", `${getRoomPath(timeline.roomId)}/read`, { cursor });
+  if (timeline === store.timeline) openTimeline(timeline.roomId, "end");
 }

@@ -1,6 +1,7 @@
 // The banners for the server's state and for urgent messages in other rooms.
 
 import { html, nothing } from "../libraries.js";
+import { isPageOutdated } from "../model/refresh.js";
 import { getRoomLink, getSelectedRoom, store } from "../model/store.js";
 import { getText } from "../strings.js";
 import { formatUnreadCount } from "./common.js";
@@ -18,12 +19,14 @@ function describeCatchUp({ missing_count: count, catch_up_remaining_s: remaining
 
 function listWarnings() {
   const { status } = store;
-  if (status === undefined) return [];
+  const outdatedWarnings = isPageOutdated() ? [getText("status.outdated")] : [];
+  if (status === undefined) return outdatedWarnings;
   if (status === "unreachable") return [getText("status.no_server")];
   if (status.storage_error) return [getText("status.storage_error")];
   const reachableCount = status.server_count - status.unreachable_servers.length;
   const isCutOff = !status.connected && status.server_count > 1;
   return [
+    ...outdatedWarnings,
     isCutOff && getText("status.no_link"),
     !isCutOff &&
       reachableCount * 2 <= status.server_count &&

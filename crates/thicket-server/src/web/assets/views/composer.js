@@ -2,11 +2,13 @@
 
 import { callApi, getRoomPath } from "../api.js";
 import { html, live, nothing } from "../libraries.js";
-import { loadDraft, sendDraft, updateDraft } from "../model/drafts.js";
+import { editDraft, loadDraft, sendDraft, updateDraft } from "../model/drafts.js";
 import { isActionRunning, isOwnAddress, requestRender, runAction, store } from "../model/store.js";
+import { loadNewMessages } from "../model/timeline.js";
+import { waitForPressEnd } from "../pointer.js";
 import { getText } from "../strings.js";
 import { renderError } from "./common.js";
-import { renderQuotation } from "./relations.js";
+import { renderReplyTarget } from "./relations.js";
 import { scrollToMessage } from "./scrolling.js";
 
 const TYPING_INTERVAL_MS = 10_000;
@@ -53,8 +55,9 @@ export function renderComposer(room) {
     updateDraft(room, changes);
     requestRender();
   };
-  const handleInput = (/** @type {{target: HTMLTextAreaElement}} */ event) => {
-    changeDraft({ body: event.target.value });
+  const handleInput = (/** @type {InputEvent & {target: HTMLTextAreaElement}} */ event) => {
+    editDraft(room, event.target.value, event.data === event.target.value);
+    requestRender();
     reportTyping(room);
   };
   const handleSubmit = (/** @type {SubmitEvent} */ event) => {
@@ -63,13 +66,15 @@ export function renderComposer(room) {
     runAction(actionName, async () => {
       await sendDraft(room);
       lastTyping.roomId = "";
+      loadNewMessages();
+      await waitForPressEnd();
       if (store.timeline?.roomId === room.room) scrollToMessage("end");
     });
   };
   const replyTarget =
     draft.replyTo &&
     html`<div id="reply-target" class="row">
-      ${renderQuotation(draft.replyTo, "relation.reply_to")}
+      ${renderReplyTarget(draft.replyTo)}
       <button type="button" class="link" @click=${() => changeDraft({ replyTo: undefined })}>
         ${getText("cancel")}
       </button>

@@ -14,9 +14,13 @@ export class Dialog {
   /** @type {() => unknown} */
   renderContent = () => nothing;
 
-  /** @param {string} id The element's ID. */
-  constructor(id) {
+  /**
+   * @param {string} id The element's ID.
+   * @param {() => void} [handleClose] Is called when the dialog is closed or replaced.
+   */
+  constructor(id, handleClose) {
     this.id = id;
+    this.handleClose = handleClose;
   }
 
   get isOpen() {
@@ -28,12 +32,15 @@ export class Dialog {
    * @param {() => unknown} renderContent
    */
   open(renderContent) {
+    current?.close();
     [this.renderContent, current] = [renderContent, this];
     requestRender();
   }
 
   close() {
-    if (this.isOpen) current = undefined;
+    if (!this.isOpen) return;
+    current = undefined;
+    this.handleClose?.();
     requestRender();
   }
 

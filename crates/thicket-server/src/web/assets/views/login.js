@@ -9,7 +9,7 @@ import { handleSubmit, renderError, renderLanguageMenu } from "./common.js";
 
 /** @param {Record<string, string>} fields */
 async function logIn({ user, password }) {
-  startSession((await callApi("POST", "login", { user: user.trim().toLowerCase(), password })).token);
+  startSession((await callApi("POST", "login", { user: user.trim(), password })).token);
   // The form stays disabled until the page has reloaded.
   await new Promise(() => {});
 }

@@ -1,6 +1,7 @@
 // One row of a timeline.
 
 import { html, nothing } from "../libraries.js";
+import { findLatestVersion } from "../model/relations.js";
 import { getSender, isOwnAddress, store } from "../model/store.js";
 import { isForwarded } from "../model/timeline.js";
 import { formatTime, getText } from "../strings.js";
@@ -28,6 +29,7 @@ function renderDeliveryState(message) {
 /** @param {Message} message */
 export function renderMessage(message) {
   const isOwn = isOwnAddress(getSender(message));
+  const latest = isOwn ? findLatestVersion(message) : undefined;
   const notes = [
     getText("message.sent", { time: formatTime(message.sent_at_ms) }),
     message.shown_at_ms === null
@@ -45,7 +47,7 @@ export function renderMessage(message) {
     <div class="sender">${renderUser(getSender(message))}${isUrgent ? badge : nothing}</div>
     ${renderBody(message)}
     <small>
-      ${notes.filter(Boolean).join(" · ")}${isOwn && message.forwarded !== undefined ? renderDeliveryState(message) : nothing}
+      ${notes.filter(Boolean).join(" · ")}${latest?.forwarded !== undefined ? renderDeliveryState(latest) : nothing}
     </small>
     ${renderActions(message)}
   </li>`;

@@ -1,9 +1,10 @@
 // What a message shows of the messages that it is related to, and the actions that add one.
 
-import { callApi } from "../api.js";
+import { callApi, getMessagePath } from "../api.js";
 import { html, nothing } from "../libraries.js";
 import { updateDraft } from "../model/drafts.js";
-import { createIdempotencyKey, findTarget, getLatestText, getMessagePath } from "../model/relations.js";
+import { isMessage } from "../model/message_cache.js";
+import { createIdempotencyKey, findLatestVersion, findTarget, getLatestId, getLatestText } from "../model/relations.js";
 import {
   formatAddress,
   getSender,
@@ -13,35 +14,76 @@ import {
   runAction,
   store,
 } from "../model/store.js";
+import { listEntries } from "../model/timeline.js";
 import { getText } from "../strings.js";
 import { openAcknowledgementsDialog } from "./acknowledgements.js";
 import { renderError } from "./common.js";
 import { Dialog } from "./dialog.js";
 import { scrollToMessage } from "./scrolling.js";
 
+/** A message lists only this many of its latest corrections. */
+const MAX_LISTED_CORRECTION_COUNT = 20;
+
 /**
- * Renders one line of the message `id`, which leads to that message.
+ * Renders a quotation of the message `id`, which leads to that message.
  * @param {string} id
- * @param {"relation.reply_to" | "relation.corrects"} label
- * @param {(target: Message) => string} selectText
+ * @param {(target: Message) => unknown} renderLines
  */
-export function renderQuotation(id, label, selectText = getLatestText) {
+function renderQuotation(id, renderLines) {
   const target = findTarget(id);
   if (!target)
     return html`<p class="quotation">${getText(target === null ? "relation.absent" : "timeline.loading")}</p>`;
   return html`<button type="button" class="quotation" @click=${() => scrollToMessage(id)}>
-    ${getText(label, { user: formatAddress(getSender(target)) })}
-    <bdi>${target.withdrawn ? getText("relation.withdrawn") : selectText(target)}</bdi>
+    ${renderLines(target)}
   </button>`;
 }
 
 /**
- * Returns the text of `target` that the correction `id` replaces.
- * @param {Message} target
+ * @param {string} label
+ * @param {unknown} text
+ */
+function renderQuotedLine(label, text) {
+  return html`<span class="line"><span>${label}</span> <bdi>${text}</bdi></span>`;
+}
+
+/**
+ * Quotes the text that a reply answers, since its author may never have seen a later correction.
  * @param {string} id
  */
-function findReplacedText({ body, corrections = [] }, id) {
-  return corrections[corrections.findIndex((correction) => correction.message_id === id) - 1]?.body ?? body;
+export function renderReplyTarget(id) {
+  return renderQuotation(id, (target) => {
+    const label = getText("relation.reply_to", { user: formatAddress(getSender(target)) });
+    if (target.withdrawn) return renderQuotedLine(label, getText("relation.withdrawn"));
+    if (!target.corrections?.length) return renderQuotedLine(label, target.body);
+    return html`${renderQuotedLine(label, html`<del>${target.body}</del>`)}
+    ${renderQuotedLine(getText("relation.corrected_to"), getLatestText(target))}`;
+  });
+}
+
+/**
+ * Returns the text of `target` that `correction` replaces, or `undefined` if that text is not loaded.
+ * @param {Message} target
+ * @param {Message} correction
+ */
+function findReplacedText(target, correction) {
+  const { message_id: targetId, corrections = [] } = target;
+  const index = corrections.findIndex(({ message_id: id }) => id === correction.message_id);
+  if (index > 0) return corrections[index - 1].body;
+  // A held correction without a preview is not listed, and follows all that are.
+  if (index < 0 && correction.shown_at_ms === null) return getLatestText(target);
+  if (corrections.length < MAX_LISTED_CORRECTION_COUNT) return target.body;
+  const rows = store.timeline ? listEntries(store.timeline).filter(isMessage) : [];
+  const versions = rows.filter(({ message_id: id, corrects }) => (corrects ?? id) === targetId);
+  return versions[versions.indexOf(correction) - 1]?.body;
+}
+
+/**
+ * @param {Message} target
+ * @param {Message} correction
+ */
+function renderReplacedText(target, correction) {
+  const text = target.withdrawn ? getText("relation.withdrawn") : findReplacedText(target, correction);
+  return renderQuotedLine(getText("relation.corrects"), text ?? getText("relation.earlier_text"));
 }
 
 /**
@@ -56,7 +98,7 @@ export function renderTexts(message) {
 
 /** @param {Message} message */
 export function renderBody(message) {
-  const { message_id: id, reply_to: replyTo, corrects, withdrawal } = message;
+  const { reply_to: replyTo, corrects, withdrawal } = message;
   if (message.withdrawn) {
     const user = withdrawal && formatAddress({ user: withdrawal.user, server: withdrawal.origin });
     return html`<p class="withdrawn">
@@ -64,8 +106,8 @@ export function renderBody(message) {
     </p>`;
   }
   return [
-    replyTo ? renderQuotation(replyTo, "relation.reply_to") : nothing,
-    corrects ? renderQuotation(corrects, "relation.corrects", (target) => findReplacedText(target, id)) : nothing,
+    replyTo ? renderReplyTarget(replyTo) : nothing,
+    corrects ? renderQuotation(corrects, (target) => renderReplacedText(target, message)) : nothing,
     renderTexts(message),
   ];
 }
@@ -100,13 +142,14 @@ function openCorrectionDialog(message) {
  * @param {Message} message
  */
 function startReply(room, message) {
-  updateDraft(room, { replyTo: message.message_id });
+  updateDraft(room, { replyTo: getLatestId(message) });
   requestRender();
   document.getElementById("draft")?.focus();
 }
 
 /**
  * Acknowledging is offered for what is likely to be an order: an urgent message, or one in a restricted room.
+ * A row shows and sends the acknowledgements of the text that it shows as current.
  * @param {Message} message
  */
 export function renderActions(message) {
@@ -120,20 +163,27 @@ export function renderActions(message) {
   const postAction = (/** @type {string} */ path) => runAction(actionName, () => callApi("POST", path));
   const withdrawMessage = () => {
     const path = getMessagePath({ ...message, message_id: message.corrects ?? message.message_id });
-    if (confirm(getText("relation.confirm_withdrawal"))) postAction(`${path}/withdrawal`);
+    const question = message.corrects ? "relation.confirm_withdrawal_of_original" : "relation.confirm_withdrawal";
+    if (confirm(getText(question))) postAction(`${path}/withdrawal`);
   };
-  const { acknowledgements } = message;
-  const isOrder = message.priority === "urgent" || room.restricted || acknowledgements !== undefined;
+  const latest = findLatestVersion(message);
+  const acknowledgements = latest?.acknowledgements;
+  const isOrder =
+    message.priority === "urgent" || room.restricted || (message.acknowledgements ?? acknowledgements) !== undefined;
   const hasAcknowledged = acknowledgements?.local_users.includes(store.identity.user);
   const count = message.origin === store.identity.server ? acknowledgements?.server_count : undefined;
   const parts = [
     isOrder &&
+      latest &&
       !isOwn &&
       !hasAcknowledged &&
-      renderButton("acknowledgement.send", () => postAction(`${getMessagePath(message)}/acknowledgements`)),
+      renderButton("acknowledgement.send", () => postAction(`${getMessagePath(latest)}/acknowledgements`)),
     hasAcknowledged && html`<strong class="acknowledged">${getText("acknowledgement.sent")}</strong>`,
     count && html`<strong class="acknowledged">${getText("acknowledgement.count", { count })}</strong>`,
-    isOrder && renderButton("acknowledgement.ask", () => openAcknowledgementsDialog(message)),
+    isOrder && latest && renderButton("acknowledgement.ask", () => openAcknowledgementsDialog(latest)),
+    latest !== message &&
+      message.acknowledgements &&
+      renderButton("acknowledgement.ask_earlier", () => openAcknowledgementsDialog(message)),
     room.may_post && renderButton("relation.reply", () => startReply(room, message)),
     room.may_post && isOwn && renderButton("relation.correct", () => openCorrectionDialog(message)),
     (isOwn || room.administrator) && renderButton("relation.withdraw", withdrawMessage),

@@ -29,7 +29,7 @@ export function openCreateDialog() {
 }
 
 export function openDirectDialog() {
-  promptForUser("direct.title", (user) => createRoom({ access: "direct", invite: [user] }));
+  promptForUser("direct.title", true, (user) => createRoom({ access: "direct", invite: [user] }));
 }
 
 /** @typedef {(method: string, action: string, body: object) => unknown} RoomRequester */
@@ -112,7 +112,9 @@ function renderAdministratorButtons(room) {
   const renderButton = (id, title, action, fields = {}, label = title) => {
     const sendRequest = (/** @type {string} */ user) =>
       callApi("POST", `${getRoomPath(room.room)}/${action}`, { user, ...fields });
-    return html`<button id=${id} @click=${() => promptForUser(title, sendRequest)}>${getText(label)}</button>`;
+    return html`<button id=${id} @click=${() => promptForUser(title, action === "invite", sendRequest)}>
+      ${getText(label)}
+    </button>`;
   };
   if (room.access === "invite_only")
     return renderButton("invite", "details.invite_title", "invite", {}, "details.invite");

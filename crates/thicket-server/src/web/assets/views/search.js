@@ -2,6 +2,7 @@
 
 import { callApi, downloadFile } from "../api.js";
 import { html, nothing } from "../libraries.js";
+import { isMessage, MessageCache } from "../model/message_cache.js";
 import { getRoomLink, getSelectedRoom, getSender, isActionRunning, requestRender, store } from "../model/store.js";
 import { openTimeline } from "../model/timeline.js";
 import { formatTime, getText } from "../strings.js";
@@ -65,7 +66,7 @@ export function openExportDialog() {
  */
 function renderResult(message, dialog) {
   const room = store.rooms.get(message.room);
-  if (room?.membership !== "joined") return nothing;
+  if (room?.membership !== "joined" || message.withdrawn) return nothing;
   const showMessage = () => {
     location.hash = getRoomLink(room);
     openTimeline(room.room, message.message_id);
@@ -76,21 +77,29 @@ function renderResult(message, dialog) {
     ${renderTexts(message)}
     <small>
       <bdi>${room.name}</bdi> · ${getText("message.sent", { time: formatTime(message.sent_at_ms) })} ·
+      ${message.shown_at_ms === null ? `${getText("message.held")} ·` : nothing}
       <button class="link" @click=${showMessage}>${getText("search.show")}</button>
     </small>
   </li>`;
 }
 
+/** @param {MessageCache | undefined} results */
+function setSearchResults(results) {
+  store.searchResults?.refreshOutdated.stop();
+  store.searchResults = results;
+}
+
 export function openSearchDialog() {
-  const dialog = new Dialog("search-dialog");
-  /** @type {{parameters: URLSearchParams, messages: Message[], hasMore: boolean, unsearchedCount: number} | undefined} */
+  const dialog = new Dialog("search-dialog", () => setSearchResults(undefined));
+  /** @type {{parameters: URLSearchParams, results: MessageCache, hasMore: boolean, unsearchedCount: number} | undefined} */
   let search;
   // The server ends a page after a second of scanning, so a page may be empty.
   const loadResults = async () => {
-    const previousCount = search?.messages.length;
-    while (search?.hasMore && search.messages.length === previousCount && dialog.isOpen) {
+    const previousCount = search?.results.entries.size;
+    while (search?.hasMore && search.results.entries.size === previousCount && dialog.isOpen) {
+      const { changeCount } = search.results;
       const page = await callApi("GET", `search?${search.parameters}`);
-      search.messages.push(...page.messages);
+      for (const message of page.messages) search.results.addEntry(message, changeCount);
       search.unsearchedCount += page.unsearched_count;
       search.hasMore = page.next !== null;
       search.parameters.set("before", page.next);
@@ -98,14 +107,15 @@ export function openSearchDialog() {
     }
   };
   const startSearch = handleSubmit(dialog.actionName, (fields) => {
-    search = { parameters: buildSelection(fields), messages: [], hasMore: true, unsearchedCount: 0 };
+    search = { parameters: buildSelection(fields), results: new MessageCache(), hasMore: true, unsearchedCount: 0 };
+    setSearchResults(search.results);
     search.parameters.set("query", fields.query);
     return loadResults();
   });
   const renderOutcome = () => {
     if (isActionRunning(dialog.actionName)) return html`<p class="muted">${getText("search.running")}</p>`;
-    if (!search?.hasMore) return search?.messages.length === 0 ? html`<p>${getText("search.none")}</p>` : nothing;
-    if (search.messages.length === 0) return nothing;
+    if (!search?.hasMore) return search?.results.entries.size === 0 ? html`<p>${getText("search.none")}</p>` : nothing;
+    if (search.results.entries.size === 0) return nothing;
     return html`<button id="more-results" @click=${() => dialog.runAction(loadResults)}>
       ${getText("timeline.earlier")}
     </button>`;
@@ -120,7 +130,7 @@ export function openSearchDialog() {
           <button class="primary">${getText("search.title")}</button>
         </form>
         <ol id="search-results">
-          ${search?.messages.map((message) => renderResult(message, dialog))}
+          ${[...(search?.results.entries.values() ?? [])].filter(isMessage).map((message) => renderResult(message, dialog))}
         </ol>
         <div id="search-outcome" role="status">
           ${renderOutcome()}

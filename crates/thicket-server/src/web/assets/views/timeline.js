@@ -1,23 +1,27 @@
 // The selected room's messages, its previews of held messages, and the buttons that move through them.
 
 import { html, nothing, repeat } from "../libraries.js";
+import { isMessage } from "../model/message_cache.js";
 import { getSender, isActionRunning, isOwnAddress, runAction, store } from "../model/store.js";
 import * as model from "../model/timeline.js";
+import { findUnreadMessage } from "../model/unread.js";
+import { waitForPressEnd } from "../pointer.js";
 import { getText } from "../strings.js";
 import { formatUnreadCount, renderError } from "./common.js";
 import { renderGap, renderMessage } from "./message.js";
-import { handleScroll, isScrolledToEnd, scrollToMessage } from "./scrolling.js";
+import { getLaterActionName, handleScroll, isScrolledToEnd, scrollToMessage, scrollToUnreadText } from "./scrolling.js";
 
-const ACTION_NAME = "timeline";
+const getActionName = () => `timeline ${store.timeline?.id}`;
 
 /**
  * @param {string} id
  * @param {string} text
  * @param {() => Promise<unknown>} action
+ * @param {string} [actionName]
  */
-function renderButton(id, text, action) {
-  const handleClick = () => runAction(ACTION_NAME, action);
-  return html`<button id=${id} ?disabled=${isActionRunning(ACTION_NAME)} @click=${handleClick}>${text}</button>`;
+function renderButton(id, text, action, actionName = getActionName()) {
+  const handleClick = () => runAction(actionName, action);
+  return html`<button id=${id} ?disabled=${isActionRunning(actionName)} @click=${handleClick}>${text}</button>`;
 }
 
 /**
@@ -39,11 +43,12 @@ function renderStart(timeline, isEmpty) {
 
 /**
  * @param {Timeline} timeline
- * @param {"first_message_id" | "first_urgent_message_id"} field
+ * @param {boolean} isUrgentOnly
  */
-async function showUnreadMessage(timeline, field) {
-  const messageId = (await model.findUnreadMessages(timeline.roomId))[field];
-  if (messageId) scrollToMessage(messageId);
+async function showUnreadMessage(timeline, isUrgentOnly) {
+  const messageId = await findUnreadMessage(timeline.roomId, isUrgentOnly);
+  await waitForPressEnd();
+  if (messageId && timeline.roomId === store.timeline?.roomId) scrollToUnreadText(messageId);
 }
 
 /**
@@ -52,16 +57,15 @@ async function showUnreadMessage(timeline, field) {
  */
 function renderNavigation(room, timeline) {
   const { unread_count: count, unread_urgent_count: urgentCount } = room;
-  const markAllRead = async () =>
-    (urgentCount === 0 || confirm(getText("unread.confirm_urgent"))) && model.markAllRead(timeline);
+  const markAllRead = () => model.markAllRead(timeline, () => confirm(getText("unread.confirm_urgent")));
   const buttons = [
     urgentCount > 0 &&
       renderButton("next-urgent", getText("unread.next_urgent", { number: formatUnreadCount(urgentCount) }), () =>
-        showUnreadMessage(timeline, "first_urgent_message_id"),
+        showUnreadMessage(timeline, true),
       ),
     count > urgentCount &&
       renderButton("next-unread", getText("unread.next", { number: formatUnreadCount(count) }), () =>
-        showUnreadMessage(timeline, "first_message_id"),
+        showUnreadMessage(timeline, false),
       ),
     count > 1 && renderButton("mark-read", getText("unread.mark_all"), markAllRead),
     (timeline.end || !isScrolledToEnd()) &&
@@ -74,9 +78,9 @@ function renderNavigation(room, timeline) {
  * The urgent messages and the user's own are always in view. The others open on request.
  * @param {Timeline} timeline
  */
-function renderHeldMessages({ roomId, entries }) {
+function renderHeldMessages({ roomId, cache }) {
   const held = [...store.heldMessages.values()].filter(
-    ({ room, message_id: id }) => room === roomId && !entries.has(id),
+    ({ room, message_id: id }) => room === roomId && !cache.entries.has(id),
   );
   if (held.length === 0) return nothing;
   const previews = held.filter((message) => message.priority === "urgent" || isOwnAddress(getSender(message)));
@@ -103,14 +107,15 @@ export function renderTimeline(room, timeline) {
   const entries = timeline.next ? model.listEntries(timeline) : [];
   const divider = html`<li class="divider">${getText("unread.divider")}</li>`;
   const renderEntry = (/** @type {Message | Gap} */ entry) =>
-    html`${model.getEntryId(entry) === timeline.firstUnreadId ? divider : nothing}${model.isMessage(entry) ? renderMessage(entry) : renderGap(entry)}`;
+    html`${model.getEntryId(entry) === timeline.firstUnreadId ? divider : nothing}${isMessage(entry) ? renderMessage(entry) : renderGap(entry)}`;
   const loadLaterMessages = () => model.loadLaterMessages(timeline);
   return html`<div id="scroller" tabindex="0" @scroll=${handleScroll}>
       ${renderStart(timeline, entries.length === 0)}
       <ol id="timeline" role="log" aria-label=${getText("timeline.label")}>
         ${repeat(entries, model.getEntryId, renderEntry)}
       </ol>
-      ${timeline.end ? renderButton("load-later", getText("timeline.later"), loadLaterMessages) : nothing}
+      ${timeline.end ? renderButton("load-later", getText("timeline.later"), loadLaterMessages, getLaterActionName(timeline)) : nothing}
+      ${renderError(getLaterActionName(timeline))}
     </div>
-    ${renderNavigation(room, timeline)} ${renderError(ACTION_NAME)} ${renderHeldMessages(timeline)}`;
+    ${renderNavigation(room, timeline)} ${renderError(getActionName())} ${renderHeldMessages(timeline)}`;
 }

@@ -2,7 +2,7 @@
 
 import { callApi } from "../api.js";
 import { html, live, nothing } from "../libraries.js";
-import { formatAddress, runAction, store } from "../model/store.js";
+import { formatAddress, getSender, runAction, store } from "../model/store.js";
 import { sleep } from "../scheduling.js";
 import { getText } from "../strings.js";
 import { renderError, renderUser } from "./common.js";
@@ -11,6 +11,39 @@ import { Dialog } from "./dialog.js";
 const POLL_INTERVAL_MS = 2000;
 /** The server accepts a search of 64 bytes, and a character has up to 4. */
 const MAX_SEARCH_LENGTH = 16;
+
+const caseInsensitiveCollator = new Intl.Collator("en", { sensitivity: "accent" });
+
+/**
+ * @param {string} server
+ * @param {string} name A part of a user name or of a display name.
+ */
+function getListPath(server, name) {
+  const search = [...name.trim()].slice(0, MAX_SEARCH_LENGTH).join("");
+  return `servers/${encodeURIComponent(server)}/users?${new URLSearchParams({ search })}`;
+}
+
+/**
+ * Returns the address of the user who is named `name`. The field also searches the list, so `name` may be only a part of
+ * a user name, or a display name.
+ * @param {string} name
+ * @param {string} server
+ * @param {boolean} isInvitation The room reports the invitation of an unknown user, but no other change to one.
+ */
+async function resolveUser(name, server, isInvitation) {
+  /** @type {UserList} */
+  const { users, state } = await callApi("GET", getListPath(server, name));
+  // A list can be older than an account, and omits the users for whom a service token acts.
+  const senders = (store.timeline?.cache.listMessages() ?? []).map(getSender);
+  const knownUsers = [...users, ...senders].filter((address) => address.server === server);
+  const match =
+    knownUsers.find(({ user }) => user === name) ??
+    knownUsers.find(({ user }) => caseInsensitiveCollator.compare(user, name) === 0);
+  const address = formatAddress(match ?? { user: name, server });
+  if (match || (isInvitation && users.length === 0)) return address;
+  if (state !== "complete" && confirm(getText("user.confirm_unlisted", { user: address }))) return address;
+  throw new Error(getText("user.unlisted", { user: address }));
+}
 
 class UserPicker {
   dialog = new Dialog("user-dialog");
@@ -29,8 +62,7 @@ class UserPicker {
    */
   async loadList(method) {
     const loadNumber = ++this.loadCount;
-    const search = [...this.name.trim()].slice(0, MAX_SEARCH_LENGTH).join("");
-    const path = `servers/${encodeURIComponent(this.server)}/users?${new URLSearchParams({ search })}`;
+    const path = getListPath(this.server, this.name);
     const isCurrent = () => this.dialog.isOpen && loadNumber === this.loadCount;
     for (let nextMethod = method; isCurrent(); nextMethod = "GET") {
       await runAction(`${this.dialog.actionName} list ${loadNumber}`, async () => {
@@ -75,7 +107,8 @@ class UserPicker {
       <p id="user-list-state" class="muted" role="status">${notes[state]}</p>`;
   }
 
-  renderFields() {
+  /** @param {boolean} isInvitation */
+  renderFields(isInvitation) {
     return html`
       <label>
         ${getText("user.camp")}
@@ -103,22 +136,23 @@ class UserPicker {
       </label>
       ${this.list ? this.renderList(this.list) : nothing}
       ${renderError(`${this.dialog.actionName} list ${this.loadCount}`)}
-      <p class="muted">${getText("user.hint")}</p>
+      ${isInvitation ? html`<p class="muted">${getText("user.hint")}</p>` : nothing}
     `;
   }
 }
 
 /**
  * @param {StringKey} title
+ * @param {boolean} isInvitation
  * @param {(address: string) => Promise<unknown>} action
  */
-export function promptForUser(title, action) {
+export function promptForUser(title, isInvitation, action) {
   const picker = new UserPicker();
   const { dialog } = picker;
   dialog.open(() =>
     dialog.renderForm(
-      { title: getText(title), submitLabel: getText("user.submit"), fields: picker.renderFields() },
-      (fields) => action(formatAddress({ user: fields.user.trim(), server: fields.server })),
+      { title: getText(title), submitLabel: getText("user.submit"), fields: picker.renderFields(isInvitation) },
+      async (fields) => action(await resolveUser(fields.user.trim(), fields.server, isInvitation)),
     ),
   );
   dialog.runAction(async () => (picker.servers = (await callApi("GET", "servers")).servers.sort()));

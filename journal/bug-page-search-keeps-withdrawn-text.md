@@ -1,0 +1,13 @@
+# Open search results kept a withdrawn text
+
+**Found by** a model that tested the room view and the composer in Chromium.
+
+**How it showed.** The result stayed readable until the dialog was closed.
+
+**Cause.** Results were a copy that no event updated.
+
+**Fix.** They are kept in a `MessageCache`, which applies withdrawals and corrections. It loads them again after the stream was closed.
+
+**Cost.** None.
+
+**Test.** `test_open_search_results_follow_withdrawals_and_corrections` in `tests/clients/test_page_corrections.py`.

@@ -1,0 +1,63 @@
+"""Send saves the text in the box exactly once, whatever happened to earlier attempts."""
+
+import pytest
+from page_support import BUSY_REPLY, drop_response
+from playwright.async_api import expect
+from support import PHONE, click_button, open_room, send_from_page
+
+
+@pytest.fixture
+async def page(colleagues, open_page):
+    page = await open_page(colleagues[0], **PHONE)
+    await open_room(page, "operations")
+    return page
+
+
+async def send_with_lost_response(page, body):
+    await page.route("**/messages", drop_response, times=1)
+    await page.locator("#draft").fill(body)
+    await click_button(page, "Send")
+    await expect(page.locator("#composer .error")).to_contain_text("did not answer")
+
+
+async def test_text_that_is_typed_again_after_a_lost_response_is_a_new_message(page, colleagues):
+    for body, replacement in [("OK", ""), ("copy", "c")]:
+        await send_with_lost_response(page, body)
+        await page.locator("#draft").fill(replacement)
+        await page.keyboard.type(body.removeprefix(replacement))
+        await click_button(page, "Send")
+        await expect(page.locator("#draft")).to_have_value("")
+    assert colleagues[0].list_bodies("operations") == ["OK", "OK", "copy", "copy"]
+
+
+async def test_edit_that_is_undone_after_a_lost_response_is_a_retry(page, colleagues):
+    await send_with_lost_response(page, "OK")
+    await page.locator("#draft").press("End")
+    for key in ["x", "Backspace"]:
+        await page.keyboard.press(key)
+    await click_button(page, "Send")
+    await expect(page.locator("#draft")).to_have_value("")
+    assert colleagues[0].list_bodies("operations") == ["OK"]
+
+
+async def test_refused_text_is_sent_as_it_was_edited(page, colleagues):
+    await page.route("**/messages", lambda route: route.fulfill(**BUSY_REPLY), times=1)
+    await page.locator("#draft").fill("rice 4 0 oil 2")
+    await click_button(page, "Send")
+    await expect(page.locator("#composer .error")).to_contain_text("Try again in 42 s")
+    await send_from_page(page, "rice 4\n0 oil   2")
+    assert colleagues[0].list_bodies("operations") == ["rice 4\n0 oil   2"]
+
+
+async def test_change_of_priority_after_a_lost_response_sends_no_duplicate_unasked(page, colleagues):
+    def list_priorities():
+        return [message["priority"] for message in colleagues[0].call_api("rooms/operations/messages")["messages"]]
+
+    await send_with_lost_response(page, "need fuel")
+    await page.get_by_label("Urgent", exact=True).check()
+    await click_button(page, "Send")
+    await expect(page.locator("#composer .error")).to_contain_text("already sent")
+    assert list_priorities() == ["normal"]
+    await click_button(page, "Send")
+    await expect(page.locator("#draft")).to_have_value("")
+    assert list_priorities() == ["normal", "urgent"]
