@@ -35,7 +35,7 @@ def wait_before_retry(error: Exception) -> None:
     """Sleep as long as the server asks, or raise `error` if a retry cannot succeed."""
     if not isinstance(error, HTTPError):
         time.sleep(RETRY_INTERVAL_S)
-    elif error.code in (429, 503):
+    elif error.code in (429, 502, 503, 504):
         time.sleep(int(error.headers.get("Retry-After", RETRY_INTERVAL_S)))
     else:
         raise error

@@ -67,13 +67,20 @@ impl Tail {
     fn print_messages(&mut self) -> Result<()> {
         if let Some(room) = &self.command.room {
             self.room_id = Some(self.fetch_json(&["rooms", room], &[])?["room"].clone());
-            let query = [("before", "end"), ("limit", &self.command.line_count.to_string())];
-            let page = self.fetch_json(&["rooms", room, "messages"], &query)?;
-            for entry in ["gaps", "disk_losses", "messages"].iter().filter_map(|field| page[field].as_array()).flatten()
-            {
-                self.print_entry(entry)?;
+            let (mut pages, mut remaining_count) = (Vec::<Value>::new(), usize::from(self.command.line_count));
+            // A page of long messages ends before its limit.
+            while remaining_count > 0 && pages.last().is_none_or(|page| page["has_more"] == true) {
+                let before = pages.last().map_or("end".to_owned(), |page| format_field(page, "previous"));
+                let query = [("before", &*before), ("limit", &remaining_count.to_string())];
+                let page = self.fetch_json(&["rooms", room, "messages"], &query)?;
+                remaining_count = remaining_count.saturating_sub(page["messages"].as_array().map_or(0, Vec::len));
+                pages.push(page);
             }
-            self.cursor = Some(format_field(&page, "next"));
+            for field in ["gaps", "disk_losses", "messages"] {
+                let mut entries = pages.iter().rev().filter_map(|page| page[field].as_array()).flatten();
+                entries.try_for_each(|entry| self.print_entry(entry))?;
+            }
+            self.cursor = Some(format_field(&pages[0], "next"));
         }
         if self.command.no_follow { self.print_previews() } else { self.follow_stream() }
     }
@@ -98,8 +105,15 @@ impl Tail {
             let api = &self.command.api;
             let request = api.authorize_request(self.agent.get(api.build_url(&["events"])));
             let response = request.query_pairs(self.cursor.as_deref().map(|cursor| ("after", cursor))).call();
-            let was_connected = std::mem::replace(&mut is_connected, response.is_ok());
-            if let (Err(error), Some(_)) = (&response, &self.cursor) {
+            // A proxy answers for a server that is restarting.
+            let temporary_error = match &response {
+                Ok(response) => Some(response.status())
+                    .filter(|status| (502..=504).contains(&status.as_u16()))
+                    .map(|status| status.to_string()),
+                Err(error) => Some(error.to_string()),
+            };
+            let was_connected = std::mem::replace(&mut is_connected, temporary_error.is_none());
+            if let (Some(error), Some(_)) = (&temporary_error, &self.cursor) {
                 if was_connected {
                     eprintln!("reconnecting: {error}");
                 }

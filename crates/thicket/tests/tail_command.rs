@@ -1,0 +1,39 @@
+//! `thicket tail` against a scripted server, which answers like a proxy while the real one restarts.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+#[test]
+fn tail_reads_all_requested_lines_and_outlasts_a_bad_gateway() {
+    let build_message = |body: &str| json!({"room": "operations", "message_id": body, "body": body, "shown_at_ms": 1});
+    let build_page =
+        |body| json!({"messages": [build_message(body)], "has_more": true, "previous": "1_1", "next": "2_1"});
+    let responses = [
+        (200, json!({"room": "operations"}).to_string()),
+        (200, build_page("second").to_string()),
+        (200, build_page("first").to_string()),
+        (502, "Bad Gateway".to_owned()),
+        (200, format!("id: 3_1\nevent: message\ndata: {}\n\n", build_message("third"))),
+        (401, "{}".to_owned()),
+    ];
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for ((status, body), mut stream) in responses.into_iter().zip(listener.incoming().map(Result::unwrap)) {
+            BufReader::new(&stream).lines().map(Result::unwrap).find(String::is_empty);
+            write!(
+                stream,
+                "HTTP/1.1 {status} Status\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}",
+                body.len()
+            )
+            .unwrap();
+        }
+    });
+    let arguments = ["tail", "operations", "--json", "--lines", "2", "--token", "token", "--url", &url];
+    let output = Command::new(env!("CARGO_BIN_EXE_thicket")).args(arguments).output().unwrap();
+    let lines = output.stdout.lines().map(|line| line.unwrap().parse::<Value>().unwrap()["body"].take());
+    assert_eq!(Vec::from_iter(lines), ["first", "second", "third"], "{output:?}");
+}
