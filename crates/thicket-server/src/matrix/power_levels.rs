@@ -8,6 +8,7 @@ use thicket_core::directory::{Access, Change, Role};
 
 use super::events::SYSTEM_USER_ID;
 use super::ids::{format_address, resolve_user_id};
+use super::refuse_feature;
 use crate::service::{MemberView, Result, RoomView, Service};
 
 const ADMINISTRATOR_LEVEL: i64 = 100;
@@ -45,9 +46,32 @@ pub struct PowerLevels {
     users_default: i64,
     events: BTreeMap<String, i64>,
     events_default: i64,
+    #[serde(flatten)]
+    other_fields: BTreeMap<String, Value>,
 }
 
 impl PowerLevels {
+    /// Fails if these levels ask for a right, or for its absence, that a room cannot have.
+    fn check_supported(&self, current: &Value, message_level: i64) -> Result<()> {
+        let fields = ["ban", "kick", "redact", "invite", "state_default"].into_iter();
+        let fields = fields.filter_map(|name| Some((name, self.other_fields.get(name)?.clone(), &current[name])));
+        let events = ["m.room.power_levels", "m.reaction", "m.room.redaction"].into_iter();
+        let events = events.filter_map(|name| Some((name, json!(self.events.get(name)?), &current["events"][name])));
+        let is_restricted = message_level > self.users_default;
+        let muted_user = self.users.iter().find(|(_, level)| !is_restricted && **level < message_level);
+        if let Some((name, level, _)) = fields.chain(events).find(|(_, level, current)| level != *current) {
+            Err(refuse_feature(format_args!("the level {level} for {name}")))
+        } else if let Some((user_id, level)) = muted_user {
+            Err(refuse_feature(format_args!("muting one user, as by the level {level} for {user_id},")))
+        } else if message_level > ADMINISTRATOR_LEVEL {
+            Err(refuse_feature(format_args!("the level {message_level} for {MESSAGE_TYPE}")))
+        } else if self.users_default >= ADMINISTRATOR_LEVEL {
+            Err(refuse_feature(format_args!("the level {} for users_default", self.users_default)))
+        } else {
+            Ok(())
+        }
+    }
+
     /// Returns the changes from `room` and `members` to these levels. Any loss of the administrator role comes last, with that
     /// of `own_user_id` at the very end.
     pub fn list_changes(
@@ -58,6 +82,7 @@ impl PowerLevels {
         own_user_id: &str,
     ) -> Result<Vec<Change>> {
         let message_level = self.events.get(MESSAGE_TYPE).copied().unwrap_or(self.events_default);
+        self.check_supported(&format_power_levels(room, members), message_level)?;
         let is_restricted = message_level > self.users_default;
         let mut changes =
             Vec::from_iter((is_restricted != room.restricted).then_some((0, Change::SetRestricted(is_restricted))));
@@ -68,7 +93,7 @@ impl PowerLevels {
             let user = resolve_user_id(service, user_id)?;
             let is_administrator = new >= ADMINISTRATOR_LEVEL;
             let is_poster = new >= poster_level && !is_administrator;
-            if old != new && !is_administrator {
+            if !is_administrator && (old != new || old > 0 && !is_poster) {
                 changes.push((0, Change::SetRole { user: user.clone(), role: Role::Poster, is_granted: is_poster }));
             }
             if is_administrator != (old >= ADMINISTRATOR_LEVEL) {

@@ -71,6 +71,18 @@ async fn create_room(
         return Err(refuse_feature(format_args!("room type {room_type:?}")));
     }
     let is_open = request.preset.map_or(request.visibility == "public", |preset| preset == "public_chat");
+    // A room must not be more open than its creator has asked for.
+    for event in &request.initial_state {
+        let (field, supported_values) = match event["type"].as_str() {
+            Some("m.room.history_visibility") => ("history_visibility", &["shared", "world_readable"][..]),
+            Some("m.room.join_rules") => ("join_rule", if is_open { &["public"][..] } else { &["invite"] }),
+            _ => continue,
+        };
+        let value = &event["content"][field];
+        if !supported_values.iter().any(|supported| value == supported) {
+            return Err(refuse_feature(format_args!("{field} {value} in this room's initial_state")));
+        }
+    }
     let name = [request.name, request.room_alias_name].into_iter().flatten().find(|name| !name.is_empty());
     let access = match request.invite.len() {
         _ if is_open => Access::Open,
