@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use thicket_core::directory::{Membership, Room, RoomTable, fold_room_name};
+use thicket_core::directory::{Membership, Room, RoomTable, UserId, fold_room_name};
 use thicket_core::{RoomId, ServerId};
 
 use crate::roster::Roster;
 
 const DIRECT_PREFIX: &str = "direct-";
+const SEEDED_PREFIX: &str = "seeded-";
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum LookupError {
@@ -28,15 +29,33 @@ pub fn format_room(roster: &Roster, room: RoomId) -> String {
     }
 }
 
+/// Returns the identifier of the seeded room at `index` for those to whom its name is ambiguous.
+fn format_seed_index(index: usize) -> String {
+    format!("{SEEDED_PREFIX}{index}")
+}
+
+/// Parses an identifier that is not a name. The room need not exist.
 fn parse_identifier(roster: &Roster, text: &str) -> Option<RoomId> {
+    if let Some(digits) = text.strip_prefix(SEEDED_PREFIX) {
+        let index = digits.parse::<u32>().ok()? as usize;
+        return roster
+            .rooms
+            .get(index)
+            .and_then(|room| roster.find_room(&room.name))
+            .or(Some(RoomId::from_seed_index(index)));
+    }
     let parse_created = || {
         let (creator, digits) = text.split_once('-')?;
         let number = u64::from_str_radix(digits, 16).ok()?;
         Some(RoomId::from_creator(ServerId(creator.parse().ok()?), number as u32).with_flags((number >> 32) as u8))
     };
     let parse_direct = || u64::from_str_radix(text.strip_prefix(DIRECT_PREFIX)?, 16).ok().map(RoomId);
-    let room = roster.find_room(text).or_else(parse_created).or_else(parse_direct)?;
-    (format_room(roster, room) == text).then_some(room)
+    parse_created().or_else(parse_direct).filter(|&room| format_room(roster, room) == text)
+}
+
+/// Returns whether a room with the name `text` could not be found by it.
+pub fn is_identifier(roster: &Roster, text: &str) -> bool {
+    parse_identifier(roster, text).is_some()
 }
 
 /// Returns the name of `room` for the user `user` of `server`. A direct room has that of its other user, as `USER@SERVER`.
@@ -47,18 +66,43 @@ pub fn get_room_name(roster: &Roster, room: &Room, server: ServerId, user: Optio
     })
 }
 
-/// Finds the room that `text` identifies or names for the user `user` of `server`, among those that satisfy `is_visible`.
-pub fn find_room(
-    table: &RoomTable,
-    roster: &Roster,
-    (server, user): (ServerId, Option<&str>),
-    text: &str,
-    is_visible: impl Fn(&Room) -> bool,
-) -> Result<RoomId, LookupError> {
-    match parse_identifier(roster, text) {
-        Some(id) if table.get_room(id).is_some_and(|room| is_visible(room)) => return Ok(id),
+/// For whom rooms are looked up.
+pub struct Viewer<'a> {
+    pub table: &'a RoomTable,
+    pub roster: &'a Roster,
+    pub server: ServerId,
+    pub user: Option<&'a str>,
+    pub is_visible: &'a dyn Fn(&Room) -> bool,
+    pub has_joined: &'a dyn Fn(&Room) -> bool,
+}
+
+impl Viewer<'_> {
+    /// Returns whether the viewer could mean a created room other than `room` by `name`. A private room counts even after the
+    /// user has left it or while it is closed, since text for it must never be published.
+    fn has_other_room(&self, room: RoomId, name: &str) -> bool {
+        let user = self.user.map(|name| UserId { server: self.server, name: name.into() });
+        let was_member =
+            |other: &Room| other.is_private() && user.iter().any(|user| other.get_membership(user).is_some());
+        let mut others = self.table.list_rooms_by_name(name).into_iter().filter(|other| other.get_id() != room);
+        others.any(|other| !other.is_seeded() && (was_member(other) || (self.has_joined)(other)))
+    }
+
+    /// Returns what replaces the result of [`format_room`] if `room` is seeded and its name is ambiguous.
+    pub fn find_substitute_identifier(&self, room: RoomId) -> Option<String> {
+        let index = room.get_seed_index()?;
+        self.has_other_room(room, &self.roster.rooms.get(index)?.name).then(|| format_seed_index(index))
+    }
+}
+
+/// Finds the visible room that `text` identifies or names.
+pub fn find_room(viewer: &Viewer, text: &str) -> Result<RoomId, LookupError> {
+    let &Viewer { table, roster, server, user, is_visible, .. } = viewer;
+    let is_id_visible = |id| table.get_room(id).is_some_and(|room| is_visible(room));
+    match (roster.find_room(text), parse_identifier(roster, text)) {
+        (Some(id), _) if is_id_visible(id) && !viewer.has_other_room(id, text) => return Ok(id),
+        (None, Some(id)) if is_id_visible(id) => return Ok(id),
         // Anybody can give an open room the identifier of a private one as its name.
-        Some(id) if !id.is_seeded() => return Err(LookupError::Unknown(text.to_owned())),
+        (None, Some(_)) => return Err(LookupError::Unknown(text.to_owned())),
         _ => {}
     }
     let peer = roster.parse_user(text).ok();
@@ -75,12 +119,16 @@ pub fn find_room(
     named_rooms.retain(|room| is_visible(room));
     let has_name =
         |room: &Room| room.get_description().is_some_and(|other| fold_room_name(&other.name) == fold_room_name(text));
+    let hides_other_room = |room: &Room| !room.is_private() && viewer.has_other_room(room.get_id(), text);
     match (&direct_rooms[..], &named_rooms[..]) {
         ([room], []) => Ok(room.get_id()),
-        ([], [room]) if has_name(room) => Ok(room.get_id()),
-        ([], [] | [_]) => Err(LookupError::Unknown(text.to_owned())),
+        ([], []) => Err(LookupError::Unknown(text.to_owned())),
+        ([], [room]) if !has_name(room) => Err(LookupError::Unknown(text.to_owned())),
+        ([], [room]) if !hides_other_room(room) => Ok(room.get_id()),
         _ => {
-            let identifiers = direct_rooms.iter().chain(&named_rooms).map(|room| format_room(roster, room.get_id()));
+            let identify_room =
+                |id: RoomId| id.get_seed_index().map_or_else(|| format_room(roster, id), format_seed_index);
+            let identifiers = direct_rooms.iter().chain(&named_rooms).map(|room| identify_room(room.get_id()));
             Err(LookupError::Ambiguous(text.to_owned(), identifiers.collect()))
         }
     }

@@ -105,6 +105,8 @@ fn user_sends_and_tails_over_tls_until_the_token_is_revoked() {
         request.header("Authorization", format!("Bearer {token}")).send_empty().unwrap();
         assert_eq!(read_line().1, format!("[field ops] -- {expected}"));
     }
+    send_text("need 2\" pipe").unwrap();
+    assert_eq!(run_client(&["search", "2\" pipe"]).unwrap().lines().count(), 1);
     edit_user(&["revoke", "amina"]).unwrap();
     assert!(send_text("refused").unwrap_err().contains("HTTP 401"));
     assert!(!tail.wait().unwrap().success());

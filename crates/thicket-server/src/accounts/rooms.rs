@@ -13,7 +13,7 @@ use thicket_store::client::{accounts, rooms};
 use thicket_store::rusqlite::Connection;
 
 use super::Accounts;
-use crate::room_names::{find_room, format_room, get_room_name};
+use crate::room_names::{Viewer, find_room, format_room, get_room_name};
 use crate::roster::Roster;
 
 pub struct RoomSummary {
@@ -51,10 +51,17 @@ impl<'a> StoredRooms<'a> {
     pub fn check_membership(&self, name: &str, text: &str, is_member: bool) -> Result<&Room> {
         let user = UserId { server: self.server, name: name.into() };
         let is_visible = |room: &Room| self.is_listed(room);
-        let id =
-            find_room(&self.table, self.roster, (self.server, Some(name)), text, is_visible).with_context(|| {
-                format!("cannot find the room on server {:?}", self.roster.get_server_name(self.server))
-            })?;
+        let viewer = Viewer {
+            table: &self.table,
+            roster: self.roster,
+            server: self.server,
+            user: Some(name),
+            is_visible: &is_visible,
+            has_joined: &|_| false,
+        };
+        let id = find_room(&viewer, text).with_context(|| {
+            format!("cannot find the room on server {:?}", self.roster.get_server_name(self.server))
+        })?;
         let room = self.table.get_room(id).expect("find_room returns a room of the table");
         ensure!(!is_member || !room.is_removed(&user), RoomError::Removed(user.name));
         if room.is_private() && is_member && matches!(room.get_membership(&user), None | Some(Membership::Left)) {

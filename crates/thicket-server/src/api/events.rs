@@ -7,12 +7,13 @@ use axum::response::sse::{Event, KeepAlive, Sse};
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use serde_json::json;
+use thicket_core::RoomId;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::{Routes, ServiceState, parse_cursor};
+use super::{Routes, ServiceState, parse_stream_cursor};
 use crate::http::extract::Query;
-use crate::service::{Entry, Item, Notice, Result, Service, Session};
+use crate::service::{Entry, EventStream, Item, Notice, Result, Service, Session, StreamCursor};
 
 type EventResult = Result<Event, axum::Error>;
 
@@ -41,29 +42,28 @@ async fn stream_events(
     Query(StreamParameters { after, notices: has_notices }): Query<StreamParameters>,
 ) -> Result<impl IntoResponse> {
     let cursor = match headers.get("last-event-id").filter(|value| !value.is_empty()) {
-        Some(value) => Some(parse_cursor("Last-Event-ID", &String::from_utf8_lossy(value.as_bytes()))?),
-        None => after.map(|after| parse_cursor("after", &after)).transpose()?,
+        Some(value) => Some(parse_stream_cursor("Last-Event-ID", &String::from_utf8_lossy(value.as_bytes()))?),
+        None => after.map(|after| parse_stream_cursor("after", &after)).transpose()?,
     };
-    let position = service.feed.open_feed(cursor).await?;
+    let events = EventStream::open(service.feed.clone(), session, cursor).await?;
     // Lets a client resume a stream that broke before its first message. Some ignore the ID of an event without data.
-    let start = stream::iter([Ok(Event::default().id(position.cursor.to_string()).event("ready").data("{}"))]);
-    let batches =
-        stream::unfold((service, session, position), move |(service, mut session, mut position)| async move {
-            // After an error the stream ends, and the client learns the reason when it reconnects.
-            let updates = service.feed.wait_for_updates(&mut session, &mut position).await.ok()?;
-            let mut events: Vec<_> = updates.entries.iter().map(|entry| format_entry(entry)).collect();
-            if has_notices {
-                events.extend(updates.has_room_changes.then(|| Ok(Event::default().event("rooms").data("{}"))));
-                events.extend(updates.notices.iter().filter_map(|notice| format_notice(&service, notice)));
-            }
-            Some((stream::iter(events), (service, session, position)))
-        });
+    let start = stream::iter([Ok(Event::default().id(events.get_cursor().to_string()).event("ready").data("{}"))]);
+    let batches = stream::unfold((service, events), move |(service, mut events)| async move {
+        // After an error the stream ends, and the client learns the reason when it reconnects.
+        let (entries, updates) = events.read_batch().await.ok()?;
+        let mut batch: Vec<_> = entries.iter().map(|(cursor, entry)| format_entry(*cursor, entry)).collect();
+        if has_notices {
+            batch.extend(updates.has_room_changes.then(|| Ok(Event::default().event("rooms").data("{}"))));
+            batch.extend(updates.notices.iter().filter_map(|notice| format_notice(&service, &events.session, notice)));
+        }
+        Some((stream::iter(batch), (service, events)))
+    });
     // Without this header, nginx buffers the stream.
     Ok(([("x-accel-buffering", "no")], Sse::new(start.chain(batches.flatten())).keep_alive(KeepAlive::default())))
 }
 
-fn format_entry(entry: &Entry) -> EventResult {
-    let event = Event::default().id(entry.cursor.to_string());
+fn format_entry(cursor: StreamCursor, entry: &Entry) -> EventResult {
+    let event = Event::default().id(cursor.to_string());
     match &entry.item {
         Item::Message(message) => event.event("message").json_data(message),
         Item::Preview(message) => event.event("preview").json_data(message),
@@ -73,18 +73,16 @@ fn format_entry(entry: &Entry) -> EventResult {
     }
 }
 
-fn format_notice(service: &Service, notice: &Notice) -> Option<EventResult> {
+fn format_notice(service: &Service, session: &Session, notice: &Notice) -> Option<EventResult> {
+    let format_room = |room: &RoomId| service.rooms.identify_room(session, *room);
     let (name, data) = match notice {
-        Notice::Typing(room) => (
-            "typing",
-            json!({"room": service.rooms.format_room(*room), "users": service.hints.list_typing_users(*room)}),
-        ),
-        Notice::Presence(presence) => ("presence", json!(presence)),
-        Notice::Held { room, id } => {
-            ("held", json!({"room": service.rooms.format_room(*room), "message_id": id.to_string()}))
+        Notice::Typing(room) => {
+            ("typing", json!({"room": format_room(room), "users": service.hints.list_typing_users(*room)}))
         }
+        Notice::Presence(presence) => ("presence", json!(presence)),
+        Notice::Held { room, id } => ("held", json!({"room": format_room(room), "message_id": id.to_string()})),
         Notice::Forwarded { id, .. } => ("forwarded", json!({"message_id": id.to_string()})),
-        Notice::Read { room, user } => ("read", json!({"room": service.rooms.format_room(*room), "user": user})),
+        Notice::Read { room, user } => ("read", json!({"room": format_room(room), "user": user})),
         Notice::AccountData { .. } => return None,
         Notice::Status { is_catching_up } => ("status", json!({"catching_up": is_catching_up})),
     };

@@ -10,7 +10,7 @@ use thicket_core::RoomId;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
-use super::{ErrorBody, RoomPath, Routes, ServiceState, parse_cursor, parse_history_cursor};
+use super::{ErrorBody, RoomPath, Routes, ServiceState, parse_cursor, parse_history_cursor, select_room_cursor};
 use crate::http::extract::{JsonBody, Path, Query};
 use crate::service::{
     AcknowledgementBatch, Entry, Error, GapView, HistoryRequest, Item, MessageView, PageQuery, ReadMark, Result,
@@ -122,6 +122,7 @@ async fn read_entries(
         return Err(Error::Invalid("limit is 0, but must be at least 1".to_owned()));
     }
     let history = &service.room_history;
+    let [after, before, later] = [after, before, later].map(|text| Some(select_room_cursor(session, room, text?)));
     let (from, backward_limit, forward_limit) = match (after, before.as_deref(), around, later) {
         (None, Some("end"), None, None) => (None, Some(limit), None),
         (None, Some(before), None, None) => (Some(parse_history_cursor("before", before)?), Some(limit), None),
@@ -195,7 +196,9 @@ async fn mark_read(
     Path(path): Path<RoomPath>,
     JsonBody(request): JsonBody<ReadRequest>,
 ) -> Result<StatusCode> {
-    let mark = match (request.message_id, request.message_ids, request.cursor) {
+    let room = service.rooms.resolve_room(&session, &path.room)?;
+    let cursor = request.cursor.map(|text| select_room_cursor(&session, room, text));
+    let mark = match (request.message_id, request.message_ids, cursor) {
         (Some(message_id), None, None) => ReadMark::UpToMessage(message_id),
         (None, Some(message_ids), None) => ReadMark::Messages(message_ids),
         (None, None, Some(cursor)) => ReadMark::UpToCursor(parse_cursor("cursor", &cursor)?),
@@ -205,7 +208,6 @@ async fn mark_read(
             ));
         }
     };
-    let room = service.rooms.resolve_room(&session, &path.room)?;
     service.unread.mark_read(&session, room, mark).await.map(|()| StatusCode::NO_CONTENT)
 }
 

@@ -19,6 +19,7 @@ use axum::routing::{any, get};
 use axum::{Json, Router, middleware};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use thicket_core::RoomId;
 use thicket_store::history::HistoryCursor;
 use thicket_store::timeline::Cursor;
 use utoipa::openapi::path::ParameterIn;
@@ -27,8 +28,9 @@ use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
 use utoipa::{IntoParams, OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 
+use crate::http::connections::assign_connection;
 use crate::http::extract::{Query, add_error_body, find_bearer_token};
-use crate::service::{Error, Result, Service, Session};
+use crate::service::{Error, Result, Service, Session, StreamCursor};
 
 type ServiceState = State<Arc<Service>>;
 type Routes = OpenApiRouter<Arc<Service>>;
@@ -159,10 +161,10 @@ impl FromRequestParts<Arc<Service>> for Session {
 
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self> {
         let Query(ActingUser { user }) = Query::from_request_parts(parts, service).await?;
-        service
-            .authenticator
-            .authenticate_token(find_bearer_token(&parts.headers).ok_or(Error::MissingToken)?, user.as_deref())
-            .await
+        let token = find_bearer_token(&parts.headers).ok_or(Error::MissingToken)?;
+        let session = service.authenticator.authenticate_token(token, user.as_deref()).await?;
+        assign_connection(&parts.extensions, &session);
+        Ok(session)
     }
 }
 
@@ -179,6 +181,21 @@ fn parse_history_cursor(field: &str, text: &str) -> Result<HistoryCursor> {
         Ok(HistoryCursor { arrival: Cursor::default(), key: None })
     } else {
         text.parse().map_err(|error| Error::Invalid(format!("{field}: {error}")))
+    }
+}
+
+/// Like [`parse_cursor`], for an event's ID.
+fn parse_stream_cursor(field: &str, text: &str) -> Result<StreamCursor> {
+    let parse_plain = || Ok(StreamCursor { cursor: parse_cursor(field, text)?, private_cursor: None });
+    text.parse().or_else(|_| parse_plain())
+}
+
+/// Replaces an event's ID that has one cursor for the private rooms and one for the others by that of `room`.
+fn select_room_cursor(session: &Session, room: RoomId, text: String) -> String {
+    match text.parse() {
+        Ok(StreamCursor { private_cursor: Some(cursor), .. }) if session.is_private_room(room) => cursor.to_string(),
+        Ok(StreamCursor { cursor, .. }) => cursor.to_string(),
+        Err(_) => text,
     }
 }
 

@@ -114,11 +114,9 @@ async fn get_room(
     Path(path): Path<RoomPath>,
 ) -> Result<Json<RoomDetails>> {
     let room = service.rooms.describe_joined_room(&session, service.rooms.resolve_room(&session, &path.room)?)?;
-    Ok(Json(RoomDetails {
-        servers: service.rooms.list_room_servers(room.id),
-        members: service.rooms.list_members(&room).await?,
-        room,
-    }))
+    let mut members = service.rooms.list_members(&room).await?;
+    service.known_users.mark_unverified(&room, &mut members).await?;
+    Ok(Json(RoomDetails { servers: service.rooms.list_room_servers(room.id), members, room }))
 }
 
 async fn apply_change(

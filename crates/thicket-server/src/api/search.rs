@@ -3,15 +3,19 @@
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::header;
+use axum::http::{Version, header};
 use axum::response::IntoResponse;
+use futures_util::{Stream, TryStreamExt};
 use serde::{Deserialize, Serialize};
+use tokio::fs::File;
+use tokio::io::{AsyncSeekExt, AsyncWriteExt};
+use tokio_util::io::ReaderStream;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::{Routes, ServiceState, parse_cursor};
 use crate::http::extract::Query;
-use crate::service::{self, Error, MessageView, Result, SearchRequest, Selection, Service, Session};
+use crate::service::{self, Error, MessageView, MissingHistory, Result, SearchRequest, Selection, Service, Session};
 use crate::spreadsheet::Delimiter;
 
 const DEFAULT_LIMIT: usize = 50;
@@ -52,12 +56,14 @@ struct SearchParameters {
 
 #[derive(Serialize, ToSchema)]
 struct SearchResults {
-    /// The last arrival first.
+    /// The last arrival first. A preview has no `shown_at_ms`.
     messages: Vec<MessageView>,
     /// Null if no older message matches. Otherwise the search continues with `before`, even after an empty page.
     next: Option<String>,
     /// The messages that were skipped because the server has not decoded them yet, as after an upgrade.
     unsearched_count: u64,
+    #[serde(flatten)]
+    missing_history: MissingHistory,
 }
 
 /// Search the user's rooms
@@ -79,10 +85,16 @@ async fn search_messages(
         limit,
         predicate: Box::new(|_| true),
     };
+    let rooms = service.status.list_missing_history(&session, &request.selection).await?;
+    let missing_history = MissingHistory {
+        has_earlier: rooms.values().any(|room| room.has_earlier),
+        catching_up: rooms.values().any(|room| room.catching_up),
+        urgent_only: rooms.values().any(|room| room.urgent_only),
+    };
     let page = service.search.search_messages(&session, request).await?;
     let messages = service.authenticator.filter_readable_messages(&session, page.messages).await?;
     let next = page.next.map(|cursor| cursor.to_string());
-    Ok(Json(SearchResults { messages, next, unsearched_count: page.unsearched_count }))
+    Ok(Json(SearchResults { messages, next, unsearched_count: page.unsearched_count, missing_history }))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -98,14 +110,35 @@ struct ExportParameters {
 async fn export_messages(
     State(service): ServiceState,
     session: Session,
+    version: Version,
     Query(selection): Query<SelectionParameters>,
     Query(parameters): Query<ExportParameters>,
 ) -> Result<impl IntoResponse> {
     let selection = selection.resolve(&service, &session)?;
-    let chunks = service::export_messages(service, session, &selection, parameters.delimiter.unwrap_or_default())?;
+    let chunks =
+        service::export_messages(service, session, &selection, parameters.delimiter.unwrap_or_default()).await?;
     let headers = [
         (header::CONTENT_TYPE, "text/csv; charset=utf-8"),
         (header::CONTENT_DISPOSITION, "attachment; filename=messages.csv"),
     ];
-    Ok((headers, Body::from_stream(chunks)))
+    if version > Version::HTTP_10 {
+        return Ok((headers, Body::from_stream(chunks)).into_response());
+    }
+    // Without a length, the end of the connection would look like that of the file. Some proxies use this version.
+    let (file, byte_count) = spool_chunks(chunks).await?;
+    Ok((headers, [(header::CONTENT_LENGTH, byte_count)], Body::from_stream(ReaderStream::new(file))).into_response())
+}
+
+/// Returns a file without a name that has `chunks`, and its length.
+async fn spool_chunks(chunks: impl Stream<Item = Result<String>>) -> Result<(File, u64)> {
+    let describe_error = |error: std::io::Error| Error::Unavailable(format!("cannot write a temporary file: {error}"));
+    let (mut file, mut chunks) =
+        (File::from_std(tempfile::tempfile().map_err(describe_error)?), std::pin::pin!(chunks));
+    while let Some(chunk) = chunks.try_next().await? {
+        file.write_all(chunk.as_bytes()).await.map_err(describe_error)?;
+    }
+    file.flush().await.map_err(describe_error)?;
+    let byte_count = file.stream_position().await.map_err(describe_error)?;
+    file.rewind().await.map_err(describe_error)?;
+    Ok((file, byte_count))
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde_json::{Map, Value, json};
@@ -10,9 +11,11 @@ use thicket_core::{Presence, Priority, RoomId};
 use thicket_store::client::messages::SentMessage;
 
 use super::ids::{format_address, format_room_id, format_user_id};
-use super::relations::{add_relations, format_reactions, format_redactions};
+use super::relations::{add_relations, format_reaction_redactions, format_reactions, format_redactions};
 use super::responses::{Content, Event};
-use crate::service::{Entry, Item, MemberView, MessageView, RoomView, Session, UserAddress};
+use crate::service::{
+    Entry, Item, MemberView, MessageView, RoomView, Service, Session, UserAddress, refine_timestamp_ms,
+};
 
 /// The sender of derived events.
 pub const SYSTEM_USER_ID: &str = "@thicket:thicket";
@@ -32,15 +35,19 @@ pub fn get_key_scope(session: &Session, room: RoomId) -> String {
     format!("{:x}/{}", room.0, session.device.as_deref().unwrap_or_default())
 }
 
-/// The client has received the timeline up to `known_position`, and so the previews in that part.
-pub fn format_entry(session: &Session, room: RoomId, entry: &Entry, known_position: u64) -> Vec<Event> {
+/// The client has had every preview within `known_positions`.
+pub fn format_entry(session: &Session, room: RoomId, entry: &Entry, known_positions: Range<u64>) -> Vec<Event> {
+    let mut outdated_acknowledgements = &[][..];
+    if let Item::Message(message) | Item::Preview(message) = &entry.item {
+        outdated_acknowledgements = &message.outdated_acknowledgements;
+    }
     let event = match &entry.item {
-        Item::Withdrawal(withdrawal) => return format_redactions(session, withdrawal),
+        Item::Withdrawal(withdrawal) => return format_redactions(session, withdrawal).collect(),
         Item::Acknowledgements(batch) => return format_reactions(session, batch),
         Item::Message(message) => format_message(
             session,
             message,
-            message.preview_position.is_some_and(|position| position <= known_position),
+            message.preview_position.is_some_and(|position| known_positions.contains(&position)),
         ),
         Item::Preview(message) => format_preview(message),
         Item::Gap(gap) => {
@@ -62,11 +69,12 @@ pub fn format_entry(session: &Session, room: RoomId, entry: &Entry, known_positi
             }
         }
     };
-    vec![event]
+    let redactions = format_reaction_redactions(&event, outdated_acknowledgements);
+    [event].into_iter().chain(redactions).collect()
 }
 
 /// Returns an event of its own, since a client would leave the message where the preview is if they shared an ID.
-fn format_preview(message: &MessageView) -> Event {
+pub fn format_preview(message: &MessageView) -> Event {
     let is_urgent = message.priority == Priority::Urgent;
     let mut fields = Map::from_iter([(PREVIEW_KEY.to_owned(), json!(format!("${}", message.message_id)))]);
     fields.extend(is_urgent.then(|| (PRIORITY_KEY.to_owned(), json!(message.priority))));
@@ -107,11 +115,6 @@ pub fn format_transaction(session: &Session, room: RoomId, sent: Option<&SentMes
     sent.filter(is_own).map(|sent| json!({"transaction_id": sent.idempotency_key}))
 }
 
-/// The send time has a resolution of one minute, which the arrival time refines.
-pub fn refine_timestamp_ms(sent_at_ms: u64, shown_at_ms: Option<u64>) -> u64 {
-    shown_at_ms.unwrap_or(0).clamp(sent_at_ms, sent_at_ms + 59_999)
-}
-
 /// Returns the event of `message` without its relations.
 pub fn format_text(message: &MessageView, is_previewed: bool) -> Event {
     Event {
@@ -119,8 +122,8 @@ pub fn format_text(message: &MessageView, is_previewed: bool) -> Event {
         event_id: format!("${}", message.message_id),
         room_id: format_room_id(message.room_id),
         sender: format_user_id(&message.user, &message.origin),
-        // Clients take the edit with the latest time, and edits that arrive together would tie.
-        timestamp_ms: refine_timestamp_ms(message.sent_at_ms, message.shown_at_ms) + message.revision,
+        // Clients take the edit with the latest time.
+        timestamp_ms: message.edit_time_ms.unwrap_or(refine_timestamp_ms(message.sent_at_ms, message.shown_at_ms)),
         content: Content::Message {
             msgtype: if message.undecodable { "m.notice" } else { "m.text" },
             body: message.body.clone(),
@@ -142,6 +145,7 @@ fn format_marks(message: &MessageView, is_previewed: bool) -> Map<String, Value>
     fields.extend(is_previewed.then(|| ("thicket.previewed".to_owned(), json!(true))));
     let marks = [
         (is_urgent, "URGENT"),
+        (message.lacks_original, "Correction"),
         (is_previewed, "Previewed above"),
         (message.recovered, "Recovered"),
         (message.history, "Earlier"),
@@ -222,9 +226,15 @@ pub fn list_senders(entries: &[Arc<Entry>]) -> BTreeMap<UserAddress, Option<Stri
     entries.iter().flat_map(list_entry_senders).collect()
 }
 
-/// Returns member events for `users` if `room` is open, and otherwise none, since its member list is exact.
-pub fn format_inferred_members(room: &RoomView, users: BTreeMap<UserAddress, Option<String>>) -> Vec<Event> {
-    let users = users.iter().filter(|_| room.access == Access::Open);
+/// Returns member events for those of `users` who are not removed if `room` is open, and otherwise none, since its member
+/// list is exact.
+pub fn format_inferred_members(
+    service: &Service,
+    room: &RoomView,
+    users: BTreeMap<UserAddress, Option<String>>,
+) -> Vec<Event> {
+    let users =
+        users.iter().filter(|(user, _)| room.access == Access::Open && !service.rooms.is_removed(room.id, user));
     users
         .map(|(user, display_name)| format_member(room.id, user, display_name.as_deref(), Membership::Joined))
         .collect()

@@ -14,12 +14,27 @@ pub fn format_room_id(room: RoomId) -> String {
     format!("!{:x}:{ROOM_DOMAIN}", room.0)
 }
 
+/// Removes `:HOST` or `:HOST:PORT` from the end of `alias`. A room's name may contain colons too.
+fn strip_server_name(alias: &str) -> &str {
+    fn strip_part(text: &str, is_allowed: fn(&u8) -> bool) -> Option<&str> {
+        let (rest, part) = text.rsplit_once(':')?;
+        (!part.is_empty() && part.as_bytes().iter().all(is_allowed)).then_some(rest)
+    }
+    fn strip_host(text: &str) -> Option<&str> {
+        match text.strip_suffix(']') {
+            Some(text) => Some(text.rsplit_once(":[")?.0),
+            None => strip_part(text, |byte| byte.is_ascii_alphanumeric() || b".-_".contains(byte)),
+        }
+    }
+    strip_part(alias, u8::is_ascii_digit).and_then(strip_host).or_else(|| strip_host(alias)).unwrap_or(alias)
+}
+
 /// Accepts a room ID, or an alias `#NAME:SERVER` whose server is ignored.
 pub fn parse_room_id(service: &Service, session: &Session, text: &str) -> Result<RoomId> {
-    let local_part = text.split_once(':').map_or(text, |(local_part, _)| local_part);
-    if let Some(name) = local_part.strip_prefix('#') {
-        return service.rooms.resolve_room(session, name);
+    if let Some(alias) = text.strip_prefix('#') {
+        return service.rooms.resolve_room(session, strip_server_name(alias));
     }
+    let local_part = text.split_once(':').map_or(text, |(local_part, _)| local_part);
     let room = local_part.strip_prefix('!').and_then(|digits| u64::from_str_radix(digits, 16).ok());
     room.map(RoomId).ok_or_else(|| Error::NotFound(format!("room {text:?} is unknown")))
 }

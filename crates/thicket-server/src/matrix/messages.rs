@@ -12,11 +12,10 @@ use super::events::{
     get_message_id, list_senders,
 };
 use super::ids::{check_own_user_id, parse_room_id};
-use super::sync::token::parse_token_cursor;
-use super::timeline::read_messages;
+use super::timeline::{PaginationToken, read_messages};
 use super::{Client, Reply, Routes, ServiceState, build_empty_reply, refuse_feature, relations};
 use crate::http::extract::{JsonBody, Path, Query, WRONG_JSON_REASON};
-use crate::service::{Content, Error, HistoryRequest, ReadMark, Result, SendRequest, Service, Session};
+use crate::service::{Content, CorrectionView, Error, HistoryRequest, ReadMark, Result, SendRequest, Service, Session};
 
 pub(super) const DEFAULT_PAGE_LIMIT: usize = 10;
 pub(super) const MAX_PAGE_LIMIT: usize = 200;
@@ -76,11 +75,38 @@ async fn send_message(
 ) -> Reply {
     let content = match event_type.as_str() {
         "m.room.message" => relations::parse_message(&content, parse_text)?,
-        "m.reaction" => relations::parse_reaction(&content)?,
+        "m.reaction" => {
+            select_acknowledged_text(&service, &session, &room_id, relations::parse_reaction(&content)?).await?
+        }
         "m.room.redaction" => relations::parse_redaction(content["redacts"].as_str().unwrap_or_default())?,
         _ => return Err(refuse_feature(format_args!("event type {event_type:?}"))),
     };
     save_event(&service, &session, &room_id, transaction_id, content).await
+}
+
+/// A client shows an edit in place of its original, and its reaction names the original. It acknowledges the latest
+/// correction that the device is known to have synced.
+async fn select_acknowledged_text(
+    service: &Service,
+    session: &Session,
+    room_id: &str,
+    content: Content,
+) -> Result<Content> {
+    let (room, Some((kind, target))) = (parse_room_id(service, session, room_id)?, content.relation) else {
+        return Ok(content);
+    };
+    let message = match service.history.find_message(session, room, &target.to_string()).await {
+        Ok(message) if message.corrects.is_none() => message,
+        Err(error @ Error::Unavailable(_)) => return Err(error),
+        _ => return Ok(content),
+    };
+    let synced_position = service.devices.get_synced_position(session);
+    let is_synced =
+        |correction: &&CorrectionView| correction.position.is_some_and(|position| position <= synced_position);
+    match message.corrections.iter().rfind(is_synced) {
+        Some(correction) => Content::from_relation(kind, &correction.message_id, content.body, content.priority),
+        None => Ok(content),
+    }
 }
 
 async fn redact_event(
@@ -128,25 +154,22 @@ async fn list_messages(
     Query(parameters): Query<PageParameters>,
 ) -> Reply {
     let room = service.rooms.describe_joined_room(&session, parse_room_id(&service, &session, &room_id)?)?;
-    let parse_token =
-        |token: Option<String>| token.filter(|token| !token.is_empty()).as_deref().map(parse_token_cursor).transpose();
+    let parse_token = |token: Option<String>| {
+        token.filter(|token| !token.is_empty()).as_deref().map(PaginationToken::parse).transpose()
+    };
     let (from, to) = (parse_token(parameters.from)?, parse_token(parameters.to)?);
     let is_backward = parameters.direction == Direction::Backward;
     let limit = parameters.limit.unwrap_or(DEFAULT_PAGE_LIMIT).clamp(1, MAX_PAGE_LIMIT);
-    let page = read_messages(
-        &service,
-        &session,
-        room.id,
-        HistoryRequest { from, to, is_backward, limit, has_acknowledgements: true },
-    )
-    .await?;
+    let (gap_start, [from, to]) = (from.and_then(|from| from.gap_start), [from, to].map(|token| Some(token?.cursor)));
+    let request = HistoryRequest { from, to, is_backward, limit, has_acknowledgements: true };
+    let (page, end) = read_messages(&service, &session, room.id, request, gap_start).await?;
     service.authenticator.confirm_access(&session, room.id).await?;
-    let mut reply = json!({"start": page.start.to_string()});
+    let mut reply = json!({"start": PaginationToken { cursor: from.unwrap_or(page.start), gap_start }.to_string()});
     reply["chunk"] =
-        json!(Vec::from_iter(page.entries.iter().flat_map(|entry| format_entry(&session, room.id, entry, 0))));
-    reply["state"] = json!(format_inferred_members(&room, list_senders(&page.entries)));
+        json!(Vec::from_iter(page.entries.iter().flat_map(|entry| format_entry(&session, room.id, entry, 0..0))));
+    reply["state"] = json!(format_inferred_members(&service, &room, list_senders(&page.entries)));
     if !page.entries.is_empty() {
-        reply["end"] = page.end.to_string().into();
+        reply["end"] = end.to_string().into();
     }
     Ok(Json(reply))
 }

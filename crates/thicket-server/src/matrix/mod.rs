@@ -25,6 +25,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tower_http::cors::{Any, CorsLayer};
 
+use crate::http::connections::assign_connection;
 use crate::http::extract::{NOT_JSON_REASON, Query, WRONG_JSON_REASON, add_error_body, find_bearer_token};
 use crate::service::{Error, Result, Service, Session};
 
@@ -111,6 +112,8 @@ impl FromRequestParts<Arc<Service>> for Client {
         }
         let Query(Parameters { access_token, user }) = Query::from_request_parts(parts, service).await?;
         let token = find_bearer_token(&parts.headers).or(access_token.as_deref()).ok_or(Error::MissingToken)?;
-        service.authenticator.authenticate_token(token, user.as_deref()).await.map(Self)
+        let session = service.authenticator.authenticate_token(token, user.as_deref()).await?;
+        assign_connection(&parts.extensions, &session);
+        Ok(Self(session))
     }
 }

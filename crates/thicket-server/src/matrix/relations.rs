@@ -3,14 +3,19 @@
 use serde_json::{Map, Value, json};
 use thicket_core::{MessageKind, Priority};
 
-use super::events::{PREVIEW_ID_PREFIX, SYSTEM_USER_ID, format_transaction, get_message_id, refine_timestamp_ms};
+use super::events::{PREVIEW_ID_PREFIX, SYSTEM_USER_ID, format_transaction, get_message_id};
 use super::ids::{format_address, format_room_id, format_user_id};
 use super::refuse_feature;
 use super::responses::{Content, Event};
-use crate::service::{self, AcknowledgementBatch, Error, MessageView, Result, Session, WithdrawalView};
+use crate::service::{
+    self, AcknowledgementBatch, AcknowledgementId, Error, MessageView, Result, Session, WithdrawalView,
+    refine_timestamp_ms,
+};
 
 /// The reactions that acknowledge a message. Every acknowledgement is shown as the first.
 const ACKNOWLEDGEMENT_KEYS: [&str; 4] = ["✅", "👍", "✔", "☑"];
+/// Clients show an edit in place of its original, with the original's reactions. So one for an earlier text needs a key of its own.
+const OUTDATED_ACKNOWLEDGEMENT_KEY: &str = "✅ before the correction";
 
 fn get_target(relation: &Value) -> Result<&str> {
     let event_id = &relation["event_id"];
@@ -72,12 +77,12 @@ pub fn parse_redaction(event_id: &str) -> Result<service::Content> {
 pub fn add_relations(session: &Session, message: &MessageView, mut event: Event) -> Event {
     let mut unsigned = event.unsigned.take().unwrap_or_default();
     if message.withdrawn {
-        let redaction =
-            message.withdrawal.as_ref().and_then(|view| format_redactions(session, view).into_iter().next());
+        let redaction = message.withdrawal.as_ref().and_then(|view| format_redactions(session, view).next());
         let format_unknown = || json!({"type": "m.room.redaction", "sender": SYSTEM_USER_ID, "content": {}});
         unsigned["redacted_because"] = redaction.map_or_else(format_unknown, |redaction| json!(redaction));
         event.content = Content::Other(json!({}));
-    } else if let Some(target) = &message.corrects {
+    } else if let Some(target) = message.corrects.as_ref().filter(|_| !message.lacks_original) {
+        // A client would not show an edit of an event that it cannot get.
         event.content = format_edit(&event.content, target);
     } else if let (Some(target), Content::Message { optional_fields, .. }) = (&message.reply_to, &mut event.content) {
         optional_fields.insert("m.relates_to".to_owned(), json!({"m.in_reply_to": {"event_id": format!("${target}")}}));
@@ -106,9 +111,7 @@ pub fn format_corrections(message: &MessageView) -> Vec<Event> {
         let view = MessageView {
             message_id: correction.message_id.clone(),
             body: correction.body.clone(),
-            sent_at_ms: correction.sent_at_ms,
-            shown_at_ms: Some(correction.shown_at_ms),
-            revision: correction.revision,
+            edit_time_ms: Some(correction.edit_time_ms),
             corrections: Vec::new(),
             ..message.clone()
         };
@@ -119,34 +122,56 @@ pub fn format_corrections(message: &MessageView) -> Vec<Event> {
     message.corrections.iter().filter(|_| message.corrects.is_none()).map(format_correction).collect()
 }
 
-/// Returns the redaction of the target, and then one for each other event that has shown its text.
-pub fn format_redactions(session: &Session, view: &WithdrawalView) -> Vec<Event> {
-    let message_ids = [&view.withdraws].into_iter().chain(&view.correction_ids).map(|id| format!("${id}"));
-    let event_ids = message_ids.chain(view.previewed_ids.iter().map(|id| format!("{PREVIEW_ID_PREFIX}{id}")));
-    let format_redaction = |(index, redacts): (usize, String)| Event {
+/// Returns the redaction of the target, and then one for each other event that has shown or acknowledged its text.
+pub fn format_redactions<'a>(session: &'a Session, view: &'a WithdrawalView) -> impl Iterator<Item = Event> + 'a {
+    let message_ids = [&view.withdraws].into_iter().chain(&*view.correction_ids).map(|id| format!("${id}"));
+    let preview_ids = view.previewed_ids.iter().map(|id| format!("{PREVIEW_ID_PREFIX}{id}"));
+    let event_ids = message_ids.chain(preview_ids).chain(view.outdated_acknowledgements.iter().map(format_reaction_id));
+    // In a limited timeline, a client takes an ID that it knows as proof that it has all earlier events.
+    let first_id = format!("{}{}", if view.is_held { PREVIEW_ID_PREFIX } else { "$" }, view.message_id);
+    let sent_message = view.sent_message.as_ref().filter(|_| !view.is_held);
+    let format_redaction = move |(index, redacts): (usize, String)| Event {
         event_type: "m.room.redaction",
         // A later withdrawal event may list more corrections, so an index would not identify the redaction.
-        event_id: if index == 0 {
-            format!("${}", view.message_id)
-        } else {
-            format!("${}.{}", view.message_id, &redacts[1..])
-        },
+        event_id: if index == 0 { first_id.clone() } else { format!("{first_id}.{}", &redacts[1..]) },
         room_id: format_room_id(view.room_id),
         sender: format_user_id(&view.user, &view.origin),
         timestamp_ms: refine_timestamp_ms(view.sent_at_ms, Some(view.shown_at_ms)),
         content: Content::Other(json!({"redacts": redacts})),
         redacts: Some(redacts),
         state_key: None,
-        unsigned: format_transaction(session, view.room_id, view.sent_message.as_ref().filter(|_| index == 0)),
+        unsigned: format_transaction(session, view.room_id, sent_message.filter(|_| index == 0)),
     };
-    event_ids.enumerate().map(format_redaction).collect()
+    event_ids.enumerate().map(format_redaction)
+}
+
+fn format_reaction_id(&(carrier, index): &AcknowledgementId) -> String {
+    if index == 0 { format!("${carrier}") } else { format!("${carrier}.{index}") }
+}
+
+/// Returns the redactions of the reactions to the text that `edit` replaces.
+pub fn format_reaction_redactions(edit: &Event, acknowledgements: &[AcknowledgementId]) -> Vec<Event> {
+    let format_redaction = |redacts: String| Event {
+        event_type: "m.room.redaction",
+        event_id: format!("{}.{}", edit.event_id, &redacts[1..]),
+        room_id: edit.room_id.clone(),
+        sender: SYSTEM_USER_ID.to_owned(),
+        timestamp_ms: edit.timestamp_ms,
+        content: Content::Other(json!({"redacts": redacts})),
+        redacts: Some(redacts),
+        state_key: None,
+        unsigned: None,
+    };
+    acknowledgements.iter().map(format_reaction_id).map(format_redaction).collect()
 }
 
 pub fn format_reactions(session: &Session, batch: &AcknowledgementBatch) -> Vec<Event> {
-    let relation = json!({"rel_type": "m.annotation", "event_id": format!("${}", batch.acknowledges), "key": ACKNOWLEDGEMENT_KEYS[0]});
+    let target = batch.original_id.map_or_else(|| batch.acknowledges.clone(), |id| id.to_string());
+    let key = if batch.is_outdated { OUTDATED_ACKNOWLEDGEMENT_KEY } else { ACKNOWLEDGEMENT_KEYS[0] };
+    let relation = json!({"rel_type": "m.annotation", "event_id": format!("${target}"), "key": key});
     let format_reaction = |(index, view): (usize, &service::AcknowledgementView)| Event {
         event_type: "m.reaction",
-        event_id: if index == 0 { format!("${}", batch.carrier) } else { format!("${}.{index}", batch.carrier) },
+        event_id: format_reaction_id(&(batch.carrier, index)),
         room_id: format_room_id(batch.room_id),
         sender: format_address(&view.address),
         timestamp_ms: refine_timestamp_ms(view.sent_at_ms, Some(batch.shown_at_ms)),

@@ -6,7 +6,7 @@ use axum::routing::post;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::events::{format_display_name, format_message};
+use super::events::{format_display_name, format_message, format_preview};
 use super::ids::{format_room_id, format_user_id};
 use super::messages::{DEFAULT_PAGE_LIMIT, MAX_PAGE_LIMIT};
 use super::{Client, Reply, Routes, ServiceState};
@@ -77,7 +77,11 @@ async fn search_messages(
     let page = service.search.search_messages(&session, request).await?;
     let messages = service.authenticator.filter_readable_messages(&session, page.messages).await?;
     let format_result = |message: &MessageView| {
-        let event = format_message(&session, message, false);
+        let event = if message.shown_at_ms.is_some() {
+            format_message(&session, message, false)
+        } else {
+            format_preview(message)
+        };
         let sender = UserAddress { user: message.user.clone(), server: message.origin.clone() };
         let profiles =
             json!({&event.sender: {"displayname": format_display_name(&sender, message.display_name.as_deref())}});

@@ -1,22 +1,55 @@
 //! Selects the entries of a room for `/sync` and `/messages`.
 //!
 //! What continues from a sync token is in order of arrival, so that a client misses nothing. The rest is history, in
-//! the room's causal order.
+//! the room's causal order, except that what a limited sync has skipped comes after all that the client had before.
 
+use std::fmt;
 use std::sync::Arc;
 
 use thicket_core::RoomId;
 use thicket_store::history::HistoryCursor;
 use thicket_store::timeline::Cursor;
 
-use crate::service::{Entry, HistoryPage, HistoryRequest, PageQuery, Result, Service, Session, Updates};
+use super::sync::token::parse_token_cursor;
+use crate::service::{Entry, Error, HistoryPage, HistoryRequest, PageQuery, Result, Service, Session, Updates};
 
 pub struct SyncTimeline {
     /// Oldest first.
     pub entries: Vec<Arc<Entry>>,
     /// Whether the client lacks entries before these.
     pub is_limited: bool,
-    pub previous: HistoryCursor,
+    pub previous: PaginationToken,
+}
+
+/// Its text form is that of `cursor`, followed by `-` and `gap_start` if there is one.
+#[derive(Clone, Copy)]
+pub struct PaginationToken {
+    pub cursor: HistoryCursor,
+    /// Reading backward first returns what arrived after this. A client stops at the first event that it knows, and a
+    /// late arrival may sort before that.
+    pub gap_start: Option<Cursor>,
+}
+
+impl PaginationToken {
+    /// Also accepts a sync token.
+    pub fn parse(text: &str) -> Result<Self> {
+        let gap_start = text.split_once('-').filter(|_| !text.contains('.')).map(|(_, start)| start.parse::<Cursor>());
+        let gap_start = gap_start.transpose().map_err(|error| Error::Invalid(error.to_string()))?;
+        Ok(Self { cursor: parse_token_cursor(text)?, gap_start })
+    }
+}
+
+impl From<HistoryCursor> for PaginationToken {
+    fn from(cursor: HistoryCursor) -> Self {
+        Self { cursor, gap_start: None }
+    }
+}
+
+impl fmt::Display for PaginationToken {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.cursor)?;
+        self.gap_start.map_or(Ok(()), |start| write!(formatter, "-{start}"))
+    }
 }
 
 fn convert_cursor(arrival: Cursor) -> HistoryCursor {
@@ -34,7 +67,7 @@ pub async fn read_initial_timeline(
     let request =
         HistoryRequest { has_acknowledgements: true, ..HistoryRequest::new(Some(convert_cursor(end)), true, limit) };
     let page = service.room_history.read_page(session, room, request).await?;
-    Ok(SyncTimeline { entries: page.entries.into_iter().rev().collect(), is_limited: true, previous: page.end })
+    Ok(SyncTimeline { entries: page.entries.into_iter().rev().collect(), is_limited: true, previous: page.end.into() })
 }
 
 /// Returns the last `limit` entries of `room` between the two `cursors`, or all of them if there is no limit. `updates`
@@ -47,6 +80,10 @@ pub async fn read_incremental_timeline(
     (since, end): (Cursor, Cursor),
     limit: Option<usize>,
 ) -> Result<SyncTimeline> {
+    let build_token = |arrival: Cursor| PaginationToken {
+        cursor: convert_cursor(arrival),
+        gap_start: Some(since).filter(|since| since.position < arrival.position),
+    };
     let mut entries = match limit.filter(|_| updates.unreached_end.is_some()) {
         Some(limit) => {
             let page =
@@ -55,7 +92,7 @@ pub async fn read_incremental_timeline(
             entries.retain(|entry| entry.cursor.position > since.position);
             // A page of long messages ends before `limit`.
             if page.end.position > since.position && entries.len() <= limit {
-                return Ok(SyncTimeline { entries, is_limited: true, previous: convert_cursor(page.end) });
+                return Ok(SyncTimeline { entries, is_limited: true, previous: build_token(page.end) });
             }
             entries
         }
@@ -63,15 +100,33 @@ pub async fn read_incremental_timeline(
     };
     let skipped_count = entries.len().saturating_sub(limit.unwrap_or(usize::MAX));
     let previous = entries.drain(..skipped_count).next_back().map_or(since, |entry| entry.cursor);
-    Ok(SyncTimeline { entries, is_limited: skipped_count > 0, previous: convert_cursor(previous) })
+    Ok(SyncTimeline { entries, is_limited: skipped_count > 0, previous: build_token(previous) })
 }
 
+/// Returns a page, and the token after it. `gap_start` is that of the token `request.from`.
 pub async fn read_messages(
     service: &Service,
     session: &Session,
     room: RoomId,
-    request: HistoryRequest,
-) -> Result<HistoryPage> {
+    mut request: HistoryRequest,
+    gap_start: Option<Cursor>,
+) -> Result<(HistoryPage, PaginationToken)> {
+    let ends_in_gap =
+        |start: &Cursor| request.to.is_some_and(|to| to.key.is_none() && to.arrival.position >= start.position);
+    if let Some(start) = gap_start.filter(|start| request.is_backward && !ends_in_gap(start)).map(convert_cursor) {
+        let page = read_page(service, session, room, HistoryRequest { to: Some(start), ..request }).await?;
+        let end = if page.has_more { PaginationToken { cursor: page.end, gap_start } } else { start.into() };
+        if page.has_more || !page.entries.is_empty() {
+            return Ok((page, end));
+        }
+        request.from = Some(start);
+    }
+    let page = read_page(service, session, room, request).await?;
+    let end = page.end.into();
+    Ok((page, end))
+}
+
+async fn read_page(service: &Service, session: &Session, room: RoomId, request: HistoryRequest) -> Result<HistoryPage> {
     let HistoryRequest { from: Some(start @ HistoryCursor { key: None, .. }), to, is_backward: false, limit, .. } =
         request
     else {

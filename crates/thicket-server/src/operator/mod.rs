@@ -32,6 +32,7 @@ use crate::camps::{CampList, list_camps};
 use crate::config::ServerConfig;
 use crate::driver::NodeHandle;
 use crate::files::read_text;
+use crate::http::serve_router;
 use crate::roster::{Roster, RosterHistory, Update, parse_update_file};
 
 /// In the data directory. It holds the bound address, so that the command line finds a port that the system chose.
@@ -72,8 +73,7 @@ pub(crate) async fn start_operator_listener(context: ServerContext) -> Result<im
         .route("/roster/reload", post(reload_roster_file))
         .layer(middleware::map_request_with_state(context.config.operator.allow_remote, check_host))
         .with_state(context.node);
-    let server = axum::serve(listener, router).with_graceful_shutdown(context.shutdown.cancelled_owned());
-    Ok(async move { Ok(server.await?) })
+    Ok(serve_router(listener, router, None, context.shutdown.cancelled_owned()))
 }
 
 /// Keeps a web page on another domain from reading a loopback listener through DNS rebinding.

@@ -4,10 +4,13 @@ use std::sync::{Arc, Mutex};
 
 use thicket_store::ReaderPool;
 use thicket_store::rusqlite::{self, Connection};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use super::{Error, Result, lock_mutex};
 use crate::driver::NodeHandle;
+
+/// More reads wait, each only for as long as its request exists.
+const MAX_CONCURRENT_READS: usize = 7;
 
 /// Sends its own result.
 type Lookup = Box<dyn FnOnce(&Connection) + Send>;
@@ -29,12 +32,13 @@ impl LookupQueue {
 pub(super) struct Database {
     node: NodeHandle,
     readers: ReaderPool,
+    read_permits: Arc<Semaphore>,
     lookups: Mutex<LookupQueue>,
 }
 
 impl Database {
     pub fn new(node: NodeHandle, readers: ReaderPool) -> Self {
-        Self { node, readers, lookups: Mutex::default() }
+        Self { node, readers, read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)), lookups: Mutex::default() }
     }
 
     /// Runs `query` on one snapshot of the committed data, on a blocking thread.
@@ -42,8 +46,9 @@ impl Database {
         &self,
         query: impl FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<T> {
+        let permit = self.read_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
         let readers = self.readers.clone();
-        Ok(tokio::task::spawn_blocking(move || readers.read(query)).await??)
+        Ok(tokio::task::spawn_blocking(move || (readers.read(query), permit).0).await??)
     }
 
     /// Like [`Self::read`], for a `query` that borrows `part`.

@@ -1,15 +1,19 @@
 //! The devices on which a user is signed in.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::sync::{Arc, Mutex};
 
+use lru::LruCache;
 use serde::Serialize;
 use thicket_store::client::accounts;
 use utoipa::ToSchema;
 
 use super::{Database, Error, Result, Session, lock_mutex};
-use crate::accounts::normalize_label;
+use crate::accounts::{TokenHash, normalize_label};
 use crate::driver::NodeHandle;
+
+const SYNCED_DEVICE_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
 #[schema(as = Device)]
@@ -30,6 +34,8 @@ pub struct Devices {
     database: Arc<Database>,
     /// The time of the last request by user and device, where it is not yet stored.
     unsaved_uses: Mutex<BTreeMap<(Arc<str>, String), i64>>,
+    /// The timeline position from which each Matrix client last asked to continue.
+    synced_positions: Mutex<LruCache<TokenHash, u64>>,
 }
 
 /// Returns the name to store for `text`, or `None` if that is blank.
@@ -44,7 +50,23 @@ fn describe_unknown_device(device: &str) -> Error {
 
 impl Devices {
     pub(super) fn new(node: NodeHandle, database: Arc<Database>) -> Self {
-        Self { node, database, unsaved_uses: Mutex::default() }
+        Self {
+            node,
+            database,
+            unsaved_uses: Mutex::default(),
+            synced_positions: Mutex::new(LruCache::new(SYNCED_DEVICE_COUNT)),
+        }
+    }
+
+    pub fn set_synced_position(&self, session: &Session, position: u64) {
+        if session.device.is_some() {
+            lock_mutex(&self.synced_positions).put(session.token_hash, position);
+        }
+    }
+
+    /// Returns 0 if the device has not synced since the server's start, and for a service token.
+    pub fn get_synced_position(&self, session: &Session) -> u64 {
+        lock_mutex(&self.synced_positions).get(&session.token_hash).copied().unwrap_or(0)
     }
 
     pub(super) fn record_use(&self, session: &Session) {

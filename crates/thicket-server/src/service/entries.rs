@@ -3,19 +3,23 @@
 use std::ops::Range;
 
 use thicket_core::{Delivery, Message, MessageId, MessageKind, RoomId};
-use thicket_store::client::messages;
 use thicket_store::history::{OrderKey, get_gap_key};
 use thicket_store::rusqlite::{self, Connection};
 use thicket_store::timeline::{self, GAP_ROOM, TimelineItem, TimelineQuery, TimelineRow};
 
 use super::profiles::find_display_name;
-use super::{Entry, GapView, History, Item, MessageView};
+use super::{Entry, GapView, History, Item, MessageView, ViewCache, WithdrawalView};
 
 pub(super) const MS_PER_MINUTE: u64 = 60_000;
 
 /// Converts minutes since the Unix epoch, in which messages state their time, to milliseconds.
 pub(super) fn convert_minute_to_ms(minute: u32) -> u64 {
     u64::from(minute) * MS_PER_MINUTE
+}
+
+/// The send time has a resolution of one minute, which the arrival time refines.
+pub fn refine_timestamp_ms(sent_at_ms: u64, shown_at_ms: Option<u64>) -> u64 {
+    shown_at_ms.unwrap_or(0).clamp(sent_at_ms, sent_at_ms + MS_PER_MINUTE - 1)
 }
 
 /// Returns the rows of all gaps and disk losses within `positions`, oldest first.
@@ -29,12 +33,11 @@ impl History {
     pub(super) fn build_entry(
         &self,
         connection: &Connection,
+        cache: &mut ViewCache,
         row: TimelineRow,
         room: Option<RoomId>,
     ) -> rusqlite::Result<Option<Entry>> {
-        let build_view = |message: &Message| {
-            self.build_message_view(connection, message, messages::find_decoded_body(connection, row.position)?)
-        };
+        let (undecoded_count, is_held) = (cache.undecoded.len(), matches!(row.item, TimelineItem::Preview(_)));
         let build_gap = |id: MessageId, message_count, shown_at_ms| -> rusqlite::Result<Item> {
             let key = room.map(|room| get_gap_key(connection, room, row.position)).transpose()?;
             Ok(Item::Gap(GapView {
@@ -53,13 +56,14 @@ impl History {
             TimelineItem::Message(message, _) | TimelineItem::Preview(message)
                 if message.kind == MessageKind::WITHDRAWAL =>
             {
-                let Some(view) = self.build_withdrawal_view(connection, &message, row.shown_at_ms)? else {
+                let Some(view) = self.build_withdrawal_view(connection, cache, &message, row.shown_at_ms)? else {
                     return Ok(None);
                 };
-                Item::Withdrawal(Box::new(view))
+                Item::Withdrawal(Box::new(WithdrawalView { is_held, ..view }))
             }
             TimelineItem::Message(message, _) if message.kind.is_acknowledgement() => {
-                let Some(batch) = self.build_acknowledgement_batch(connection, message.id, row.shown_at_ms)? else {
+                let Some(batch) = self.build_acknowledgement_batch(connection, cache, message.id, row.shown_at_ms)?
+                else {
                     return Ok(None);
                 };
                 Item::Acknowledgements(Box::new(batch))
@@ -71,28 +75,29 @@ impl History {
                 history: delivery == Delivery::History,
                 order: Some(OrderKey { rank: row.rank, position: row.position }.to_string()),
                 previewed: row.preview_position.is_some(),
-                position: Some(row.position),
                 preview_position: row.preview_position,
-                ..build_view(&message)?
+                ..self.build_message_view(connection, cache, &message, Some(row.position))?
             })),
             TimelineItem::Preview(message) => {
-                Item::Preview(Box::new(MessageView { position: Some(row.position), ..build_view(&message)? }))
+                Item::Preview(Box::new(self.build_message_view(connection, cache, &message, Some(row.position))?))
             }
             TimelineItem::Gap(gap) => {
                 build_gap(MessageId { log: gap.log, sequence: gap.start }, gap.end - gap.start, row.shown_at_ms)?
             }
         };
-        Ok(Some(Entry { cursor: timeline::get_cursor(connection, row.position)?, item }))
+        let is_undecoded = cache.undecoded.len() > undecoded_count;
+        Ok(Some(Entry { cursor: timeline::get_cursor(connection, row.position)?, item, is_undecoded }))
     }
 
     pub(super) fn build_message_view(
         &self,
         connection: &Connection,
+        cache: &mut ViewCache,
         message: &Message,
-        cached_body: Option<String>,
+        position: Option<u64>,
     ) -> rusqlite::Result<MessageView> {
         let (body, sent_message) =
-            (self.read_body(message, cached_body), self.find_sent_message(connection, message.id)?);
+            (self.read_body(connection, cache, message, position)?, self.find_sent_message(connection, message.id)?);
         let mut view = MessageView {
             message_id: message.id.to_string(),
             room: self.rooms.format_room(message.room),
@@ -115,13 +120,15 @@ impl History {
             withdrawal: None,
             acknowledgements: None,
             unread: None,
-            revision: 0,
-            position: None,
+            edit_time_ms: None,
+            lacks_original: false,
+            outdated_acknowledgements: Vec::new(),
+            position,
             preview_position: None,
             forwarded: sent_message.as_ref().map(|sent| sent.is_forwarded),
             room_id: message.room,
             sent_message,
         };
-        self.add_relations(connection, message, &mut view).map(|()| view)
+        self.add_relations(connection, cache, message, &mut view).map(|()| view)
     }
 }

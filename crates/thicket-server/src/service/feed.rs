@@ -6,14 +6,17 @@ use std::sync::Arc;
 use thicket_core::{MessageId, RoomId};
 use thicket_store::client::accounts::get_access_version;
 use thicket_store::client::messages::SentMessage;
+use thicket_store::client::previews::count_deleted_rows;
+use thicket_store::rusqlite::Connection;
 use thicket_store::timeline::{Cursor, get_last_position};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 
-use super::history::cache_bodies;
+use super::history::{DECODING_TIMEOUT, cache_bodies};
 use super::session::AccessVersion;
 use super::{
     Authenticator, Database, Entry, History, Item, MessageView, PageQuery, PresenceView, RecentMessages, Result,
-    Session,
+    Session, ViewCache,
 };
 use crate::ServerContext;
 
@@ -21,7 +24,7 @@ const ENTRY_CAPACITY: usize = 256;
 const NOTICE_CAPACITY: usize = 1024;
 /// The most messages that one read takes from the database.
 const BATCH_MESSAGE_COUNT: usize = 100;
-/// A send waits for the feed to decode at most this many rows.
+/// A send waits for the feed to publish at most this many rows.
 const MAX_AWAITED_ROW_COUNT: u64 = 8;
 
 /// A change that is not in the timeline. A client that falls far behind misses notices.
@@ -75,6 +78,8 @@ struct FeedState {
     notice_count: u64,
     access_version: AccessVersion,
     is_catching_up: bool,
+    /// As of which [`count_deleted_rows`] the entries are current.
+    deleted_row_count: i64,
 }
 
 impl FeedState {
@@ -89,6 +94,7 @@ impl FeedState {
             notice_count: 0,
             access_version,
             is_catching_up: true,
+            deleted_row_count: 0,
         }
     }
 
@@ -108,7 +114,7 @@ impl FeedState {
             let Some(message) = find_sent_message(entry, &ids) else { continue };
             let sent_message = message.sent_message.clone().map(|sent| SentMessage { is_forwarded: true, ..sent });
             let message = MessageView { forwarded: Some(true), sent_message, ..message.clone() };
-            *entry = Arc::new(Entry { cursor: entry.cursor, item: Item::Message(Box::new(message)) });
+            *entry = Arc::new(Entry { item: Item::Message(Box::new(message)), ..**entry });
         }
     }
 }
@@ -143,6 +149,8 @@ pub struct FeedPosition {
 
 #[derive(Default)]
 pub struct Updates {
+    /// The cursor after which `entries` has all that the session can see.
+    pub start: Cursor,
     pub entries: Vec<Arc<Entry>>,
     pub notices: Vec<Notice>,
     /// Whether any room or membership on this server changed.
@@ -166,6 +174,8 @@ pub struct Feed {
     recent_messages: Arc<RecentMessages>,
     state: watch::Sender<FeedState>,
     publishing_lock: tokio::sync::Mutex<()>,
+    /// Notified when the feed has passed a row without its text.
+    pub(super) undecoded_signal: Notify,
 }
 
 impl Feed {
@@ -185,6 +195,7 @@ impl Feed {
             recent_messages,
             state: watch::Sender::new(FeedState::new(end)),
             publishing_lock: tokio::sync::Mutex::default(),
+            undecoded_signal: Notify::new(),
         }
     }
 
@@ -256,7 +267,8 @@ impl Feed {
         self.publish_rows(u64::MAX).await
     }
 
-    /// Publishes at least the rows up to `last_position`.
+    /// Publishes at least the rows up to `last_position`. A text that takes long to decode is left to the clients of its
+    /// room, so that it delays no others.
     async fn publish_rows(self: &Arc<Self>, last_position: u64) -> Result<()> {
         loop {
             let _guard = self.publishing_lock.lock().await;
@@ -266,17 +278,28 @@ impl Feed {
                 return Ok(());
             }
             // Both are from one snapshot, so no client gets an entry that was saved after it lost access.
-            let snapshot = self.database.read_with(self, move |feed, connection| {
-                let page = feed.history.query_page(connection, &PageQuery::new(Some(end), false, limit))?;
+            let feed = self.clone();
+            let query = Arc::new(move |history: &History, connection: &Connection, cache: &mut ViewCache| {
+                let page = history.query_page(connection, cache, &PageQuery::new(Some(end), false, limit))?;
                 for room in page.iter().flat_map(|page| &page.entries).filter_map(|entry| entry.item.get_room()) {
                     feed.recent_messages.refresh_room(connection, room)?;
                 }
                 let accounts = get_access_version(connection)?;
-                Ok((page, AccessVersion { accounts, directory: feed.context.node.wait_for_room_table() }))
+                let access_version = AccessVersion { accounts, directory: feed.context.node.wait_for_room_table() };
+                Ok((page, access_version, count_deleted_rows(connection)?))
             });
-            let (page, access_version) = snapshot.await?;
-            let page = page?;
-            let outdates_entries = page.entries.iter().any(|entry| changes_earlier_message(entry));
+            let (mut snapshot, mut cache) = self.history.run_query(&query, ViewCache::default()).await?;
+            let deadline = Instant::now() + DECODING_TIMEOUT;
+            while !cache.undecoded.is_empty() && Instant::now() < deadline {
+                self.history.decode_bodies(&mut cache, Some(deadline)).await;
+                (snapshot, cache) = self.history.run_query(&query, cache).await?;
+            }
+            let (page, access_version, deleted_row_count) = (snapshot.0?, snapshot.1, snapshot.2);
+            let has_deletions = deleted_row_count != self.state.borrow().deleted_row_count;
+            if has_deletions {
+                self.recent_messages.clear();
+            }
+            let outdates_entries = has_deletions || page.entries.iter().any(|entry| changes_earlier_message(entry));
             let mut entries = if outdates_entries { self.list_recent_entries(0) } else { Vec::new() };
             entries.extend(page.entries.iter().filter(|_| page.has_more && page.end.position < last_position).cloned());
             if !entries.is_empty() {
@@ -289,11 +312,15 @@ impl Feed {
                     (feed.start, feed.entries) = (feed.end, VecDeque::new());
                 }
                 (feed.end, feed.access_version) = (page.end, access_version);
+                feed.deleted_row_count = deleted_row_count;
                 feed.entries.extend(page.entries);
                 let excess_count = feed.entries.len().saturating_sub(ENTRY_CAPACITY);
                 feed.start = feed.entries.drain(..excess_count).next_back().map_or(feed.start, |entry| entry.cursor);
                 previous != (feed.end, feed.access_version)
             });
+            if !cache.undecoded.is_empty() {
+                self.undecoded_signal.notify_one();
+            }
             if !page.has_more || page.end.position >= last_position {
                 return Ok(());
             }
@@ -315,21 +342,21 @@ impl Feed {
         let previous_version = session.access_version;
         self.authenticator.refresh_session(session, access_version).await?;
         let rooms = session.list_joined_rooms();
-        let (mut entries, cursor) = match recent_entries {
+        let is_visible = |entry: &Entry| rooms.iter().any(|&room| self.history.is_entry_in_room(entry, room));
+        let is_usable =
+            |entries: &Vec<Arc<Entry>>| !entries.iter().any(|entry| entry.is_undecoded && is_visible(entry));
+        let (mut entries, cursor) = match recent_entries.filter(is_usable) {
             Some(entries) => (entries, feed_end),
             None => {
                 let query = PageQuery::new(Some(position.cursor), false, BATCH_MESSAGE_COUNT);
-                let page = self.history.read_page(PageQuery { rooms: Some(rooms.clone()), ..query }).await?;
+                let page = self.history.read_decoded_prefix(PageQuery { rooms: Some(rooms.clone()), ..query }).await?;
                 // Beyond the feed's end there may be messages of a room that `session` does not have yet.
                 let last = std::cmp::max_by_key(feed_end, position.cursor, |cursor| cursor.position);
                 (page.entries, std::cmp::min_by_key(page.end, last, |cursor| cursor.position))
             }
         };
-        entries.retain(|entry| {
-            entry.cursor.position <= cursor.position
-                && self.history.is_entry_for_user(entry, session)
-                && rooms.iter().any(|&room| self.history.is_entry_in_room(entry, room))
-        });
+        entries.retain(|entry| entry.cursor.position <= cursor.position && is_visible(entry));
+        self.history.adapt_entries(session, &mut entries);
         remove_superseded_previews(&mut entries);
 
         let feed = self.state.borrow();
@@ -341,9 +368,38 @@ impl Feed {
         if notices.iter().any(|notice| matches!(notice, Notice::Read { .. })) || entries.iter().any(is_previewed) {
             session.read_ranges = None;
         }
-        *position = FeedPosition { cursor, notice_count: feed.notice_count };
+        let start = std::mem::replace(position, FeedPosition { cursor, notice_count: feed.notice_count }).cursor;
         let unreached_end = (cursor.position < feed_end.position).then_some(feed_end);
-        Ok(Updates { entries, notices, has_room_changes: session.access_version != previous_version, unreached_end })
+        Ok(Updates {
+            start,
+            entries,
+            notices,
+            has_room_changes: session.access_version != previous_version,
+            unreached_end,
+        })
+    }
+
+    /// Returns the first entries between `from` and `to` that `session` can see only in its private rooms, and the cursor
+    /// from which to continue. `to` is at most the feed's end.
+    pub(super) async fn read_private_entries(
+        &self,
+        session: &mut Session,
+        (from, to): (Cursor, Cursor),
+    ) -> Result<(Vec<Arc<Entry>>, Option<Cursor>)> {
+        self.authenticator.refresh_session(session, self.get_access_version()).await?;
+        if session.table.are_private_rooms_closed() {
+            return Ok((Vec::new(), Some(from)));
+        }
+        let (private_rooms, open_rooms): (Vec<_>, Vec<_>) =
+            session.list_joined_rooms().into_iter().partition(|&room| session.is_private_room(room));
+        let query = PageQuery { rooms: Some(private_rooms), ..PageQuery::new(Some(from), false, BATCH_MESSAGE_COUNT) };
+        let mut page = self.history.read_decoded_prefix(query).await?;
+        page.entries.retain(|entry| {
+            entry.cursor.position <= to.position
+                && !open_rooms.iter().any(|&room| self.history.is_entry_in_room(entry, room))
+        });
+        self.history.adapt_entries(session, &mut page.entries);
+        Ok((page.entries, Some(page.end).filter(|end| page.has_more && end.position < to.position)))
     }
 
     /// Like [`Self::read_updates`], but waits until there are any. Fails when the server shuts down.

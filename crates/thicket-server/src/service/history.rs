@@ -1,14 +1,24 @@
 //! Reads the timeline in order of arrival.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use thicket_core::directory::{Membership, UserId};
 use thicket_core::{MessageId, Priority, RoomId};
+use thicket_store::client::previews::{OpenPreview, list_open_previews};
 use thicket_store::client::{accounts, messages};
 use thicket_store::rusqlite::{self, Connection};
 use thicket_store::timeline::{self, Cursor, GAP_ROOM, TimelineQuery, TimelineRow};
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
-use super::{Database, Entry, Error, Item, MessageView, Result, Rooms, Session};
+use super::view_cache::ViewQuery;
+use super::{
+    AcknowledgementBatch, Coder, Database, Entry, Error, Item, MessageView, Result, Rooms, Session, ViewCache,
+    WithdrawalView,
+};
 use crate::ServerContext;
 
 /// A page ends early once its bodies exceed this size, which bounds a request's memory and decoding time.
@@ -16,7 +26,10 @@ pub(super) const MAX_PAGE_BYTES: usize = 256 * 1024;
 /// The most rows that one query reads.
 const ROW_BATCH_COUNT: usize = 128;
 /// How many of a room's last messages are searched for a user's name.
-const AUTHOR_SCAN_COUNT: u32 = 2000;
+pub(super) const AUTHOR_SCAN_COUNT: u32 = 2000;
+const MAX_CONCURRENT_QUERIES: usize = 4;
+/// How long decoded entries may wait for those after them to be decoded too.
+pub(super) const DECODING_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug)]
 pub struct PageQuery {
@@ -33,6 +46,12 @@ impl PageQuery {
     pub fn new(from: Option<Cursor>, is_backward: bool, limit: usize) -> Self {
         Self { rooms: None, from, is_backward, limit }
     }
+
+    fn into_view_query(self) -> impl ViewQuery<Result<Page>> {
+        move |history: &History, connection: &Connection, cache: &mut ViewCache| {
+            history.query_page(connection, cache, &self)
+        }
+    }
 }
 
 /// A cursor lies between two rows: reading forward returns the rows after it, and backward those before it.
@@ -45,10 +64,20 @@ pub struct Page {
     pub has_more: bool,
 }
 
+impl Page {
+    /// Ends a forward page before its first entry that lacks a text.
+    fn truncate_at_undecoded(&mut self) {
+        if let Some(index) = self.entries.iter().position(|entry| entry.is_undecoded) {
+            self.entries.truncate(index);
+            (self.end, self.has_more) = (self.entries.last().map_or(self.start, |entry| entry.cursor), true);
+        }
+    }
+}
+
 /// Stores the decoded text of `entries`.
 pub(super) fn cache_bodies(connection: &Connection, entries: &[Arc<Entry>]) -> rusqlite::Result<()> {
     entries.iter().try_for_each(|entry| match &entry.item {
-        Item::Message(message) if !message.undecodable => {
+        Item::Message(message) | Item::Preview(message) if !message.undecodable && !entry.is_undecoded => {
             messages::insert_decoded_body(connection, entry.cursor.position, &message.body)
         }
         _ => Ok(()),
@@ -62,34 +91,64 @@ pub(super) fn get_end_cursor(connection: &Connection) -> rusqlite::Result<Cursor
 /// Reads stored messages. `entries.rs` and `relations.rs` build their views.
 pub struct History {
     pub(super) context: ServerContext,
-    database: Arc<Database>,
+    pub(super) database: Arc<Database>,
     pub(super) rooms: Arc<Rooms>,
+    pub(super) coder: Arc<Coder>,
+    pub(super) query_permits: Semaphore,
 }
 
 impl History {
-    pub(super) fn new(context: ServerContext, database: Arc<Database>, rooms: Arc<Rooms>) -> Self {
-        Self { context, database, rooms }
+    pub(super) fn new(context: ServerContext, database: Arc<Database>, rooms: Arc<Rooms>, coder: Arc<Coder>) -> Self {
+        Self { context, database, rooms, coder, query_permits: Semaphore::new(MAX_CONCURRENT_QUERIES) }
     }
 
     pub async fn read_room_page(self: &Arc<Self>, session: &Session, room: RoomId, query: PageQuery) -> Result<Page> {
         self.rooms.describe_joined_room(session, room)?;
         let mut page = self.read_page(PageQuery { rooms: Some(vec![room]), ..query }).await?;
-        page.entries.retain(|entry| self.is_entry_for_user(entry, session));
+        self.adapt_entries(session, &mut page.entries);
         Ok(page)
     }
 
     pub(super) async fn read_page(self: &Arc<Self>, query: PageQuery) -> Result<Page> {
-        self.database.read_with(self, move |history, connection| history.query_page(connection, &query)).await?
+        self.read_views(query.into_view_query()).await?
     }
 
-    pub(super) fn query_page(&self, connection: &Connection, query: &PageQuery) -> rusqlite::Result<Result<Page>> {
-        match query.from {
-            Some(cursor) if !timeline::is_cursor_valid(connection, cursor)? => Ok(Err(Error::StaleCursor(cursor))),
-            _ => self.collect_page(connection, query).map(Ok),
+    /// Reads forward like [`Self::read_page`], but waits for a long text only if no entry precedes it.
+    pub(super) async fn read_decoded_prefix(self: &Arc<Self>, query: PageQuery) -> Result<Page> {
+        let (query, mut cache) = (Arc::new(query.into_view_query()), ViewCache::default());
+        loop {
+            let page;
+            (page, cache) = self.run_client_query(&query, cache).await?;
+            let mut page = page?;
+            if page.entries.first().is_none_or(|entry| !entry.is_undecoded) {
+                page.truncate_at_undecoded();
+                return Ok(page);
+            }
+            let later_messages = cache.undecoded.split_off(1);
+            self.decode_bodies(&mut cache, None).await;
+            cache.undecoded = later_messages;
+            self.decode_bodies(&mut cache, Some(Instant::now() + DECODING_TIMEOUT)).await;
         }
     }
 
-    fn collect_page(&self, connection: &Connection, query: &PageQuery) -> rusqlite::Result<Page> {
+    pub(super) fn query_page(
+        &self,
+        connection: &Connection,
+        cache: &mut ViewCache,
+        query: &PageQuery,
+    ) -> rusqlite::Result<Result<Page>> {
+        match query.from {
+            Some(cursor) if !timeline::is_cursor_valid(connection, cursor)? => Ok(Err(Error::StaleCursor(cursor))),
+            _ => self.collect_page(connection, cache, query).map(Ok),
+        }
+    }
+
+    fn collect_page(
+        &self,
+        connection: &Connection,
+        cache: &mut ViewCache,
+        query: &PageQuery,
+    ) -> rusqlite::Result<Page> {
         let (first, last) = (Cursor::default(), get_end_cursor(connection)?);
         let (default_start, end) = if query.is_backward { (last, first) } else { (first, last) };
         let start = query.from.unwrap_or(default_start);
@@ -112,7 +171,9 @@ impl History {
                 let next_position = row.position - u64::from(query.is_backward);
                 *(if query.is_backward { &mut positions.end } else { &mut positions.start }) = next_position + 1;
                 let only_room = query.rooms.as_deref().and_then(|rooms| <[RoomId; 1]>::try_from(rooms).ok());
-                let Some(entry) = self.build_entry(connection, row, only_room.map(|[room]| room))? else { continue };
+                let Some(entry) = self.build_entry(connection, cache, row, only_room.map(|[room]| room))? else {
+                    continue;
+                };
                 message_count += usize::from(matches!(entry.item, Item::Message(_)));
                 byte_count += entry.item.count_page_bytes();
                 if query
@@ -146,9 +207,55 @@ impl History {
     }
 
     /// The preview of a message that is not urgent is only for its sender.
-    pub(super) fn is_entry_for_user(&self, entry: &Entry, session: &Session) -> bool {
-        let Item::Preview(message) = &entry.item else { return true };
+    pub(super) fn is_preview_for_user(&self, message: &MessageView, session: &Session) -> bool {
         message.priority == Priority::Urgent || self.is_own_message(message, session)
+    }
+
+    /// Sets the fields of `message` that depend on its reader, except `unread`.
+    pub(super) fn adapt_message(&self, session: &Session, mut message: MessageView) -> MessageView {
+        if !self.is_preview_for_user(&message, session) {
+            (message.previewed, message.preview_position) = (false, None);
+        }
+        if let Some(identifier) = self.rooms.find_substitute_identifier(session, message.room_id) {
+            message.withdrawal.iter_mut().for_each(|withdrawal| withdrawal.room = identifier.clone());
+            message.room = identifier;
+        }
+        message
+    }
+
+    /// Removes the previews that are not for `session`, and adapts the other entries like [`Self::adapt_message`].
+    pub(super) fn adapt_entries(&self, session: &Session, entries: &mut Vec<Arc<Entry>>) {
+        entries.retain(
+            |entry| !matches!(&entry.item, Item::Preview(message) if !self.is_preview_for_user(message, session)),
+        );
+        let mut identifiers = BTreeMap::new();
+        for entry in entries {
+            let Some(room) = entry.item.get_room() else { continue };
+            let identifier =
+                identifiers.entry(room).or_insert_with(|| self.rooms.find_substitute_identifier(session, room));
+            let item = match (&entry.item, identifier.clone()) {
+                (Item::Message(message), room) if message.previewed || room.is_some() => {
+                    Item::Message(self.adapt_message(session, *message.clone()).into())
+                }
+                (Item::Preview(message), Some(_)) => {
+                    Item::Preview(self.adapt_message(session, *message.clone()).into())
+                }
+                (Item::Withdrawal(view), Some(room)) => {
+                    Item::Withdrawal(WithdrawalView { room, ..*view.clone() }.into())
+                }
+                (Item::Acknowledgements(batch), Some(room)) => {
+                    Item::Acknowledgements(AcknowledgementBatch { room, ..*batch.clone() }.into())
+                }
+                _ => continue,
+            };
+            *entry = Arc::new(Entry { item, ..**entry });
+        }
+    }
+
+    /// Returns the urgent previews within `positions` that their messages had not replaced by the end of that range.
+    pub async fn list_urgent_previews(self: &Arc<Self>, positions: Range<u64>) -> Result<Vec<OpenPreview>> {
+        let previews = self.database.run_lookup(self, |_, connection| list_open_previews(connection, positions));
+        Ok(previews.await?.into_iter().filter(|preview| preview.is_urgent).collect())
     }
 
     /// Returns the shown message `message_id` of `room`.
@@ -160,11 +267,11 @@ impl History {
     ) -> Result<MessageView> {
         self.rooms.describe_joined_room(session, room)?;
         let id = parse_message_id(message_id)?;
-        let entry = self.database.read_with(self, move |history, connection| {
-            find_row(connection, room, id)?.map_or(Ok(None), |row| history.build_entry(connection, row, None))
+        let entry = self.read_views(move |history: &History, connection: &Connection, cache: &mut ViewCache| {
+            find_row(connection, room, id)?.map_or(Ok(None), |row| history.build_entry(connection, cache, row, None))
         });
         match entry.await? {
-            Some(Entry { item: Item::Message(message), .. }) => Ok(*message),
+            Some(Entry { item: Item::Message(message), .. }) => Ok(self.adapt_message(session, *message)),
             _ => Err(describe_absent_message(id)),
         }
     }

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use thicket_store::rusqlite::Connection;
 use thicket_store::search::{get_block, index_block, list_source_rows, list_unindexed_blocks};
 use thicket_store::timeline::{self, TimelineQuery};
 
 use super::history::cache_bodies;
-use super::{Entry, Result, Service};
+use super::{Entry, History, Result, Service, ViewCache};
 
 const PASS_INTERVAL: Duration = Duration::from_secs(60);
-/// Decoding takes milliseconds for each message, and a snapshot should not stay open for long.
+/// The indexer pauses after decoding this many messages.
 const DECODING_BATCH_COUNT: usize = 16;
 
 /// Never returns.
@@ -22,7 +23,8 @@ pub(super) async fn maintain_index(service: &Service) {
             Ok(()) => is_first_pass = false,
             Err(error) => tracing::debug!(%error, "cannot update the search index; retrying"),
         }
-        tokio::time::sleep(service.context.node.get_clock().convert_to_real(PASS_INTERVAL)).await;
+        let interval = service.context.node.get_clock().convert_to_real(PASS_INTERVAL);
+        tokio::time::timeout(interval, service.feed.undecoded_signal.notified()).await.ok();
     }
 }
 
@@ -55,25 +57,30 @@ async fn decode_bodies(service: &Service, block: u64, skips_recent: bool) -> Res
     let rows = service.database.read(move |connection| list_source_rows(connection, block)).await?;
     let (mut entries, mut positions) = (Vec::new(), Vec::new());
     for row in rows.into_iter().filter(|row| row.body.is_none() && row.position <= end.position) {
-        match recent_entries.iter().find(|entry| entry.cursor.position == row.position) {
+        match recent_entries.iter().find(|entry| entry.cursor.position == row.position && !entry.is_undecoded) {
             Some(entry) => entries.extend((!skips_recent).then(|| entry.clone())),
             None => positions.push(row.position),
         }
     }
     for batch in positions.chunks(DECODING_BATCH_COUNT).map(<[u64]>::to_vec) {
         let started_at = Instant::now();
-        let decoded = service.database.read_with(&service.history, move |history, connection| {
-            let mut entries = Vec::new();
-            for position in batch {
-                // Retention may have deleted the row meanwhile.
-                let query =
-                    TimelineQuery { rooms: None, positions: position..position + 1, is_newest_first: false, limit: 1 };
-                for row in timeline::read_rows(connection, &query)? {
-                    entries.extend(history.build_entry(connection, row, None)?.map(Arc::new));
+        let decoded =
+            service.history.read_views(move |history: &History, connection: &Connection, cache: &mut ViewCache| {
+                let mut entries = Vec::new();
+                for &position in &batch {
+                    // Retention may have deleted the row meanwhile.
+                    let query = TimelineQuery {
+                        rooms: None,
+                        positions: position..position + 1,
+                        is_newest_first: false,
+                        limit: 1,
+                    };
+                    for row in timeline::read_rows(connection, &query)? {
+                        entries.extend(history.build_entry(connection, cache, row, None)?.map(Arc::new));
+                    }
                 }
-            }
-            Ok(entries)
-        });
+                Ok(entries)
+            });
         entries.extend(decoded.await?);
         tokio::time::sleep(started_at.elapsed()).await;
     }

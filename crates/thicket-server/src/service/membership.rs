@@ -2,16 +2,19 @@
 
 use std::sync::Arc;
 
-use thicket_core::directory::{Access, AccountChange, Change, Description, Room, RoomError, UserId};
+use thicket_core::directory::{
+    Access, AccountChange, Change, Description, Room, RoomError, UserId, normalize_room_name,
+};
 use thicket_core::{Instant, RoomId, SendError};
 use thicket_store::client::room_requests::{self, RoomAction, RoomRequest};
 use thicket_store::client::rooms;
 
 use super::rooms::is_visible;
 use super::session::AccessVersion;
-use super::{Authenticator, Database, Error, Feed, Result, Rooms, Session};
+use super::{Authenticator, Database, Error, Feed, KnownUsers, Result, Rooms, Session};
 use crate::ServerContext;
 use crate::driver::SqliteNode;
+use crate::room_names::is_identifier;
 
 pub struct RoomChanges {
     context: ServerContext,
@@ -19,6 +22,7 @@ pub struct RoomChanges {
     rooms: Arc<Rooms>,
     authenticator: Arc<Authenticator>,
     feed: Arc<Feed>,
+    known_users: Arc<KnownUsers>,
 }
 
 impl RoomChanges {
@@ -28,8 +32,9 @@ impl RoomChanges {
         rooms: Arc<Rooms>,
         authenticator: Arc<Authenticator>,
         feed: Arc<Feed>,
+        known_users: Arc<KnownUsers>,
     ) -> Self {
-        Self { context, database, rooms, authenticator, feed }
+        Self { context, database, rooms, authenticator, feed, known_users }
     }
 
     /// For a direct room, returns the existing room of the two users if there is one.
@@ -41,6 +46,12 @@ impl RoomChanges {
         is_signed: bool,
     ) -> Result<RoomId> {
         let (user, mut viewer) = (session.get_user()?.clone(), session.clone());
+        if normalize_room_name(&description.name)
+            .is_ok_and(|name| is_identifier(&self.context.node.get_roster(), &name))
+        {
+            let message = format!("name is {:?}, but must not have the form of a room's identifier", description.name);
+            return Err(Error::Invalid(message).with_reason("invalid_name"));
+        }
         let operation = move |node: &mut SqliteNode, now| {
             viewer.table = node.get_room_table().unwrap_or(&viewer.table).clone();
             let rooms_with_name = viewer.table.list_rooms_by_name(&description.name);
@@ -65,10 +76,17 @@ impl RoomChanges {
 
     /// Returns once the change is durable, with `session` updated.
     pub async fn change_room(&self, session: &mut Session, room: RoomId, change: Change) -> Result<()> {
-        match change {
+        let view = match change {
             Change::Join | Change::Leave => self.rooms.describe_room(session, room)?,
             _ => self.rooms.describe_joined_room(session, room)?,
         };
+        if let Change::Remove(user) | Change::SetRole { user, is_granted: true, .. } = &change
+            && view.access == Access::Open
+            && view.administrator
+            && !session.table.get_room(room).is_some_and(|room| room.is_administrator(user))
+        {
+            self.known_users.check_user(room, user).await?;
+        }
         let user = session.get_user()?.clone();
         self.commit_change(session, move |node, now| apply_change(node, now, room, &user, change)).await
     }

@@ -5,17 +5,20 @@
 mod account_data;
 mod acknowledgements;
 mod authentication;
+mod coding;
 mod database;
 mod delivery;
 mod devices;
 mod entries;
 mod error;
+mod event_stream;
 mod export;
 mod feed;
 mod follower;
 mod hints;
 mod history;
 mod indexer;
+mod known_users;
 mod membership;
 mod previews;
 mod profiles;
@@ -31,6 +34,7 @@ mod status;
 mod unread;
 mod user_list_format;
 mod user_lists;
+mod view_cache;
 mod views;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -39,17 +43,21 @@ use std::time::Duration;
 use account_data::AccountData;
 use acknowledgements::Acknowledgements;
 use authentication::Authenticator;
+use coding::Coder;
 use database::Database;
 use delivery::Deliveries;
 use devices::Devices;
 pub(crate) use devices::{DeviceView, parse_device_name};
+pub(crate) use entries::refine_timestamp_ms;
 pub(crate) use error::{Error, Result};
+pub(crate) use event_stream::{EventStream, StreamCursor};
 pub(crate) use export::export_messages;
 use feed::Feed;
 pub(crate) use feed::{FeedPosition, Notice, Updates};
 use hints::Hints;
 use history::History;
 pub(crate) use history::PageQuery;
+use known_users::KnownUsers;
 use membership::RoomChanges;
 use previews::Previews;
 use profiles::Profiles;
@@ -68,6 +76,7 @@ use unread::Unread;
 pub(crate) use unread::{ReadMark, UnreadCount};
 use user_lists::UserLists;
 pub(crate) use user_lists::{ListedUserView, UserListState, UserListView};
+use view_cache::ViewCache;
 pub(crate) use views::*;
 
 use crate::ServerContext;
@@ -95,7 +104,8 @@ pub(crate) struct Service {
     pub deliveries: Deliveries,
     pub acknowledgements: Arc<Acknowledgements>,
     pub account_data: AccountData,
-    pub user_lists: UserLists,
+    pub user_lists: Arc<UserLists>,
+    pub known_users: Arc<KnownUsers>,
 }
 
 impl Service {
@@ -109,7 +119,11 @@ impl Service {
         let devices = Arc::new(Devices::new(context.node.clone(), database.clone()));
         let authenticator =
             Arc::new(Authenticator::new(database.clone(), rooms.clone(), devices.clone(), service_tokens));
-        let history = Arc::new(History::new(context.clone(), database.clone(), rooms.clone()));
+        let coder = Arc::new(Coder::new(context.codec.clone()));
+        let history = Arc::new(History::new(context.clone(), database.clone(), rooms.clone(), coder.clone()));
+        let user_lists = Arc::new(UserLists::new(context.clone(), database.clone()));
+        let known_users =
+            Arc::new(KnownUsers::new(context.clone(), database.clone(), rooms.clone(), user_lists.clone()));
         let recent_messages = Arc::new(RecentMessages::new(context.server_id));
         let feed = Arc::new(Feed::new(
             context.clone(),
@@ -126,6 +140,7 @@ impl Service {
                 rooms.clone(),
                 authenticator.clone(),
                 feed.clone(),
+                known_users.clone(),
             )),
             room_history: Arc::new(RoomHistory::new(
                 context.node.clone(),
@@ -133,8 +148,8 @@ impl Service {
                 rooms.clone(),
                 history.clone(),
             )),
-            search: Search::new(database.clone(), rooms.clone(), history.clone(), feed.clone()),
-            previews: Previews::new(context.clone(), database.clone(), history.clone()),
+            search: Search::new(rooms.clone(), history.clone(), feed.clone()),
+            previews: Previews::new(context.clone(), history.clone()),
             status: ServerStatus::new(context.clone(), rooms.clone(), feed.clone()),
             unread: Arc::new(Unread::new(
                 context.server_id,
@@ -145,7 +160,7 @@ impl Service {
                 recent_messages,
             )),
             hints: Hints::new(context.clone(), rooms.clone(), feed.clone()),
-            sender: Sender::new(context.clone(), database.clone(), rooms.clone(), feed.clone()),
+            sender: Sender::new(context.clone(), database.clone(), rooms.clone(), feed.clone(), coder),
             deliveries: Deliveries::new(context.clone(), database.clone(), rooms.clone(), history.clone()),
             acknowledgements: Arc::new(Acknowledgements::new(
                 context.clone(),
@@ -155,7 +170,8 @@ impl Service {
             )),
             account_data: AccountData::new(database.clone(), feed.clone()),
             profiles: Profiles::new(context.server_id, database.clone()),
-            user_lists: UserLists::new(context.clone(), database.clone()),
+            user_lists,
+            known_users,
             devices,
             context,
             database,

@@ -52,6 +52,10 @@ impl RecentMessages {
         Ok(messages)
     }
 
+    pub fn clear(&self) {
+        lock_mutex(&self.cache).clear();
+    }
+
     /// Reloads `room` if it is cached, so that the clients that its new message wakes need no query.
     pub fn refresh_room(&self, connection: &Connection, room: RoomId) -> rusqlite::Result<()> {
         let is_cached = lock_mutex(&self.cache).contains(&room);

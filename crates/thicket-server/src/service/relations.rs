@@ -1,24 +1,94 @@
 //! Builds the parts of the views that depend on corrections, withdrawals and acknowledgements.
 
+use std::collections::HashMap;
+use std::sync::Arc;
+
 use thicket_core::{Acknowledgement, Message, MessageId, MessageKind, Order, Relation, RoomId};
 use thicket_store::client::messages;
-use thicket_store::relations::{list_carried_acknowledgements, list_relations, summarize_acknowledgements};
+use thicket_store::relations::{
+    find_target, list_acknowledgements, list_carried_acknowledgements, list_relations, summarize_acknowledgements,
+};
 use thicket_store::rusqlite::{self, Connection};
 use thicket_store::timeline::{self, TimelineItem, TimelineRow};
 
-use super::entries::convert_minute_to_ms;
+use super::entries::{convert_minute_to_ms, refine_timestamp_ms};
 use super::history::find_row;
 use super::previews::is_previewed_when_held;
 use super::profiles::find_display_name;
 use super::{
-    AcknowledgementBatch, AcknowledgementSummary, AcknowledgementView, CorrectionView, History, MessageView,
-    WithdrawalView,
+    AcknowledgementBatch, AcknowledgementId, AcknowledgementSummary, AcknowledgementView, CorrectionView, History,
+    MessageView, ViewCache, WithdrawalView,
 };
 
 /// A message lists at most this many of its latest corrections. All of them are in the timeline too.
 const MAX_LISTED_CORRECTIONS: usize = 20;
-/// For a program that does not know the field `withdrawn`.
-pub(super) const WITHDRAWN_BODY: &str = "[withdrawn]";
+
+struct Correction {
+    row: TimelineRow,
+    message: Message,
+    edit_time_ms: u64,
+}
+
+/// The corrections and the first withdrawal of one message.
+struct Revisions {
+    /// Oldest first.
+    corrections: Vec<Correction>,
+    withdrawal: Option<(TimelineRow, Message)>,
+}
+
+impl Revisions {
+    fn read(connection: &Connection, Order { id, room }: Order) -> rusqlite::Result<Self> {
+        let relations = list_relations(connection, id)?;
+        let (mut corrections, mut edit_time_ms) = (Vec::new(), 0);
+        for (revision, (row, message)) in
+            (1..).zip(list_related_rows(connection, &relations, MessageKind::CORRECTION, room)?)
+        {
+            let time_ms = refine_timestamp_ms(convert_minute_to_ms(message.sent_minute), Some(row.shown_at_ms));
+            edit_time_ms = (time_ms + revision).max(edit_time_ms + 1);
+            corrections.push(Correction { row, message, edit_time_ms });
+        }
+        let withdrawal = list_related_rows(connection, &relations, MessageKind::WITHDRAWAL, room)?.into_iter().next();
+        Ok(Self { corrections, withdrawal })
+    }
+}
+
+/// Returns the ID of the last of `corrections` that is not withdrawn, or else `original`.
+fn find_current_text(original: MessageId, corrections: &[Correction]) -> MessageId {
+    let last = corrections.iter().rfind(|correction| correction.message.kind.has_text());
+    last.map_or(original, |correction| correction.message.id)
+}
+
+/// What one snapshot has about each message. The view of every correction needs that of all others of its original.
+#[derive(Default)]
+pub(super) struct RelationCache {
+    revisions: HashMap<(MessageId, RoomId), Arc<Revisions>>,
+    withdrawals: HashMap<MessageId, WithdrawalView>,
+    summaries: HashMap<MessageId, Option<AcknowledgementSummary>>,
+}
+
+impl RelationCache {
+    fn load_revisions(&mut self, connection: &Connection, order: Order) -> rusqlite::Result<Arc<Revisions>> {
+        let key = (order.id, order.room);
+        if let Some(revisions) = self.revisions.get(&key) {
+            return Ok(revisions.clone());
+        }
+        Ok(self.revisions.entry(key).or_insert(Arc::new(Revisions::read(connection, order)?)).clone())
+    }
+}
+
+/// Returns the message that the correction `id` corrects, or `None` for a message that is no correction.
+fn find_original(connection: &Connection, id: MessageId) -> rusqlite::Result<Option<MessageId>> {
+    Ok(find_target(connection, id)?.filter(|target| target.log.origin == id.log.origin))
+}
+
+fn list_acknowledgement_ids(connection: &Connection, order: Order) -> rusqlite::Result<Vec<AcknowledgementId>> {
+    let mut counts = HashMap::<MessageId, usize>::new();
+    let identify = |stored: thicket_core::StoredAcknowledgement| {
+        let count = counts.entry(stored.carrier).or_default();
+        (stored.carrier, std::mem::replace(count, *count + 1))
+    };
+    Ok(list_acknowledgements(connection, order)?.into_iter().map(identify).collect())
+}
 
 /// Returns the timeline rows of the `relations` that are of `kind` and in `room`, in the order of the room's history.
 pub(super) fn list_related_rows(
@@ -44,72 +114,86 @@ pub(super) fn list_related_rows(
 }
 
 impl History {
-    /// Returns the text of `message`, or why there is none.
-    pub(super) fn read_body(&self, message: &Message, cached_body: Option<String>) -> Result<String, String> {
-        match cached_body {
-            _ if message.kind == MessageKind::TOMBSTONE => Ok(WITHDRAWN_BODY.to_owned()),
-            Some(body) => Ok(body),
-            None => self.context.codec.decode_text(message).map_err(|error| error.to_string()),
-        }
-    }
-
     /// Fills in what `message` refers to, and what refers to it.
     pub(super) fn add_relations(
         &self,
         connection: &Connection,
+        cache: &mut ViewCache,
         message: &Message,
         view: &mut MessageView,
     ) -> rusqlite::Result<()> {
         let (id, room) = (message.id, message.room);
-        let target = match message.kind {
-            MessageKind::TOMBSTONE => thicket_store::relations::find_target(connection, id)?,
-            _ => message.get_target(),
-        };
-        if message.kind == MessageKind::REPLY {
-            view.reply_to = target.map(|target| target.to_string());
-        } else {
-            view.corrects = target.filter(|target| target.log.origin == id.log.origin).map(|target| target.to_string());
-        }
         // A reply is an original, so the relations of its target do not concern it.
-        let original = target.filter(|_| view.corrects.is_some());
-        let original_relations = original.map_or(Ok(Vec::new()), |original| list_relations(connection, original))?;
-        let relations = [list_relations(connection, id)?, original_relations].concat();
-        let mut corrections = list_related_rows(connection, &relations, MessageKind::CORRECTION, room)?;
-        if original.is_some() {
-            let index = corrections.iter().position(|(_, correction)| correction.id == id);
-            view.revision = corrections.drain(..index.map_or(corrections.len(), |index| index + 1)).count() as u64;
+        view.reply_to = message.get_target().filter(|_| message.kind == MessageKind::REPLY).map(|id| id.to_string());
+        let original = match message.kind {
+            MessageKind::TOMBSTONE => find_original(connection, id)?,
+            MessageKind::CORRECTION => message.get_target().filter(|target| target.log.origin == id.log.origin),
+            _ => None,
+        };
+        view.corrects = original.map(|original| original.to_string());
+        let revisions = cache.relations.load_revisions(connection, Order { id: original.unwrap_or(id), room })?;
+        let mut later_corrections = &revisions.corrections[..];
+        if let Some(original) = original {
+            let index = later_corrections.iter().position(|correction| correction.message.id == id);
+            let (earlier, rest) = later_corrections.split_at(index.unwrap_or(later_corrections.len()));
+            view.edit_time_ms = rest.first().map(|correction| correction.edit_time_ms);
+            view.lacks_original = find_row(connection, room, original)?.is_none();
+            let replaced = Order { id: find_current_text(original, earlier), room };
+            if !view.withdrawn {
+                view.outdated_acknowledgements = list_acknowledgement_ids(connection, replaced)?;
+            }
+            later_corrections = rest.get(1..).unwrap_or_default();
         }
-        let mut corrections = Vec::from_iter((view.revision + 1..).zip(corrections));
-        corrections.retain(|(_, (_, correction))| correction.kind.has_text() && correction.user == message.user);
-        for (revision, (row, correction)) in &corrections[corrections.len().saturating_sub(MAX_LISTED_CORRECTIONS)..] {
-            let body = self.read_body(correction, messages::find_decoded_body(connection, row.position)?);
+        let is_listed =
+            |correction: &&Correction| correction.message.kind.has_text() && correction.message.user == message.user;
+        for correction in later_corrections.iter().rev().filter(is_listed).take(MAX_LISTED_CORRECTIONS) {
+            let Correction { row, message, edit_time_ms } = correction;
+            let body = self.read_body(connection, cache, message, Some(row.position))?;
             view.corrections.push(CorrectionView {
-                message_id: correction.id.to_string(),
+                message_id: message.id.to_string(),
                 body: body.unwrap_or_else(|reason| reason),
-                sent_at_ms: convert_minute_to_ms(correction.sent_minute),
-                shown_at_ms: row.shown_at_ms,
-                revision: *revision,
+                sent_at_ms: convert_minute_to_ms(message.sent_minute),
+                acknowledgements: self.load_summary(connection, cache, Order { id: message.id, room })?,
+                edit_time_ms: *edit_time_ms,
+                position: matches!(row.item, TimelineItem::Message(..)).then_some(row.position),
             });
         }
+        view.corrections.reverse();
         if view.withdrawn {
-            let rows = list_related_rows(connection, &relations, MessageKind::WITHDRAWAL, room)?;
-            if let Some((row, withdrawal)) = rows.first() {
-                view.withdrawal = self.build_withdrawal_view(connection, withdrawal, row.shown_at_ms)?;
+            let own_revisions = cache.relations.load_revisions(connection, Order { id, room })?;
+            if let Some((row, withdrawal)) = own_revisions.withdrawal.as_ref().or(revisions.withdrawal.as_ref()) {
+                view.withdrawal = self.build_withdrawal_view(connection, cache, withdrawal, row.shown_at_ms)?;
             }
         }
-        let (server_count, local_users) =
-            summarize_acknowledgements(connection, Order { id, room }, self.context.server_id)?;
-        view.acknowledgements = (server_count > 0).then_some(AcknowledgementSummary { server_count, local_users });
+        view.acknowledgements = self.load_summary(connection, cache, Order { id, room })?;
         Ok(())
+    }
+
+    fn load_summary(
+        &self,
+        connection: &Connection,
+        cache: &mut ViewCache,
+        order: Order,
+    ) -> rusqlite::Result<Option<AcknowledgementSummary>> {
+        if let Some(summary) = cache.relations.summaries.get(&order.id) {
+            return Ok(summary.clone());
+        }
+        let (server_count, local_users) = summarize_acknowledgements(connection, order, self.context.server_id)?;
+        let summary = (server_count > 0).then_some(AcknowledgementSummary { server_count, local_users });
+        Ok(cache.relations.summaries.entry(order.id).or_insert(summary).clone())
     }
 
     /// Returns `None` if `message` is malformed.
     pub(super) fn build_withdrawal_view(
         &self,
         connection: &Connection,
+        cache: &mut ViewCache,
         message: &Message,
         shown_at_ms: u64,
     ) -> rusqlite::Result<Option<WithdrawalView>> {
+        if let Some(view) = cache.relations.withdrawals.get(&message.id) {
+            return Ok(Some(view.clone()));
+        }
         let Some(target) = message.get_target() else { return Ok(None) };
         let mut corrections = list_relations(connection, target)?;
         corrections.retain(|relation| (relation.kind, relation.room) == (MessageKind::CORRECTION, message.room));
@@ -125,7 +209,11 @@ impl History {
             };
             previewed_ids.extend(may_have_preview.then(|| id.to_string()));
         }
-        Ok(Some(WithdrawalView {
+        let outdated_acknowledgements = match find_original(connection, target)? {
+            Some(_) => list_acknowledgement_ids(connection, Order { id: target, room: message.room })?,
+            None => Vec::new(),
+        };
+        let view = WithdrawalView {
             message_id: message.id.to_string(),
             room: self.rooms.format_room(message.room),
             origin: self.context.node.get_roster().get_server_name(message.id.log.origin),
@@ -134,27 +222,37 @@ impl History {
             correction_ids: corrections.iter().map(|relation| relation.message.to_string()).collect(),
             sent_at_ms: convert_minute_to_ms(message.sent_minute),
             shown_at_ms,
-            previewed_ids,
+            previewed_ids: previewed_ids.into(),
+            outdated_acknowledgements,
+            is_held: false,
             room_id: message.room,
             sent_message: self.find_sent_message(connection, message.id)?,
-        }))
+        };
+        Ok(Some(cache.relations.withdrawals.entry(message.id).or_insert(view).clone()))
     }
 
     /// Returns the acknowledgements that arrived first in the message `carrier`, or `None` if there are none.
     pub(super) fn build_acknowledgement_batch(
         &self,
         connection: &Connection,
+        cache: &mut ViewCache,
         carrier: MessageId,
         shown_at_ms: u64,
     ) -> rusqlite::Result<Option<AcknowledgementBatch>> {
         let stored = list_carried_acknowledgements(connection, carrier)?;
         let Some(&(order, _)) = stored.first() else { return Ok(None) };
         let users = stored.iter().map(|(_, stored)| self.build_acknowledgement_view(connection, &stored.entry));
+        let original_id = find_original(connection, order.id)?;
+        let original = Order { id: original_id.unwrap_or(order.id), ..order };
+        let revisions = cache.relations.load_revisions(connection, original)?;
+        let has_original = find_row(connection, order.room, original.id)?.is_some();
         Ok(Some(AcknowledgementBatch {
             room: self.rooms.format_room(order.room),
             acknowledges: order.id.to_string(),
             users: users.collect::<rusqlite::Result<_>>()?,
             shown_at_ms,
+            original_id: original_id.filter(|_| has_original),
+            is_outdated: has_original && find_current_text(original.id, &revisions.corrections) != order.id,
             carrier,
             room_id: order.room,
             sent_message: self.find_sent_message(connection, carrier)?,

@@ -9,7 +9,7 @@ use thicket_store::timeline::{self, Cursor, TimelineItem};
 
 use super::entries::read_gap_rows;
 use super::history::{MAX_PAGE_BYTES, describe_absent_message, find_row, get_end_cursor, parse_message_id};
-use super::{Database, Entry, Error, History, Item, Result, Rooms, Session};
+use super::{Database, Entry, Error, History, Item, Result, Rooms, Session, ViewCache};
 use crate::driver::NodeHandle;
 
 const KEY_BATCH_COUNT: usize = 128;
@@ -68,14 +68,17 @@ impl RoomHistory {
         request: HistoryRequest,
     ) -> Result<HistoryPage> {
         self.rooms.describe_joined_room(session, room)?;
-        let page = self.database.read_with(self, move |part, connection| match request.from {
-            Some(from) if !timeline::is_cursor_valid(connection, from.arrival)? => {
-                Ok(Err(Error::StaleCursor(from.arrival)))
+        let part = self.clone();
+        let page = self.history.read_views(move |_: &History, connection: &Connection, cache: &mut ViewCache| {
+            match request.from {
+                Some(from) if !timeline::is_cursor_valid(connection, from.arrival)? => {
+                    Ok(Err(Error::StaleCursor(from.arrival)))
+                }
+                _ => part.collect_page(connection, cache, room, request).map(Ok),
             }
-            _ => part.collect_page(connection, room, request).map(Ok),
         });
         let mut page = page.await??;
-        page.entries.retain(|entry| self.history.is_entry_for_user(entry, session));
+        self.history.adapt_entries(session, &mut page.entries);
         Ok(page)
     }
 
@@ -122,6 +125,7 @@ impl RoomHistory {
     fn collect_page(
         &self,
         connection: &Connection,
+        cache: &mut ViewCache,
         room: RoomId,
         request: HistoryRequest,
     ) -> rusqlite::Result<HistoryPage> {
@@ -137,7 +141,7 @@ impl RoomHistory {
             for &key in keys {
                 let row = timeline::read_row(connection, key.position)?;
                 let is_skipped = matches!(&row.item, TimelineItem::Message(message, _) if message.kind.is_acknowledgement() && !has_acknowledgements);
-                let entry = if is_skipped { None } else { self.history.build_entry(connection, row, None)? };
+                let entry = if is_skipped { None } else { self.history.build_entry(connection, cache, row, None)? };
                 if let Some(Entry { item: Item::Message(_), .. }) = &entry {
                     has_more = message_count == limit || byte_count > MAX_PAGE_BYTES;
                     message_count += 1;
@@ -163,7 +167,7 @@ impl RoomHistory {
             let first_position = entries.iter().map(|(key, _)| key.position).min();
             query.positions.start = query.positions.start.max(first_position.unwrap_or(0));
         }
-        entries.extend(self.list_gaps(connection, &query)?);
+        entries.extend(self.list_gaps(connection, cache, &query)?);
         entries.sort_by(|(first, _), (second, _)| if is_backward { second.cmp(first) } else { first.cmp(second) });
         let end = HistoryCursor { key: Some(end_key).filter(|&key| key != OrderKey::MAX), ..start };
         Ok(HistoryPage {
@@ -174,12 +178,17 @@ impl RoomHistory {
         })
     }
 
-    fn list_gaps(&self, connection: &Connection, query: &HistoryQuery) -> rusqlite::Result<Vec<(OrderKey, Entry)>> {
+    fn list_gaps(
+        &self,
+        connection: &Connection,
+        cache: &mut ViewCache,
+        query: &HistoryQuery,
+    ) -> rusqlite::Result<Vec<(OrderKey, Entry)>> {
         let mut gaps = Vec::new();
         for row in read_gap_rows(connection, query.positions.clone())? {
             let key = history::get_gap_key(connection, query.room, row.position)?;
             if query.keys.contains(&key) {
-                let entry = self.history.build_entry(connection, row, Some(query.room))?;
+                let entry = self.history.build_entry(connection, cache, row, Some(query.room))?;
                 gaps.extend(
                     entry.filter(|entry| self.history.is_entry_in_room(entry, query.room)).map(|entry| (key, entry)),
                 );

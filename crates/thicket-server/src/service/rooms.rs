@@ -11,7 +11,7 @@ use thicket_store::rusqlite::{self, Connection};
 use super::profiles::find_display_name;
 use super::{Database, Error, MemberView, Result, RoomView, Session, UserAddress};
 use crate::ServerContext;
-use crate::room_names::{self, LookupError};
+use crate::room_names::{self, LookupError, Viewer};
 
 /// Reads the directory's table of rooms.
 pub struct Rooms {
@@ -47,23 +47,49 @@ impl Rooms {
         room_names::format_room(&self.context.node.get_roster(), room)
     }
 
+    /// Returns the identifier of `room` for `session`. It differs from [`Self::format_room`] for a seeded room whose name is
+    /// ambiguous to that user.
+    pub fn identify_room(&self, session: &Session, room: RoomId) -> String {
+        self.find_substitute_identifier(session, room).unwrap_or_else(|| self.format_room(room))
+    }
+
+    pub(super) fn find_substitute_identifier(&self, session: &Session, room: RoomId) -> Option<String> {
+        self.call_with_viewer(session, |viewer| viewer.find_substitute_identifier(room))
+    }
+
+    fn call_with_viewer<T>(&self, session: &Session, operation: impl FnOnce(Viewer) -> T) -> T {
+        operation(Viewer {
+            table: &session.table,
+            roster: &self.context.node.get_roster(),
+            server: session.server,
+            user: session.user.as_deref(),
+            is_visible: &|room| is_visible(session, room),
+            has_joined: &|room| session.has_joined(room.get_id()),
+        })
+    }
+
     /// Finds a room that `session` can see by its identifier, or else by its name.
     pub fn resolve_room(&self, session: &Session, text: &str) -> Result<RoomId> {
-        let (roster, viewer) = (self.context.node.get_roster(), (session.server, session.user.as_deref()));
-        room_names::find_room(&session.table, &roster, viewer, text, |room| is_visible(session, room)).map_err(
-            |error| match error {
-                LookupError::Unknown(_) if session.table.are_private_rooms_closed() => RoomError::Closed.into(),
-                LookupError::Unknown(_) => Error::NotFound(error.to_string()),
-                LookupError::Ambiguous(..) => Error::Conflict(error.to_string()),
-            },
-        )
+        self.call_with_viewer(session, |viewer| room_names::find_room(&viewer, text)).map_err(|error| match error {
+            LookupError::Unknown(_) if session.table.are_private_rooms_closed() => RoomError::Closed.into(),
+            LookupError::Unknown(_) => Error::NotFound(error.to_string()),
+            LookupError::Ambiguous(..) => Error::Conflict(error.to_string()),
+        })
     }
 
     /// Returns whether `text` identifies or names `room`, even if `session` cannot see it any more.
     pub fn has_name(&self, session: &Session, room: RoomId, text: &str) -> bool {
-        let (roster, viewer) = (self.context.node.get_roster(), (session.server, session.user.as_deref()));
-        room_names::format_room(&roster, room) == text
-            || room_names::find_room(&session.table, &roster, viewer, text, |other| other.get_id() == room) == Ok(room)
+        let is_visible = &|other: &Room| other.get_id() == room;
+        self.format_room(room) == text
+            || self.call_with_viewer(session, |viewer| room_names::find_room(&Viewer { is_visible, ..viewer }, text))
+                == Ok(room)
+    }
+
+    /// Returns whether an administrator has removed the user with `address` from `room`.
+    pub fn is_removed(&self, room: RoomId, address: &UserAddress) -> bool {
+        let server = self.context.node.get_roster().find_server(&address.server);
+        let user = server.map(|server| UserId { server, name: address.user.as_str().into() });
+        self.find_room(room).zip(user).is_some_and(|(room, user)| room.is_removed(&user))
     }
 
     pub fn resolve_server(&self, server: &str) -> Result<ServerId> {
@@ -127,7 +153,7 @@ impl Rooms {
             (self.context.node.get_roster(), room.get_description()?, session.get_user_id());
         let peer = room.find_peer(session.server, session.user.as_deref());
         Some(RoomView {
-            room: room_names::format_room(&roster, id),
+            room: self.identify_room(session, id),
             name: room_names::get_room_name(&roster, room, session.server, session.user.as_deref())?,
             access: description.access,
             urgent: description.is_urgent,
@@ -194,6 +220,7 @@ impl Rooms {
                 administrator: member.is_administrator,
                 poster: member.is_poster,
                 inviter: member.inviter.map(|user| self.get_address(user.server, &user.name)),
+                unverified: false,
                 revision: member.revision.wrapping_add(local_revision.unwrap_or(0)),
             });
         }

@@ -10,7 +10,7 @@ use thicket_store::timeline::{self, Cursor};
 use tokio::sync::Semaphore;
 
 use super::history::MAX_PAGE_BYTES;
-use super::{Database, Entry, Error, Feed, History, Item, MessageView, Result, Rooms, Selection, Session};
+use super::{Entry, Error, Feed, History, Item, MessageView, Result, Rooms, Selection, Session, ViewCache};
 
 const MAX_QUERY_BYTES: usize = 512;
 const MAX_TERM_COUNT: usize = 16;
@@ -26,12 +26,12 @@ pub struct SearchRequest {
     pub from: Option<Cursor>,
     pub limit: usize,
     /// A further condition on the results.
-    pub predicate: Box<dyn Fn(&MessageView) -> bool + Send>,
+    pub predicate: Box<dyn Fn(&MessageView) -> bool + Send + Sync>,
 }
 
 #[derive(Default)]
 pub struct SearchPage {
-    /// The last arrival first.
+    /// The last arrival first. Previews are included.
     pub messages: Vec<MessageView>,
     /// `None` if no older message matches.
     pub next: Option<Cursor>,
@@ -59,16 +59,15 @@ pub fn parse_terms(text: &str) -> Result<Vec<String>> {
 }
 
 pub struct Search {
-    database: Arc<Database>,
     rooms: Arc<Rooms>,
     history: Arc<History>,
     feed: Arc<Feed>,
-    scan_permits: Arc<Semaphore>,
+    scan_permits: Semaphore,
 }
 
 impl Search {
-    pub(super) fn new(database: Arc<Database>, rooms: Arc<Rooms>, history: Arc<History>, feed: Arc<Feed>) -> Self {
-        Self { database, rooms, history, feed, scan_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_SCANS)) }
+    pub(super) fn new(rooms: Arc<Rooms>, history: Arc<History>, feed: Arc<Feed>) -> Self {
+        Self { rooms, history, feed, scan_permits: Semaphore::new(MAX_CONCURRENT_SCANS) }
     }
 
     pub async fn search_messages(&self, session: &Session, request: SearchRequest) -> Result<SearchPage> {
@@ -76,16 +75,24 @@ impl Search {
         let rooms = request.selection.list_rooms(&self.rooms, session)?;
         // Later messages may have arrived after the user lost access, since the search may wait for a permit.
         let (end, recent_entries) = (self.feed.get_end(), self.feed.list_recent_entries(0));
-        let permit = self.scan_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
-        let page = self.database.read_with(&self.history, move |history, connection| {
-            let (_permit, from) = (permit, request.from.unwrap_or(end));
+        let _permit = self.scan_permits.acquire().await.expect("the semaphore is never closed");
+        let (from, session) = (request.from.unwrap_or(end), session.clone());
+        let query = SearchQuery { terms, rooms, sent_minutes, last_position: from.position.min(end.position) };
+        let page = self.history.read_views(move |history: &History, connection: &Connection, cache: &mut ViewCache| {
             if !timeline::is_cursor_valid(connection, from)? {
                 return Ok(Err(Error::StaleCursor(from)));
             }
-            let query = SearchQuery { terms, rooms, sent_minutes, last_position: from.position.min(end.position) };
-            let (deadline, page) = (Instant::now() + SCAN_TIMEOUT, SearchPage::default());
-            let mut collector =
-                Collector { history, connection, request, recent_entries, deadline, page, byte_count: 0 };
+            let mut collector = Collector {
+                history,
+                connection,
+                cache,
+                session: &session,
+                request: &request,
+                recent_entries: &recent_entries,
+                deadline: Instant::now() + SCAN_TIMEOUT,
+                page: SearchPage::default(),
+                byte_count: 0,
+            };
             let next_position = scan_timeline(connection, &query, &mut collector)?;
             let next = next_position.map(|position| timeline::get_cursor(connection, position)).transpose()?;
             Ok(Ok(SearchPage { next, ..collector.page }))
@@ -97,9 +104,11 @@ impl Search {
 struct Collector<'a> {
     history: &'a History,
     connection: &'a Connection,
-    request: SearchRequest,
+    cache: &'a mut ViewCache,
+    session: &'a Session,
+    request: &'a SearchRequest,
     /// In ascending order. The bodies of the last ones are not yet stored.
-    recent_entries: Vec<Arc<Entry>>,
+    recent_entries: &'a [Arc<Entry>],
     deadline: Instant,
     page: SearchPage,
     byte_count: usize,
@@ -108,9 +117,10 @@ struct Collector<'a> {
 impl SearchVisitor for Collector<'_> {
     fn find_undecoded_body(&mut self, position: u64) -> Option<String> {
         let index = self.recent_entries.binary_search_by_key(&position, |entry| entry.cursor.position).ok();
+        let index = index.filter(|&index| !self.recent_entries[index].is_undecoded);
         self.page.unsearched_count += u64::from(index.is_none());
         match &self.recent_entries[index?].item {
-            Item::Message(message) if !message.undecodable => Some(message.body.clone()),
+            Item::Message(message) | Item::Preview(message) if !message.undecodable => Some(message.body.clone()),
             _ => None,
         }
     }
@@ -119,12 +129,17 @@ impl SearchVisitor for Collector<'_> {
         if self.page.messages.len() == self.request.limit || self.byte_count > MAX_PAGE_BYTES {
             return Ok(ControlFlow::Break(()));
         }
-        let entry = self.history.build_entry(self.connection, timeline::read_row(self.connection, position)?, None)?;
-        if let Some(Entry { item: Item::Message(message), .. }) = entry
+        let row = timeline::read_row(self.connection, position)?;
+        let Some(Entry { item, .. }) = self.history.build_entry(self.connection, self.cache, row, None)? else {
+            return Ok(ControlFlow::Continue(()));
+        };
+        let byte_count = item.count_page_bytes();
+        if let Item::Message(message) | Item::Preview(message) = item
+            && (message.shown_at_ms.is_some() || self.history.is_preview_for_user(&message, self.session))
             && (self.request.predicate)(&message)
         {
-            self.byte_count += message.body.len();
-            self.page.messages.push(*message);
+            self.byte_count += byte_count;
+            self.page.messages.push(self.history.adapt_message(self.session, *message));
         }
         Ok(ControlFlow::Continue(()))
     }

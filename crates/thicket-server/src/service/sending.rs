@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures_util::future::OptionFuture;
 use sha2::{Digest, Sha256};
 use thicket_codec::MAX_TEXT_BYTES;
 use thicket_core::{Draft, MessageId, MessageKind, Payload, Priority, RoomId, SendError};
@@ -9,7 +10,7 @@ use thicket_store::client::messages::{self, SentMessage};
 use thicket_store::timeline;
 
 use super::history::parse_message_id;
-use super::{Database, Error, Feed, Result, Rooms, Session};
+use super::{Coder, Database, Error, Feed, Result, Rooms, Session};
 use crate::ServerContext;
 use crate::driver::SqliteNode;
 
@@ -78,11 +79,18 @@ pub struct Sender {
     database: Arc<Database>,
     rooms: Arc<Rooms>,
     feed: Arc<Feed>,
+    coder: Arc<Coder>,
 }
 
 impl Sender {
-    pub(super) fn new(context: ServerContext, database: Arc<Database>, rooms: Arc<Rooms>, feed: Arc<Feed>) -> Self {
-        Self { context, database, rooms, feed }
+    pub(super) fn new(
+        context: ServerContext,
+        database: Arc<Database>,
+        rooms: Arc<Rooms>,
+        feed: Arc<Feed>,
+        coder: Arc<Coder>,
+    ) -> Self {
+        Self { context, database, rooms, feed, coder }
     }
 
     /// Returns the message that the user sent with the idempotency key `key`, and its room if that is still known.
@@ -108,6 +116,7 @@ impl Sender {
         request.validate()?;
         let request_hash = request.compute_hash();
         let (key_scope, key) = (request.key_scope.clone(), request.idempotency_key.clone());
+        let body = request.content.body.clone();
         let sent = match self.save_message(session, request, request_hash).await {
             Ok(sent) => sent,
             Err(error) => self.find_sent_message(session, &key_scope, key.as_deref()).await?.ok_or(error)?.0,
@@ -121,6 +130,10 @@ impl Sender {
                 }
                 _ => Error::Conflict(format!("idempotency key {key:?} was used for a different message, {id}")),
             });
+        }
+        if sent.request_hash == request_hash {
+            // A held message has no row yet for which its text could be stored.
+            self.coder.insert_body(sent.id, body);
         }
         // The message is saved whether or not this succeeds.
         self.feed.publish_unless_backlogged().await.ok();
@@ -140,13 +153,15 @@ impl Sender {
         let kind = request.content.get_kind();
         let SendRequest { room, content: Content { body, priority, relation }, key_scope, idempotency_key } = request;
         let priority = if self.rooms.describe_joined_room(session, room)?.urgent { Priority::Urgent } else { priority };
-        let (user, codec) = (session.get_user()?.clone(), self.context.codec.clone());
-        let encode_body =
-            move || (if kind.has_text() { codec.encode_text(&body) } else { Ok(Payload::default()) }, body);
-        let (payload, body) = tokio::task::spawn_blocking(encode_body).await?;
-        let payload = payload.map_err(|error| Error::Invalid(format!("body: {error}")))?;
+        let (user, server_id) = (session.get_user()?.clone(), self.context.server_id);
+        let permit = self.coder.wait_for_sender((server_id, user.clone()), priority, &body).await?;
+        // A retry must not cost another coding.
+        if let Some((sent, _)) = self.find_sent_message(session, &key_scope, idempotency_key.as_deref()).await? {
+            return Ok(sent);
+        }
+        let encoding = kind.has_text().then_some(permit).map(|permit| self.coder.encode_text(permit, body.clone()));
+        let payload = OptionFuture::from(encoding).await.unwrap_or_else(|| Ok(Payload::default()))?;
 
-        let server_id = self.context.server_id;
         let operation = move |node: &mut SqliteNode, now| -> Result<Option<SentMessage>, SendError> {
             if let Some(key) = &idempotency_key
                 && let Some(sent) = node

@@ -78,6 +78,10 @@ impl Session {
         }
     }
 
+    pub fn is_private_room(&self, room: RoomId) -> bool {
+        self.table.get_room(room).is_some_and(|room| room.is_private())
+    }
+
     pub fn has_joined(&self, room: RoomId) -> bool {
         self.table.get_room(room).is_some_and(|room| self.get_membership(room) == Membership::Joined)
     }

@@ -1,11 +1,11 @@
 //! The server's state, as its users need to know it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use thicket_core::RoomId;
 
-use super::{Feed, Notice, Result, Rooms, StatusView, lock_mutex};
+use super::{Feed, MissingHistory, Notice, Result, Rooms, Selection, Session, StatusView, lock_mutex};
 use crate::ServerContext;
 
 pub struct ServerStatus {
@@ -51,6 +51,22 @@ impl ServerStatus {
             private_rooms_closed: self.context.node.get_room_table().0.are_private_rooms_closed(),
             urgent_only_rooms: roster.list_room_names(&status.urgent_only_rooms),
         })
+    }
+
+    /// Returns why messages may be missing from each of the rooms of `selection`.
+    pub async fn list_missing_history(
+        &self,
+        session: &Session,
+        selection: &Selection,
+    ) -> Result<BTreeMap<RoomId, MissingHistory>> {
+        let status = self.context.node.inspect(|node, now| node.get_status(now)).await?;
+        let urgent_only_rooms = self.context.node.get_roster().list_room_names(&status.urgent_only_rooms);
+        let describe_room = |room| MissingHistory {
+            has_earlier: session.table.get_room(room).is_some_and(|room| room.has_earlier_messages()),
+            catching_up: status.is_catching_up,
+            urgent_only: urgent_only_rooms.contains(&self.rooms.format_room(room)),
+        };
+        Ok(selection.list_rooms(&self.rooms, session)?.into_iter().map(|room| (room, describe_room(room))).collect())
     }
 
     pub fn count_unreachable_servers(&self, room: RoomId) -> usize {

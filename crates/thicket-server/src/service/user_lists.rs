@@ -193,6 +193,13 @@ impl UserLists {
         }
     }
 
+    /// Like [`Self::fetch_users`], but does not use an earlier answer. Returns whether the new one is complete.
+    pub(super) async fn refresh_users(&self, server: ServerId, search: &str) -> Result<bool> {
+        lock_mutex(&self.exchanges).entry(server).or_default().answers.clear();
+        self.fetch_users(server, search).await?;
+        Ok(self.get_state(server, &normalize_search(search)?) == UserListState::Complete)
+    }
+
     /// Queues `message` for [`Self::process_messages`].
     pub(super) fn receive_message(&self, message: Arc<Message>) {
         let mut exchanges = lock_mutex(&self.exchanges);

@@ -1,5 +1,7 @@
 //! What clients read. The native API serializes these types as they are.
 
+use std::sync::Arc;
+
 use serde::Serialize;
 use thicket_core::directory::{Access, Membership};
 use thicket_core::{MessageId, Presence, Priority, RoomId, ServerId};
@@ -12,9 +14,11 @@ use utoipa::ToSchema;
 pub struct Entry {
     pub cursor: Cursor,
     pub item: Item,
+    /// Whether a text of `item` is empty because it was not decoded in time. Clients never get such an entry.
+    pub is_undecoded: bool,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Item {
     Message(Box<MessageView>),
     /// A held message that is urgent or that a user of this server sent.
@@ -39,12 +43,14 @@ impl Item {
     /// Estimates what the item adds to a page, without the fields that every message has.
     pub(super) fn count_page_bytes(&self) -> usize {
         match self {
-            Self::Message(message) => {
-                message.body.len() + message.corrections.iter().map(|correction| correction.body.len()).sum::<usize>()
+            Self::Message(message) | Self::Preview(message) => {
+                let correction_bytes = message.corrections.iter().map(|correction| 64 + correction.body.len());
+                let withdrawal_bytes = message.withdrawal.as_ref().map_or(0, |view| 24 * view.correction_ids.len());
+                message.body.len() + correction_bytes.sum::<usize>() + withdrawal_bytes
             }
-            Self::Withdrawal(_) => 128,
+            Self::Withdrawal(withdrawal) => 128 + 24 * withdrawal.correction_ids.len(),
             Self::Acknowledgements(batch) => 256 * batch.users.len(),
-            Self::Preview(_) | Self::Gap(_) => 0,
+            Self::Gap(_) => 0,
         }
     }
 }
@@ -92,7 +98,7 @@ pub struct MessageView {
     /// The withdrawal of this message, once it has arrived.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub withdrawal: Option<WithdrawalView>,
-    /// Absent if this server knows of no acknowledgement.
+    /// Those of `body`, and not of a correction. Absent if this server knows of none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub acknowledgements: Option<AcknowledgementSummary>,
     /// In pages and previews: whether the message counts as unread for the user.
@@ -103,9 +109,15 @@ pub struct MessageView {
     pub forwarded: Option<bool>,
     #[serde(skip)]
     pub room_id: RoomId,
-    /// 0 for an original, 1 for its first correction, and so on.
+    /// For a correction, the same as [`CorrectionView::edit_time_ms`].
     #[serde(skip)]
-    pub revision: u64,
+    pub edit_time_ms: Option<u64>,
+    /// Whether this is a correction of a message that the room's timeline lacks.
+    #[serde(skip)]
+    pub lacks_original: bool,
+    /// For a correction, the acknowledgements of the text that it replaces.
+    #[serde(skip)]
+    pub outdated_acknowledgements: Vec<AcknowledgementId>,
     /// The timeline positions of the message and of its preview.
     #[serde(skip)]
     pub position: Option<u64>,
@@ -121,11 +133,19 @@ pub struct CorrectionView {
     pub message_id: String,
     pub body: String,
     pub sent_at_ms: u64,
+    /// Those of this text. Absent if this server knows of none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub acknowledgements: Option<AcknowledgementSummary>,
+    /// About when it was sent, but later than for each earlier correction, whatever the sender's clock did.
     #[serde(skip)]
-    pub shown_at_ms: u64,
+    pub edit_time_ms: u64,
+    /// The timeline position. `None` while it is held.
     #[serde(skip)]
-    pub revision: u64,
+    pub position: Option<u64>,
 }
+
+/// The message in which an acknowledgement arrived, and its index in [`AcknowledgementBatch::users`].
+pub type AcknowledgementId = (MessageId, usize);
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
 #[schema(as = Withdrawal)]
@@ -139,12 +159,19 @@ pub struct WithdrawalView {
     /// The ID of the withdrawn message. That message may arrive later, without its text, or never.
     pub withdraws: String,
     /// The corrections of that message, whose text is erased too.
-    pub correction_ids: Vec<String>,
+    #[schema(value_type = Vec<String>)]
+    pub correction_ids: Arc<[String]>,
     pub sent_at_ms: u64,
     pub shown_at_ms: u64,
     /// The erased messages of which clients may have had a preview.
     #[serde(skip)]
-    pub previewed_ids: Vec<String>,
+    pub previewed_ids: Arc<[String]>,
+    /// If the target is a correction, its acknowledgements.
+    #[serde(skip)]
+    pub outdated_acknowledgements: Vec<AcknowledgementId>,
+    /// Whether this is the earlier of the two entries of a held withdrawal.
+    #[serde(skip)]
+    pub is_held: bool,
     #[serde(skip)]
     pub room_id: RoomId,
     #[serde(skip)]
@@ -178,6 +205,12 @@ pub struct AcknowledgementBatch {
     pub acknowledges: String,
     pub users: Vec<AcknowledgementView>,
     pub shown_at_ms: u64,
+    /// The message that `acknowledges` corrects, if the room's timeline has it.
+    #[serde(skip)]
+    pub original_id: Option<MessageId>,
+    /// Whether a correction or its withdrawal has replaced the acknowledged text.
+    #[serde(skip)]
+    pub is_outdated: bool,
     /// The message in which they arrived.
     #[serde(skip)]
     pub carrier: MessageId,
@@ -244,6 +277,9 @@ pub struct MemberView {
     pub poster: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub inviter: Option<UserAddress>,
+    /// For a user who is removed from an open room: this server knows of no such user, so the name may be misspelt.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub unverified: bool,
     /// Differs after each change to the other fields.
     #[serde(skip)]
     pub revision: u32,
@@ -258,6 +294,7 @@ impl MemberView {
             administrator: false,
             poster: false,
             inviter: None,
+            unverified: false,
             revision: 0,
         }
     }
@@ -302,6 +339,17 @@ pub struct PresenceView {
     pub address: UserAddress,
     #[schema(value_type = String, pattern = "^(online|unavailable|offline)$")]
     pub status: Presence,
+}
+
+/// Why this server may lack messages of some rooms, apart from gaps.
+#[derive(Clone, Copy, Debug, Default, Serialize, ToSchema)]
+pub struct MissingHistory {
+    /// Other servers may have messages from before this server joined one of the rooms.
+    pub has_earlier: bool,
+    /// The server is still fetching messages that it lacks.
+    pub catching_up: bool,
+    /// The server receives only the urgent messages of one of the rooms.
+    pub urgent_only: bool,
 }
 
 /// Each ID is that of a message or of a preview, and is null if there is none.

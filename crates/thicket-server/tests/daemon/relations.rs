@@ -198,6 +198,7 @@ async fn held_withdrawal_erases_a_preview_at_once() {
     let redacted_ids = list_strings(&sync["rooms"]["join"][OPERATIONS]["timeline"]["events"], "/redacts");
     assert_eq!(redacted_ids, [format!("${order}"), format!("$preview-{order}")]);
     assert!(!sync.to_string().contains("evacuate"));
+    let held_event_ids = list_strings(&sync["rooms"]["join"][OPERATIONS]["timeline"]["events"], "/event_id");
     wait_for_erasure(async || !has_bytes_on_disk(&field, b"evacuate")).await;
 
     // A client that has the preview may not sync again until the withdrawn message is in the timeline.
@@ -206,6 +207,9 @@ async fn held_withdrawal_erases_a_preview_at_once() {
     let sync = jean.fetch_json("/_matrix/client/v3/sync").await;
     let events = sync["rooms"]["join"][OPERATIONS]["timeline"]["events"].as_array().unwrap();
     assert_eq!(Vec::from_iter(events.iter().filter_map(|event| event["redacts"].as_str())), redacted_ids);
+    // A client takes a known event in a limited timeline as proof that it has all earlier ones.
+    let mut redactions = events.iter().filter(|event| event["redacts"].is_string());
+    assert!(redactions.all(|event| !held_event_ids.contains(&event["event_id"].as_str().unwrap())), "{sync}");
 }
 
 #[tokio::test]
@@ -237,6 +241,8 @@ async fn matrix_client_replies_edits_reacts_and_redacts() {
         let reply = client.call_api(&format!("PUT /rooms/{OPERATIONS}/{path}"), content).await;
         let event = sync_until(&jean, &mut response, &format!("/rooms/join/{OPERATIONS}/timeline/events/0")).await;
         assert_eq!(event["event_id"], reply["event_id"]);
+        // A client starts its next sync at once, which tells the server that it has the event.
+        jean.fetch_json(&format!("/sync?since={}", get_string(&response, "next_batch"))).await;
         jean.call_api(
             &format!("POST /rooms/{OPERATIONS}/receipt/m.read/{}", get_string(&event, "event_id")),
             json!({}),

@@ -1,6 +1,7 @@
 //! Rooms created at run time, between the ends of a chain of three servers.
 
 use serde_json::{Value, json};
+use thicket_core::directory::{Access, Description};
 use thicket_server::Server;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -187,7 +188,14 @@ async fn identifier_of_left_private_room_does_not_select_open_room_with_that_nam
     let server = deployment.start_server("hq").await;
     let amina = Client::add_user(&server, "amina");
     let room = create_room(&amina, json!({"name": "security"})).await;
-    create_room(&amina, json!({"name": room, "access": "open"})).await;
+    // The API refuses such a name, but an older server does not.
+    let description = Description { name: room.clone(), access: Access::Open, is_urgent: false };
+    let creation = server
+        .get_context()
+        .node
+        .call(|node, now| node.create_room_with_signing(now, &"amina".into(), description, Vec::new(), false));
+    let open_room = creation.await.unwrap().unwrap();
+    amina.call_api(&format!("POST /_matrix/client/v3/join/!{:x}:thicket", open_room.0), json!({})).await;
     assert_eq!(amina.fetch_status_code(&format!("POST /v1/rooms/{room}/leave")).await, 204);
     assert_eq!(amina.send_request(&format!("POST /v1/rooms/{room}/messages"), json!({"body": "secret"})).await.0, 404);
 }

@@ -4,6 +4,7 @@ pub mod accounts;
 pub mod deliveries;
 pub mod heard_servers;
 pub mod messages;
+pub mod previews;
 pub mod remote_users;
 pub mod room_requests;
 pub mod rooms;

@@ -20,6 +20,12 @@ pub fn list_users(connection: &Connection, server: Option<ServerId>) -> Result<V
     connection.prepare_cached(sql)?.query_map(servers, decode_user)?.collect()
 }
 
+pub fn has_user(connection: &Connection, server: ServerId, name: &str) -> Result<bool> {
+    connection
+        .prepare_cached("SELECT 1 FROM remote_users WHERE server = ? AND name = ?")?
+        .exists(params![server.0, name])
+}
+
 pub fn find_display_name(connection: &Connection, server: ServerId, name: &str) -> Result<Option<String>> {
     let mut statement =
         connection.prepare_cached("SELECT display_name FROM remote_users WHERE server = ? AND name = ?")?;

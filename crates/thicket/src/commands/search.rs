@@ -10,6 +10,13 @@ use super::api_client::ApiArguments;
 use super::message_lines::MessageFormatter;
 use crate::output::{print_line, print_stream};
 
+/// By the field of a search's reply.
+const MISSING_HISTORY_WARNINGS: [(&str, &str); 3] = [
+    ("has_earlier", "other camps may have earlier messages"),
+    ("catching_up", "this camp is still catching up"),
+    ("urgent_only", "this camp receives only the urgent messages of a room"),
+];
+
 #[derive(clap::Args)]
 struct SelectionArguments {
     /// A room's name or identifier [default: all joined rooms]
@@ -69,10 +76,15 @@ impl SearchCommand {
         let phrases = self.terms.iter().flat_map(|term| term.split(QUOTATION_MARKS));
         let query = String::from_iter(phrases.map(|phrase| format!("\"{phrase}\" ")));
         let (mut remaining_count, mut unsearched_count, mut cursor) = (self.limit as usize, 0, None);
+        let mut is_first_page = true;
         loop {
             let mut parameters = vec![("query", query.clone()), ("limit", remaining_count.min(1000).to_string())];
             parameters.extend(self.selection.list_parameters().chain(cursor.map(|cursor| ("before", cursor))));
             let page = self.api.fetch_json(&agent, &["search"], parameters)?;
+            if std::mem::take(&mut is_first_page) {
+                let warnings = MISSING_HISTORY_WARNINGS.iter().filter(|(field, _)| page[field] == true);
+                warnings.for_each(|(_, reason)| eprintln!("the results may be incomplete: {reason}"));
+            }
             for message in page["messages"].as_array().into_iter().flatten() {
                 let line = if self.json {
                     message.to_string()

@@ -11,8 +11,8 @@ use super::operator_client::ConfigArgument;
 
 /// One message can wake hundreds of clients. More workers cost memory, and idle ones no CPU time.
 const WORKER_THREAD_COUNT: usize = 4;
-/// The node's thread, plus database reads, text decoding and password hashing. Idle threads exit.
-const MAX_BLOCKING_THREAD_COUNT: usize = 8;
+/// The node's thread, 7 database reads and 5 codings of text, plus password hashing and maintenance. Idle threads exit.
+const MAX_BLOCKING_THREAD_COUNT: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Command {

@@ -82,6 +82,7 @@ async fn synchronize_client(
         let mut since = SyncToken::parse(&parameters.since)?;
         known_rooms =
             since.rooms.take().or_else(|| lock_mutex(&state.snapshots).get(&since.snapshot_hash).map(list_known_rooms));
+        service.devices.set_synced_position(&session, since.position.cursor.position);
         let is_same_process = since.process_tag == state.process_tag;
         let is_current = is_same_process && since.version_hash == compute_hash(session.access_version);
         let mut position =
@@ -90,7 +91,9 @@ async fn synchronize_client(
             Duration::from_millis(if is_current && !parameters.full_state { parameters.timeout_ms } else { 0 });
         let updates = collect_updates(&service, &mut session, &mut position, timeout.min(MAX_TIMEOUT)).await;
         // After a lost disk the client gets an initial sync, whose `limited` timelines replace those that it has.
-        if !matches!(updates, Err(Error::StaleCursor(_))) {
+        if matches!(updates, Err(Error::StaleCursor(_))) {
+            service.devices.set_synced_position(&session, 0);
+        } else {
             increment = Some((Some(since), position, updates?));
         }
     }

@@ -2,11 +2,13 @@
 
 use std::collections::btree_map::Entry::Vacant;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde_json::{Value, json};
 use thicket_core::RoomId;
 use thicket_core::directory::{Access, Membership};
+use thicket_store::client::previews::OpenPreview;
 
 use super::token::{KnownRooms, MAX_TOKEN_ROOM_COUNT, SyncToken};
 use super::{Snapshot, SyncState};
@@ -18,7 +20,7 @@ use crate::matrix::responses::{
 };
 use crate::matrix::timeline::{SyncTimeline, read_incremental_timeline, read_initial_timeline};
 use crate::service::{
-    FeedPosition, MemberView, Notice, PresenceView, Result, RoomView, Service, Session, Updates, lock_mutex,
+    Entry, FeedPosition, MemberView, Notice, PresenceView, Result, RoomView, Service, Session, Updates, lock_mutex,
 };
 
 /// In an open room with more local users, a user appears in a sync only after writing. `/members` lists all.
@@ -67,14 +69,15 @@ impl ResponseBuilder {
             }
             _ => (state.response_permits.acquire().await.ok(), self.find_room_changes(state, is_full_state).await?),
         };
-        let token = SyncToken {
+        let mut token = SyncToken {
+            omitted_preview_position: 0,
             position: self.position,
             process_tag,
             version_hash,
             snapshot_hash: changes.snapshot_hash,
             rooms: changes.known_rooms.take().filter(|rooms| rooms.len() <= MAX_TOKEN_ROOM_COUNT),
         };
-        let mut rooms = Rooms::default();
+        let (mut rooms, mut sent_entries) = (Rooms::default(), Vec::new());
         for &id in
             self.session.list_rooms().iter().filter(|id| changes.members.contains_key(id) || self.has_updates(**id))
         {
@@ -83,11 +86,15 @@ impl ResponseBuilder {
                 changes.members.get(&id).map_or_else(Vec::new, |members| events::format_room_state(&room, members));
             if self.session.has_joined(id) {
                 let is_new = changes.newly_joined.contains(&id);
-                rooms.join.insert(format_room_id(id), self.format_joined_room(&room, state_events, is_new).await?);
+                let timeline = self.read_timeline(id, is_new).await?;
+                let joined_room = self.format_joined_room(&room, state_events, &timeline, is_new).await?;
+                rooms.join.insert(format_room_id(id), joined_room);
+                sent_entries.extend(timeline.entries);
             } else if !state_events.is_empty() {
                 rooms.invite.insert(format_room_id(id), json!({"invite_state": {"events": state_events}}));
             }
         }
+        token.omitted_preview_position = self.find_omitted_preview(&sent_entries, &changes.newly_joined).await?;
         for &id in &changes.left {
             let address = self.service.rooms.get_own_address(&self.session)?;
             let mut event = events::format_member(id, &address, None, Membership::Left);
@@ -102,6 +109,49 @@ impl ResponseBuilder {
             rooms,
             device_one_time_keys_count: KEY_COUNTS,
         })
+    }
+
+    /// Returns [`SyncToken::omitted_preview_position`] after a response with `sent_entries`. A timeline omits a preview if it
+    /// is limited, or if the message has replaced the preview and is left for a later sync.
+    async fn find_omitted_preview(&self, sent_entries: &[Arc<Entry>], new_rooms: &BTreeSet<RoomId>) -> Result<u64> {
+        let known_positions = self.get_known_positions();
+        let positions = if new_rooms.is_empty() { known_positions.end } else { 0 }..self.position.cursor.position + 1;
+        let previews = if positions.is_empty() {
+            Vec::new()
+        } else {
+            self.service.history.list_urgent_previews(positions).await?
+        };
+        let is_omitted = |preview: &&OpenPreview| {
+            (preview.preview_position >= known_positions.end || new_rooms.contains(&preview.room))
+                && self.session.has_joined(preview.room)
+                && sent_entries.iter().all(|entry| entry.cursor.position != preview.preview_position)
+        };
+        let last_position = previews.iter().rfind(is_omitted).map_or(0, |preview| preview.preview_position);
+        Ok(last_position.max(known_positions.start - 1))
+    }
+
+    /// Returns the positions of which earlier syncs have sent every urgent preview.
+    fn get_known_positions(&self) -> Range<u64> {
+        let get_positions =
+            |since: &SyncToken| since.omitted_preview_position.saturating_add(1)..since.position.cursor.position + 1;
+        self.since.as_ref().map_or(1..1, get_positions)
+    }
+
+    async fn read_timeline(&self, room: RoomId, is_new: bool) -> Result<SyncTimeline> {
+        let (Self { service, session, updates, .. }, end) = (self, self.position.cursor);
+        let read_increment =
+            |start| read_incremental_timeline(service, session, room, updates, (start, end), self.timeline_limit);
+        match (&self.since, self.timeline_limit) {
+            (Some(since), _) if !is_new => read_increment(since.position.cursor).await,
+            // A direct room is joined without the user's doing, and may have any number of messages by the next sync.
+            (Some(_), None) => {
+                let mut timeline =
+                    read_initial_timeline(service, session, room, updates.start, DEFAULT_PAGE_LIMIT).await?;
+                timeline.entries.extend(read_increment(updates.start).await?.entries);
+                Ok(timeline)
+            }
+            (_, limit) => read_initial_timeline(service, session, room, end, limit.unwrap_or(DEFAULT_PAGE_LIMIT)).await,
+        }
     }
 
     fn has_updates(&self, id: RoomId) -> bool {
@@ -155,21 +205,14 @@ impl ResponseBuilder {
         &self,
         room: &RoomView,
         mut state_events: Vec<Event>,
+        SyncTimeline { entries, is_limited, previous }: &SyncTimeline,
         is_new: bool,
     ) -> Result<JoinedRoom> {
         let Self { service, session, .. } = self;
-        let (since, end, limit) = (self.since.as_ref().filter(|_| !is_new), self.position.cursor, self.timeline_limit);
-        let since = since.map(|since| since.position.cursor);
-        let SyncTimeline { entries, is_limited, previous } = match since {
-            Some(since) => {
-                read_incremental_timeline(service, session, room.id, &self.updates, (since, end), limit).await?
-            }
-            None => read_initial_timeline(service, session, room.id, end, limit.unwrap_or(DEFAULT_PAGE_LIMIT)).await?,
-        };
         let unread = service.unread.count_unread(session, vec![room.id]).await?[0];
         let typing_users = service.hints.list_typing_users(room.id);
         let typing = EphemeralEvent::Typing { user_ids: typing_users.iter().map(format_address).collect() };
-        let mut active_users = events::list_senders(&entries);
+        let mut active_users = events::list_senders(entries);
         for user in typing_users {
             if let Vacant(entry) = active_users.entry(user) {
                 let id = service.rooms.resolve_user(&entry.key().user, &entry.key().server);
@@ -180,14 +223,16 @@ impl ResponseBuilder {
             let user_id = Some(format_address(user));
             state_events.iter().all(|event| event.state_key != user_id)
         });
-        state_events.extend(events::format_inferred_members(room, active_users));
+        state_events.extend(events::format_inferred_members(service, room, active_users));
 
-        let known_position = since.map_or(0, |since| since.position);
-        let timeline_events =
-            entries.iter().flat_map(|entry| events::format_entry(session, room.id, entry, known_position)).collect();
+        let known_positions = if is_new { 0..0 } else { self.get_known_positions() };
+        let timeline_events = entries
+            .iter()
+            .flat_map(|entry| events::format_entry(session, room.id, entry, known_positions.clone()))
+            .collect();
         Ok(JoinedRoom {
             state: EventList { events: state_events },
-            timeline: Timeline { events: timeline_events, limited: is_limited, prev_batch: previous.to_string() },
+            timeline: Timeline { events: timeline_events, limited: *is_limited, prev_batch: previous.to_string() },
             ephemeral: EventList { events: vec![typing] },
             unread_notifications: UnreadCounts { notification_count: unread.total, highlight_count: unread.urgent },
         })

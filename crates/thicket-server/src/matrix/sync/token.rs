@@ -14,7 +14,8 @@ pub const MAX_TOKEN_ROOM_COUNT: usize = 500;
 pub type KnownRooms = BTreeMap<RoomId, bool>;
 
 /// Its text form is a cursor, followed by the other fields in hexadecimal, separated by dots. `rooms` is written as
-/// its length and, for each room, twice its ID plus 1 if it is joined.
+/// its length and, for each room, twice its ID plus 1 if it is joined. `-` and `omitted_preview_position` follow,
+/// unless that is 0.
 pub struct SyncToken {
     pub position: FeedPosition,
     pub process_tag: u64,
@@ -23,11 +24,14 @@ pub struct SyncToken {
     pub snapshot_hash: u64,
     /// Unlike a snapshot, this outlasts the process and the disk. `None` above [`MAX_TOKEN_ROOM_COUNT`].
     pub rooms: Option<KnownRooms>,
+    /// The position of the last urgent preview that a sync has passed without sending it.
+    pub omitted_preview_position: u64,
 }
 
 impl SyncToken {
     pub fn parse(text: &str) -> Result<Self> {
-        let fields: Result<Vec<_>, _> = text.split('.').skip(1).map(|field| u64::from_str_radix(field, 16)).collect();
+        let (head, omitted_position) = text.split_once('-').unwrap_or((text, "0"));
+        let fields: Result<Vec<_>, _> = head.split('.').skip(1).map(|field| u64::from_str_radix(field, 16)).collect();
         let describe_error = || Error::Invalid(format!("since is {text:?}, but must be a next_batch token"));
         let Ok(&[notice_count, process_tag, version_hash, snapshot_hash, ref room_fields @ ..]) = fields.as_deref()
         else {
@@ -41,23 +45,38 @@ impl SyncToken {
             _ => return Err(describe_error()),
         };
         let position = FeedPosition { cursor: parse_token_cursor(text)?.arrival, notice_count };
-        Ok(Self { position, process_tag, version_hash, snapshot_hash, rooms })
+        let omitted_preview_position = u64::from_str_radix(omitted_position, 16).map_err(|_| describe_error())?;
+        Ok(Self { position, process_tag, version_hash, snapshot_hash, rooms, omitted_preview_position })
     }
 }
 
 impl std::fmt::Display for SyncToken {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { position: FeedPosition { cursor, notice_count }, process_tag, version_hash, snapshot_hash, rooms } =
-            self;
+        let Self {
+            position: FeedPosition { cursor, notice_count },
+            process_tag,
+            version_hash,
+            snapshot_hash,
+            rooms,
+            ..
+        } = self;
         write!(formatter, "{cursor}.{notice_count:x}.{process_tag:x}.{version_hash:x}.{snapshot_hash:x}")?;
-        let Some(rooms) = rooms else { return Ok(()) };
-        write!(formatter, ".{:x}", rooms.len())?;
-        rooms.iter().try_for_each(|(room, &is_joined)| write!(formatter, ".{:x}", room.0 << 1 | u64::from(is_joined)))
+        if let Some(rooms) = rooms {
+            write!(formatter, ".{:x}", rooms.len())?;
+            rooms
+                .iter()
+                .try_for_each(|(room, &is_joined)| write!(formatter, ".{:x}", room.0 << 1 | u64::from(is_joined)))?;
+        }
+        if self.omitted_preview_position > 0 {
+            write!(formatter, "-{:x}", self.omitted_preview_position)
+        } else {
+            Ok(())
+        }
     }
 }
 
 /// Returns the cursor of a sync token or a pagination token.
 pub fn parse_token_cursor(token: &str) -> Result<HistoryCursor> {
-    let cursor = token.split_once('.').map_or(token, |(cursor, _)| cursor);
+    let cursor = token.split_once(['.', '-']).map_or(token, |(cursor, _)| cursor);
     cursor.parse::<HistoryCursor>().map_err(|error| Error::Invalid(error.to_string()))
 }

@@ -26,5 +26,11 @@ CREATE TRIGGER repeated_message_deleted AFTER DELETE ON messages BEGIN
     DELETE FROM repeated_keys WHERE log = old.log AND sequence = old.sequence;
 END;
 
+-- Changes whenever retention deletes rows, so that the server drops its copies in memory. It has at most one row.
+CREATE TABLE timeline_deletions (id INTEGER PRIMARY KEY, count INTEGER NOT NULL) STRICT;
+CREATE TRIGGER shown_row_deleted AFTER DELETE ON timeline WHEN old.delivery IS NOT 3 BEGIN
+    INSERT INTO timeline_deletions VALUES (0, 1) ON CONFLICT DO UPDATE SET count = count + 1;
+END;
+
 -- The search index now has previews, and folds more digits and letters.
 DELETE FROM search_blocks;

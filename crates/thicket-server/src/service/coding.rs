@@ -1,0 +1,192 @@
+//! Codes and decodes text on a few threads, which senders share fairly.
+//!
+//! A short text takes milliseconds, and the longest several seconds. So short texts never wait for long ones, nor urgent
+//! long ones for others, and each sender uses one thread of a kind at a time.
+
+use std::collections::HashMap;
+use std::num::NonZeroUsize;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::{Duration, Instant};
+
+use lru::LruCache;
+use thicket_codec::DecodeError;
+use thicket_core::{BusyReason, Message, MessageId, Payload, Priority, ServerId};
+use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit, Semaphore, SetOnce};
+
+use super::{Error, Result, lock_mutex};
+use crate::text::{TextCodec, TextError};
+
+/// A text is short up to this many bytes when it is coded, and up to this many tokens when it is decoded.
+const MAX_SHORT_LENGTH: usize = 512;
+/// The number of threads of each [`Queue`].
+const THREAD_COUNTS: [usize; 3] = [2, 1, 2];
+/// The most long texts of one sender and priority that are being coded or wait for that.
+const MAX_LONG_SEND_COUNT: usize = 16;
+const LONG_SEND_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+const CACHED_BODY_COUNT: NonZeroUsize = NonZeroUsize::new(2048).unwrap();
+
+/// The text of a message, or why there is none.
+pub(super) type Body = Result<String, String>;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Queue {
+    Short,
+    LongUrgent,
+    LongNormal,
+}
+
+impl Queue {
+    fn for_long_text(priority: Priority) -> Self {
+        if priority == Priority::Urgent { Self::LongUrgent } else { Self::LongNormal }
+    }
+}
+
+/// A user's server and name, the queue, and whether the text is urgent.
+type SenderKey = (ServerId, Arc<str>, Queue, bool);
+type SenderLock = tokio::sync::Mutex<()>;
+
+/// The right to use a thread of `queue` next, among the texts of one sender.
+pub(super) struct SenderPermit {
+    guard: OwnedMutexGuard<()>,
+    queue: Queue,
+}
+
+pub(super) struct Coder {
+    codec: Arc<TextCodec>,
+    thread_permits: [Arc<Semaphore>; 3],
+    sender_locks: Mutex<HashMap<SenderKey, Weak<SenderLock>>>,
+    /// Each is empty while its message is being decoded.
+    bodies: Mutex<LruCache<MessageId, Arc<SetOnce<Body>>>>,
+}
+
+impl Coder {
+    pub fn new(codec: Arc<TextCodec>) -> Self {
+        Self {
+            codec,
+            thread_permits: THREAD_COUNTS.map(|count| Arc::new(Semaphore::new(count))),
+            sender_locks: Mutex::default(),
+            bodies: Mutex::new(LruCache::new(CACHED_BODY_COUNT)),
+        }
+    }
+
+    fn get_sender_lock(&self, key: SenderKey) -> Arc<SenderLock> {
+        let mut locks = lock_mutex(&self.sender_locks);
+        locks.retain(|_, lock| lock.strong_count() > 0);
+        let lock = locks.get(&key).and_then(Weak::upgrade).unwrap_or_default();
+        locks.insert(key, Arc::downgrade(&lock));
+        lock
+    }
+
+    async fn acquire_thread(&self, queue: Queue) -> OwnedSemaphorePermit {
+        self.thread_permits[queue as usize].clone().acquire_owned().await.expect("the semaphore is never closed")
+    }
+
+    /// Waits for the earlier texts of `user`, so that [`Self::encode_text`] may be called for `text`.
+    pub async fn wait_for_sender(
+        &self,
+        (server, user): (ServerId, Arc<str>),
+        priority: Priority,
+        text: &str,
+    ) -> Result<SenderPermit> {
+        let queue = if text.len() <= MAX_SHORT_LENGTH { Queue::Short } else { Queue::for_long_text(priority) };
+        let lock = self.get_sender_lock((server, user, queue, priority == Priority::Urgent));
+        if queue != Queue::Short && Arc::strong_count(&lock) > MAX_LONG_SEND_COUNT {
+            return Err(Error::Busy { reason: BusyReason::MessageLength, retry_after: LONG_SEND_RETRY_INTERVAL });
+        }
+        Ok(SenderPermit { guard: lock.lock_owned().await, queue })
+    }
+
+    /// Cancelling this leaves at most the coding that has begun.
+    pub async fn encode_text(&self, SenderPermit { guard, queue }: SenderPermit, text: String) -> Result<Payload> {
+        let (thread_permit, codec) = (self.acquire_thread(queue).await, self.codec.clone());
+        let encode_text = move || {
+            let started_at = Instant::now();
+            let payload = codec.encode_text(&text);
+            drop(thread_permit);
+            if queue != Queue::Short {
+                // Decoding is slower than coding. Without this pause, one sender could put every receiver ever further behind.
+                let pause = tokio::time::sleep(started_at.elapsed());
+                tokio::spawn(async move { (pause.await, drop(guard)) });
+            }
+            payload
+        };
+        tokio::task::spawn_blocking(encode_text).await?.map_err(|error| Error::Invalid(format!("body: {error}")))
+    }
+
+    /// Returns `None` unless message `id` was decoded recently. The caller checks that it has not been withdrawn since.
+    pub fn find_body(&self, id: MessageId) -> Option<Body> {
+        lock_mutex(&self.bodies).get(&id)?.get().cloned()
+    }
+
+    pub fn insert_body(&self, id: MessageId, text: String) {
+        lock_mutex(&self.bodies).put(id, Arc::new(SetOnce::new_with(Some(Ok(text)))));
+    }
+
+    /// Concurrent calls share one decoding, which continues if they are cancelled.
+    pub async fn decode_text(self: &Arc<Self>, message: Arc<Message>) -> Body {
+        let start_decoding = || {
+            let body = Arc::new(SetOnce::new());
+            let (coder, message, result) = (self.clone(), message.clone(), body.clone());
+            tokio::spawn(async move { result.set(coder.run_decoding(message).await).ok() });
+            body
+        };
+        let body = lock_mutex(&self.bodies).get_or_insert(message.id, start_decoding).clone();
+        body.wait().await.clone()
+    }
+
+    async fn run_decoding(&self, message: Arc<Message>) -> Body {
+        let decode_in_queue = async |queue, max_token_count| {
+            let key = (message.id.log.origin, message.user.clone(), queue, message.priority == Priority::Urgent);
+            let _guard = self.get_sender_lock(key).lock_owned().await;
+            let (_permit, codec, message) = (self.acquire_thread(queue).await, self.codec.clone(), message.clone());
+            let decoding = tokio::task::spawn_blocking(move || codec.decode_with_limit(&message, max_token_count));
+            decoding.await.map_err(|error| error.to_string())
+        };
+        let mut result = decode_in_queue(Queue::Short, MAX_SHORT_LENGTH).await?;
+        if matches!(result, Err(TextError::InvalidPayload(DecodeError::TextTooLong))) {
+            result = decode_in_queue(Queue::for_long_text(message.priority), usize::MAX).await?;
+        }
+        result.map_err(|error| error.to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use thicket_core::{LogId, MessageKind, RoomId};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn text_is_decoded_once_and_a_short_one_does_not_wait_for_a_long_one() {
+        let coder = Arc::new(Coder::new(Arc::default()));
+        let [long, short] = [(1, "-".repeat(4096)), (2, "evacuate".to_owned())].map(|(sequence, text)| {
+            Arc::new(Message {
+                id: MessageId { log: LogId { origin: ServerId(0), incarnation: 1 }, sequence },
+                room: RoomId::from_configured_index(0),
+                kind: MessageKind::Text,
+                priority: Priority::Normal,
+                user: "amina".into(),
+                sent_minute: 0,
+                room_clock: 1,
+                text_model: coder.codec.get_sending_model(),
+                payload: coder.codec.encode_text(&text).unwrap(),
+                addressing: Default::default(),
+            })
+        });
+        let acquire_all = async |queue: Queue| {
+            coder.thread_permits[queue as usize].acquire_many(THREAD_COUNTS[queue as usize] as u32).await.unwrap()
+        };
+        let long_permits = acquire_all(Queue::LongNormal).await;
+        let long_decoding = tokio::spawn({
+            let (coder, long) = (coder.clone(), long.clone());
+            async move { coder.decode_text(long).await }
+        });
+        tokio::task::yield_now().await;
+        assert_eq!(coder.decode_text(short).await.as_deref(), Ok("evacuate"));
+        assert_eq!(coder.find_body(long.id), None);
+        drop(long_permits);
+        let body = long_decoding.await.unwrap();
+        let _permits = acquire_all(Queue::Short).await;
+        assert_eq!((coder.decode_text(long).await, body.unwrap().len()), (Ok("-".repeat(4096)), 4096));
+    }
+}

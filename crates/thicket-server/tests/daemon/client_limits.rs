@@ -1,0 +1,67 @@
+//! One client's long texts delay nobody else.
+
+use std::sync::Arc;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use serde_json::json;
+use thicket_core::Priority::{Normal, Urgent};
+use thicket_core::{Message, MessageId, RoomId, Storage};
+
+use crate::client::*;
+use crate::remote_messages::*;
+use crate::support::*;
+
+/// Takes about a second to code or decode, and 50 bytes on a link.
+fn build_long_text() -> String {
+    "-".repeat(8192)
+}
+
+#[tokio::test]
+async fn long_sends_of_one_user_are_refused_beyond_a_limit_and_others_proceed() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let [amina, jean] = ["amina", "jean"].map(|name| Client::add_user(&server, name));
+    let send_text = || amina.send_request("POST /v1/rooms/operations/messages", json!({"body": build_long_text()}));
+    let mut replies = FuturesUnordered::from_iter((0..40).map(|_| send_text()));
+    let refusal = loop {
+        match replies.next().await.expect("no send was refused") {
+            (201, _) => continue,
+            (status, reply) => break json!([status, reply["reason"]]),
+        }
+    };
+    assert_eq!(refusal, json!([429, "message_length"]));
+    jean.send_urgent_text("evacuate").await;
+    let page = jean.fetch_json("/v1/rooms/operations/messages").await;
+    let index = list_strings(&page["messages"], "/body").iter().position(|body| *body == "evacuate");
+    assert!(index.is_some_and(|index| index < 16), "{index:?}");
+}
+
+#[tokio::test]
+async fn stream_does_not_wait_for_the_long_texts_of_another_room() {
+    let deployment = Deployment::new(&SINGLE_CAMP.replace("'operations' }", "'operations' }, { name = 'bulk' }"));
+    let server = deployment.start_server("hq").await;
+    let [amina, jean] = ["amina", "jean"].map(|name| Client::add_user(&server, name));
+    amina.call_api("POST /v1/rooms/bulk/join", json!({})).await;
+    let (mut amina_stream, mut jean_stream) = (amina.open_stream("", "").await, jean.open_stream("", "").await);
+    let template = build_message(&server, 1, Normal, &build_long_text());
+    let write_rows = server.get_context().node.call(move |node, _| {
+        for sequence in 1..=60 {
+            let (id, room) = (MessageId { sequence, ..template.id }, RoomId::from_configured_index(1));
+            let message = Arc::new(Message { id, room, room_clock: sequence, ..Message::clone(&template) });
+            node.get_storage_mut().insert_message(&message).unwrap();
+            node.get_storage_mut().show_message(&message, thicket_core::Delivery::InOrder).unwrap();
+        }
+    });
+    write_rows.await.unwrap();
+    show_message(&server, &build_message(&server, 61, Urgent, "evacuate")).await;
+    assert_eq!(jean_stream.read_event("message").await.unwrap().1["body"], "evacuate");
+    assert!(amina.fetch_json("/v1/search?query=x").await["unsearched_count"].as_u64().unwrap() > 0);
+    for sequence in 1..=2 {
+        let message = amina_stream.read_event("message").await.unwrap().1;
+        assert!(
+            message["body"] == build_long_text()
+                && get_string(&message, "message_id").ends_with(&format!("-{sequence}"))
+        );
+    }
+}

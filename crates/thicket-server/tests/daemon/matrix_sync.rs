@@ -1,0 +1,92 @@
+//! What a Matrix client gets of rooms and messages that changed while it did not sync.
+
+use serde_json::{Value, json};
+use thicket_core::Priority;
+
+use crate::client::*;
+use crate::federation::build_chain;
+use crate::matrix::{OPERATIONS, add_matrix_user, send_event};
+use crate::remote_messages::*;
+use crate::rooms::{create_room, start_camps, wait_for_membership};
+use crate::support::*;
+
+async fn fetch_next_sync(client: &Client, response: &Value) -> Value {
+    client.fetch_json(&format!("/sync?since={}", get_string(response, "next_batch"))).await
+}
+
+#[tokio::test]
+async fn sync_without_a_limit_has_every_message_of_a_new_direct_room() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let [amina, jean] = ["amina", "jean"].map(|name| add_matrix_user(&server, name));
+    let response = jean.fetch_json("/sync").await;
+    let room = get_string(&amina.call_api("POST /createRoom", json!({"invite": ["@jean:hq"]})).await, "room_id");
+    let bodies = Vec::from_iter((0..15).map(|index| index.to_string()));
+    for body in &bodies {
+        send_event(&amina, &room, body, body).await;
+    }
+    let response = fetch_next_sync(&jean, &response).await;
+    assert_eq!(list_strings(&response["rooms"]["join"][&room]["timeline"]["events"], "/content/body"), bodies);
+}
+
+#[tokio::test]
+async fn urgent_message_notifies_a_client_that_was_offline_during_its_preview() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let jean = add_matrix_user(&server, "jean");
+    let mut response = jean.fetch_json("/sync").await;
+    let order = build_message(&server, 300, Priority::Urgent, "evacuate");
+    preview_message(&server, &order).await;
+    for room_clock in 1..300 {
+        show_message(&server, &build_message(&server, room_clock, Priority::Normal, "a")).await;
+    }
+    show_message(&server, &order).await;
+    wait_for_feed(&jean).await;
+    let mut events = Vec::new();
+    while events.last().is_none_or(|event: &Value| event["content"]["body"] != "evacuate") {
+        response = fetch_next_sync(&jean, &response).await;
+        events.extend(response["rooms"]["join"][OPERATIONS]["timeline"]["events"].as_array().unwrap().clone());
+    }
+    assert_eq!(events.iter().filter(|event| event["content"]["m.mentions"]["room"] == true).count(), 1);
+}
+
+#[tokio::test]
+async fn correction_whose_original_has_expired_is_a_message_of_its_own() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let amina = Client::add_user(&server, "amina");
+    let id = amina.send_text("operations", "take the north bridge").await;
+    let correction = json!({"body": "the north bridge is mined"});
+    amina.call_api(&format!("POST /v1/rooms/operations/messages/{id}/corrections"), correction).await;
+    expire_messages(&server, &id).await;
+    let sync = amina.fetch_json("/_matrix/client/v3/sync").await;
+    let content = &sync["rooms"]["join"][OPERATIONS]["timeline"]["events"][0]["content"];
+    assert_eq!(json!([content["body"], content["m.relates_to"]]), json!(["the north bridge is mined", null]));
+    assert_contains(&content["formatted_body"], &["[Correction]"]);
+}
+
+#[tokio::test]
+async fn late_message_of_a_removed_user_does_not_make_that_user_a_member() {
+    let deployment = Deployment::new(&build_chain(""));
+    let ([_hq, relay, _field], [amina, _, jean]) = start_camps(&deployment).await;
+    let room = create_room(&amina, json!({"name": "water", "access": "open"})).await;
+    wait_for_membership(&jean, &room, "left").await;
+    jean.call_api("POST /v1/rooms/water/join", json!({})).await;
+    jean.send_text("water", "first").await;
+    amina.wait_for_bodies("water", &["first"]).await;
+    relay.stop().await.unwrap();
+    jean.send_text("water", "late").await;
+    amina.call_api("POST /v1/rooms/water/remove", json!({"user": "jean@field"})).await;
+    let client = Client { base_url: format!("{}/_matrix/client/v3", amina.base_url), ..amina.clone() };
+    let response = client.fetch_json("/sync").await;
+    let _relay = deployment.start_server("relay").await;
+    amina.wait_for_bodies("water", &["first", "late"]).await;
+    wait_for_feed(&amina).await;
+    let response = fetch_next_sync(&client, &response).await;
+    let rooms = response["rooms"]["join"].as_object().unwrap().values();
+    let mut events = rooms.flat_map(|room| room["state"]["events"].as_array().unwrap());
+    assert!(
+        !events.any(|event| event["state_key"] == "@jean:field" && event["content"]["membership"] == "join"),
+        "{response}"
+    );
+}
