@@ -8,7 +8,7 @@
 
 **Fix.** An invitation carries a frontier, the rank of each origin's last message that the inviter has shown. Each origin encloses its own later messages that did not name the invitee (`directory/history.rs`). The inviter still forwards, at each first display and also after it has left, for origins that never hear of the invitation.
 
-**Failed attempts.** A prototype that forwarded whatever an enclosure held looped for ever once two servers had invited each other. Forwarding now depends on the first display. Putting the frontier into the replicated marks was rejected, since a state would grow with origins times invitations.
+**Failed attempts.** A prototype that forwarded whatever an enclosure held looped for ever once two servers had invited each other. Forwarding now depends on the first display. The first version sent an origin's whole history if the frontier lacked that origin, as when its messages had expired at the inviter; a model that retested the fix found that. The invitation now also has the inviter's oldest rank, below which only the room's last 100 messages count. Putting the frontier into the replicated marks was rejected, since a state would grow with origins times invitations.
 
 **Cost.** About 7 bytes for each posting origin in each invitation. A concurrent message can reach the invitee twice, from its origin and from the inviter. An origin of an earlier release relies on the inviter alone.
 

@@ -4,8 +4,9 @@ use super::marks::MarkKind;
 use super::record::Attachment;
 use super::state::RoomState;
 use super::{Access, Directory, Room};
-use crate::message::{Delivery, Message};
+use crate::message::Message;
 use crate::storage::Store;
+use crate::time::Instant;
 
 impl Directory {
     pub(super) fn has_own_leave(&self, room: &Room, state: &RoomState) -> bool {
@@ -24,12 +25,28 @@ impl Directory {
             return None;
         }
         self.opened_direct_rooms.remove(&room.id);
+        Some(Attachment::DirectLeave(self.record_leave_rank(store, room)))
+    }
+
+    /// Gives the leaves of an earlier release the rank that [`Self::record_direct_leave`] records.
+    pub(super) fn import_direct_leaves(&mut self, now: Instant, store: &mut Store) {
+        for room in self.table.clone().list_rooms() {
+            // A restored disk lacks some of the texts that preceded the leave.
+            if self.has_own_leave(room, &room.state) && room.extension.leave_rank.is_none() && !self.is_recovering() {
+                let mut room = Room::clone(room);
+                self.record_leave_rank(store, &mut room);
+                self.save_room(now, store, room);
+            }
+        }
+    }
+
+    fn record_leave_rank(&self, store: &mut Store, room: &mut Room) -> u64 {
         let history = store.run_operation(|storage| storage.read_room_history(room.id, usize::MAX));
         let peer_messages = history.iter().filter(|message| message.id.log.origin != self.server);
         let rank = peer_messages.map(|message| message.get_rank()).max().unwrap_or(0);
         room.extension.leave_rank = room.extension.leave_rank.max(Some(rank));
         room.extension.peer_text_rank = 0;
-        Some(Attachment::DirectLeave(rank))
+        rank
     }
 
     /// Returns whether `plaintext`, which has just been shown for the first time, may end a leave of `room`.
@@ -39,14 +56,6 @@ impl Directory {
             && plaintext.kind.has_text()
             && plaintext.id.log.origin != self.server
             && (self.is_recovering() || self.has_own_leave(room, &room.state))
-    }
-
-    pub(super) fn record_peer_text(&self, room: &mut Room, plaintext: &Message, delivery: Delivery) {
-        room.extension.peer_text_rank = room.extension.peer_text_rank.max(plaintext.get_rank());
-        // An earlier release has recorded no rank with its leaves.
-        if delivery == Delivery::InOrder && !self.is_recovering() {
-            room.extension.leave_rank.get_or_insert(0);
-        }
     }
 
     /// Cancels the local user's leave, which has just been received, if that user has opened `room` since this start. The leave

@@ -14,7 +14,7 @@ use super::frontier::Frontier;
 use super::record::{Attachment, Invitation, encode_value};
 use super::state::RoomState;
 use super::{Access, Directory, Room};
-use crate::message::{Delivery, Message, MessageKind, ServerId};
+use crate::message::{Message, MessageKind, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
 
@@ -26,20 +26,24 @@ const MAX_FRONTIER_ORIGINS: usize = 440;
 
 /// What an origin knows of an invitation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum UnservedInvitee {
-    /// The origin has not seen the frontier, and takes the room's latest messages instead.
-    WithoutFrontier,
-    /// `rank` is the origin's in the frontier. `exit_count` is that of the [`Invitation`].
-    AfterRank { exit_count: u64, rank: u64 },
+pub(super) struct UnservedInvitee {
+    /// That of the [`Invitation`], or `None` if the origin has not seen one.
+    exit_count: Option<u64>,
+    /// The invitee needs none of the origin's messages up to this rank.
+    frontier_rank: u64,
+    /// Of those up to this rank, it is entitled only to the room's latest ones.
+    oldest_rank: u64,
 }
 
 impl UnservedInvitee {
+    fn new(invitation: &Invitation, origin: ServerId) -> Self {
+        let &Invitation { exit_count, ref frontier, oldest_rank, .. } = invitation;
+        Self { exit_count: Some(exit_count), frontier_rank: frontier.get_rank(origin), oldest_rank }
+    }
+
     /// Of several invitations, the earliest one since the server's last absence counts.
-    fn get_precedence(self) -> Option<(u64, Reverse<u64>)> {
-        match self {
-            Self::WithoutFrontier => None,
-            Self::AfterRank { exit_count, rank } => Some((exit_count, Reverse(rank))),
-        }
+    fn get_precedence(self) -> (Option<u64>, Reverse<u64>) {
+        (self.exit_count, Reverse(self.frontier_rank))
     }
 }
 
@@ -105,7 +109,11 @@ impl Room {
     /// Treats each other server that is not among `previous_servers` as an invitee whose frontier may never arrive.
     pub(super) fn add_new_servers(&mut self, own_server: ServerId, previous_servers: &BTreeSet<ServerId>) {
         for &server in self.list_servers().difference(previous_servers).filter(|&&server| server != own_server) {
-            self.add_unserved_invitee(server, UnservedInvitee::WithoutFrontier);
+            let frontier_rank = self.extension.inherited_frontier.get_rank(own_server);
+            self.add_unserved_invitee(
+                server,
+                UnservedInvitee { exit_count: None, frontier_rank, oldest_rank: u64::MAX },
+            );
         }
     }
 
@@ -127,7 +135,7 @@ impl Room {
 
     /// Records what `invitation`, which is attached to `record`, requires of `own_server`.
     pub(super) fn apply_invitation(&mut self, own_server: ServerId, record: &Message, invitation: &Invitation) {
-        let &Invitation { server, exit_count, ref frontier, is_truncated, is_first } = invitation;
+        let &Invitation { server, ref frontier, is_truncated, is_first, .. } = invitation;
         if server == own_server {
             if is_first {
                 let entry = self.extension.entry.get_or_insert_with(|| (frontier.clone(), record.sent_minute));
@@ -136,10 +144,7 @@ impl Room {
             self.extension.inherited_frontier.merge(frontier);
             self.extension.is_history_truncated |= is_truncated;
         } else if record.id.log.origin != own_server {
-            self.add_unserved_invitee(
-                server,
-                UnservedInvitee::AfterRank { exit_count, rank: frontier.get_rank(own_server) },
-            );
+            self.add_unserved_invitee(server, UnservedInvitee::new(invitation, own_server));
         }
     }
 }
@@ -156,10 +161,12 @@ impl Directory {
         let server = invitees.find(|member| member.user.server != self.server)?.user.server;
         let (mut history, mut frontier) = (read_history(store, room), room.extension.inherited_frontier.clone());
         frontier.extend(history.iter().map(|message| message.get_rank()));
+        let oldest_rank = history.iter().map(|message| message.get_rank()).min();
         let mut invitation = Invitation {
             server,
             exit_count: 0,
             frontier,
+            oldest_rank: oldest_rank.unwrap_or_else(|| store.run_operation(|storage| storage.get_last_rank(room.id))),
             is_truncated: false,
             is_first: room.state.list_server_members(server).next().is_none(),
         };
@@ -186,13 +193,10 @@ impl Directory {
 
     /// The invitee has just been sent the whole state, unless it was in the room already.
     pub(super) fn send_history(&mut self, room: &mut Room, history: PlannedHistory) {
-        let Invitation { server, exit_count, ref frontier, .. } = history.invitation;
+        let server = history.invitation.server;
         self.send_enclosures(room, &[server], &history.messages, false);
         // This server's latest messages are not in its history while they are held.
-        room.add_unserved_invitee(
-            server,
-            UnservedInvitee::AfterRank { exit_count, rank: frontier.get_rank(self.server) },
-        );
+        room.add_unserved_invitee(server, UnservedInvitee::new(&history.invitation, self.server));
     }
 
     /// Returns whether `message` corrects or withdraws, during the absence of `server`, a text that it may have from before.
@@ -226,7 +230,7 @@ impl Directory {
             invitees.retain(|&server, _| room.has_server(server));
             let history = if invitees.is_empty() { Vec::new() } else { read_history(store, &room) };
             for (server, invitee) in invitees {
-                let messages = self.list_missed_messages(store, &room, server, invitee, history.clone());
+                let messages = self.list_missed_messages(store, &room, server, invitee, &history);
                 self.send_enclosures(&mut room, &[server], &messages, true);
             }
             self.save_room(now, store, room);
@@ -240,22 +244,18 @@ impl Directory {
         room: &Room,
         server: ServerId,
         invitee: UnservedInvitee,
-        mut history: Vec<Arc<Message>>,
+        history: &[Arc<Message>],
     ) -> Vec<Arc<Message>> {
-        let (rank, latest_count) = match invitee {
-            UnservedInvitee::AfterRank { rank, .. } => (rank, history.len()),
-            UnservedInvitee::WithoutFrontier => (
-                room.extension.inherited_frontier.get_rank(self.server),
-                count_latest_messages(room, server, &mut history),
-            ),
-        };
+        let (UnservedInvitee { frontier_rank: rank, oldest_rank, .. }, mut sorted) = (invitee, history.to_vec());
+        let latest_count = count_latest_messages(room, server, &mut sorted);
+        let latest_ids = BTreeSet::from_iter(sorted[..latest_count].iter().map(|message| message.id));
         let last = history.iter().enumerate().find(|(_, message)| rank > 0 && message.get_rank() == rank);
         let mut messages = Vec::new();
         for (index, message) in history.iter().enumerate().rev() {
             // After a disk loss, a later message can have a lower rank.
             // A message of wire version 6 has none, so the frontier cannot name it.
             let is_later = message.get_rank() > rank
-                || message.get_rank() == 0 && index < HISTORY_MESSAGE_COUNT
+                || message.get_rank() == 0
                 || last.is_some_and(|(last_index, last)| {
                     message.id.log != last.id.log && (index < last_index || message.sent_minute > last.sent_minute)
                 });
@@ -265,7 +265,7 @@ impl Directory {
             if message.id.log.origin == self.server
                 && !is_addressed(server, message)
                 && !is_subscribed
-                && (is_later && index < latest_count
+                && (is_later && (message.get_rank() > oldest_rank || latest_ids.contains(&message.id))
                     || room.extension.exit_ranks.contains_key(&server)
                         && self.is_missed_revision(store, room, server, message))
                 && !is_enclosed(store, server, message)
@@ -277,7 +277,7 @@ impl Directory {
     }
 
     /// Reports that the chat message `plaintext` has been shown for the first time.
-    pub fn handle_shown_message(&mut self, now: Instant, store: &mut Store, plaintext: &Message, delivery: Delivery) {
+    pub fn handle_shown_message(&mut self, now: Instant, store: &mut Store, plaintext: &Message) {
         if plaintext.kind == MessageKind::WITHDRAWAL && self.is_signed(plaintext.room) {
             self.record_verified_withdrawal(now, store, plaintext);
         }
@@ -307,7 +307,7 @@ impl Directory {
             room.extension.recovered_rank = room.extension.recovered_rank.max(rank);
         }
         if may_end_leave {
-            self.record_peer_text(&mut room, plaintext, delivery);
+            room.extension.peer_text_rank = room.extension.peer_text_rank.max(rank);
         }
         if !invitees.is_empty() {
             self.send_enclosures(&mut room, &invitees, message.as_slice(), true);

@@ -31,8 +31,8 @@ pub(super) enum EntryKey {
     Room(RoomId),
     PendingMessage(u8, MessageId),
     RoomExtension(RoomId),
-    /// Present once no record of this server is known to exceed the payload limit.
-    RecordSizesChecked,
+    /// Present once the oversized records and the direct rooms' leaves of an earlier release are converted.
+    Converted,
     AnnouncedSeed(RoomId),
     EarlyStart(RoomId, ServerId),
     /// A private key that the server had before, by its public key. Servers without the update go on encrypting for it.
@@ -48,7 +48,7 @@ pub(super) fn put_entry<T: Serialize>(store: &mut Store, key: &EntryKey, value: 
 struct StoredDirectory {
     own_public_key: Option<Key>,
     is_closed: bool,
-    are_record_sizes_checked: bool,
+    is_converted: bool,
     is_carried_over: bool,
     rooms: BTreeMap<RoomId, Room>,
     pending_messages: Vec<(u8, MessageId)>,
@@ -66,7 +66,7 @@ impl StoredDirectory {
                 EntryKey::OwnPublicKey => {
                     stored.own_public_key = Some(decode_value(&value).ok_or_else(describe_error)?)
                 }
-                EntryKey::RecordSizesChecked => stored.are_record_sizes_checked = true,
+                EntryKey::Converted => stored.is_converted = true,
                 EntryKey::Closed => stored.is_closed = true,
                 EntryKey::CarriedOver => stored.is_carried_over = true,
                 EntryKey::Room(id) => drop(stored.rooms.insert(id, decode_value(&value).ok_or_else(describe_error)?)),
@@ -227,10 +227,11 @@ impl Directory {
         if stored.own_public_key.is_none() {
             directory.import_legacy_records(store)?;
         }
-        if !stored.are_record_sizes_checked {
+        if !stored.is_converted {
             let records = store.storage.read_legacy_records(config.server)?;
             directory.replace_oversized_records(now, store, records);
-            put_entry(store, &EntryKey::RecordSizesChecked, Some(&()));
+            directory.import_direct_leaves(now, store);
+            put_entry(store, &EntryKey::Converted, Some(&()));
         }
         for room in directory.table.clone().list_rooms().filter(|room| room.local.subscription.is_some()) {
             directory.actions.push_back(Action::SetSubscription { room: room.id, is_subscribed: true });

@@ -53,6 +53,8 @@ pub(super) struct Invitation {
     pub exit_count: u64,
     /// The messages that the inviter had shown.
     pub frontier: Frontier,
+    /// The rank of the inviter's oldest message. The frontier may omit earlier ones, which have expired or preceded its own entry.
+    pub oldest_rank: u64,
     /// Whether the history that the inviter sends leaves out messages that `server` may lack.
     pub is_truncated: bool,
     /// Whether `server` has never been in the room.

@@ -71,7 +71,7 @@ impl Engine {
             self.receive_acknowledgement(now, store, &message);
         }
         if is_new && message.kind.is_chat() {
-            self.directory.handle_shown_message(now, store, &message, delivery);
+            self.directory.handle_shown_message(now, store, &message);
         }
         self.events.extend(is_new.then_some(Event::Shown(message, delivery)));
     }

@@ -143,7 +143,7 @@ impl Cluster {
                 Action::Show(message, delivery) if message.kind == MessageKind::Text => {
                     let is_new = server.store.storage.show_message(&message, delivery).unwrap();
                     if is_new {
-                        server.directory.handle_shown_message(self.now, &mut *server.store, &message, delivery);
+                        server.directory.handle_shown_message(self.now, &mut *server.store, &message);
                         server.shown.push((message, delivery));
                     }
                 }

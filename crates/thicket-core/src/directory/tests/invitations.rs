@@ -174,3 +174,28 @@ fn account_that_is_enabled_after_its_leave_gets_direct_text() {
     cluster.synchronize_all();
     assert_eq!(cluster.get_membership(1, room, "jean@1"), Some(Membership::Joined));
 }
+
+#[test]
+fn origin_whose_messages_have_expired_at_the_inviter_sends_only_the_latest() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1"]);
+    let ids = [(); 250].map(|()| cluster.send_text("jean@1", room, "report").unwrap().id);
+    cluster.synchronize_all();
+    cluster.servers[0].store.storage.delete_text(ids[0].log, u32::MAX).unwrap();
+    cluster.invite_user("amina@0", room, "jean@2");
+    cluster.synchronize_all();
+    assert_eq!(cluster.list_texts(2).len(), 100);
+}
+
+#[test]
+fn origin_sends_every_text_of_a_long_cut() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1"]);
+    cluster.send_text("amina@0", room, "first").unwrap();
+    cluster.synchronize_all();
+    (0..250).for_each(|_| drop(cluster.send_text("jean@1", room, "report")));
+    cluster.invite_user("amina@0", room, "jean@2");
+    (1..3).for_each(|index| cluster.pass_whole_log(index, 0));
+    cluster.synchronize_servers(&[1, 2]);
+    assert_eq!(cluster.list_texts(2).len(), 251);
+}

@@ -132,3 +132,31 @@ fn open_room_loses_the_administrator_of_a_retired_server() {
         [true, false]
     );
 }
+
+#[test]
+fn texts_that_return_after_a_restore_do_not_end_a_leave_of_an_earlier_release() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_room("amina@0", Access::Direct, &["jean@1"]);
+    cluster.synchronize_all();
+    let backup = cluster.servers[1].store.storage.clone();
+    cluster.send_text("amina@0", room, "hello").unwrap();
+    cluster.synchronize_all();
+    cluster.call_directory(1, |directory, now, store| {
+        let mut copy = directory.copy_room(room);
+        copy.state.edit_member(&get_user("jean@1")).marks.add(marks::MarkKind::LEFT, 1);
+        directory.save_room(now, store, copy);
+    });
+    let replaced = cluster.servers[1].store.storage.load_directory_entries().ok();
+    cluster.servers[1] = cluster.start_server(1, cluster.servers[1].private_key, backup.clone());
+    for (key, value) in carry_over_entries(backup.clone().load_directory_entries().unwrap(), replaced).unwrap() {
+        cluster.servers[1].store.storage.put_directory_entry(&key, Some(&value)).unwrap();
+    }
+    cluster.servers[1] =
+        cluster.start_server(1, cluster.servers[1].private_key, cluster.servers[1].store.storage.clone());
+    cluster.call_directory(1, |directory, now, store| directory.finish_recovery(now, store));
+    cluster.synchronize_all();
+    assert_eq!(
+        (cluster.list_texts(1), cluster.get_membership(1, room, "jean@1")),
+        (vec!["hello"], Some(Membership::Left))
+    );
+}

@@ -277,9 +277,7 @@ fn verified_withdrawal_applies_after_key_replacement_and_restore() {
     let order = cluster.send_text("amina@0", room, "cross the river").unwrap().id;
     let backup = cluster.servers[1].store.storage.clone();
     let withdrawal = cluster.force_relation("amina@0", room, MessageKind::WITHDRAWAL, order);
-    cluster.call_directory(1, |directory, now, store| {
-        directory.handle_shown_message(now, store, &withdrawal, Delivery::InOrder)
-    });
+    cluster.call_directory(1, |directory, now, store| directory.handle_shown_message(now, store, &withdrawal));
     cluster.edit_roster(|roster| {
         roster.replaced_keys.push((ServerId(0), roster.servers[0].public_key));
         roster.servers[0] = RosterServer { public_key: derive_public_key(&[99; 32]), version: 1, is_retired: false }

@@ -224,3 +224,17 @@ fn former_member_gets_and_reports_acknowledgements_of_its_order() {
         assert_eq!(clients.list_acknowledging_nodes(1, order), [2]);
     }
 }
+
+#[test]
+fn invited_relay_lists_a_message_that_was_withdrawn_after_it_had_relayed_it() {
+    for is_signed in [false, true] {
+        let scenario = build_chain(3, 1200);
+        let mut clients = Clients::start(&scenario, (Access::InviteOnly, is_signed), &[2]);
+        let id = clients.send_text(0, "wrong order");
+        clients.advance_time(60.0);
+        clients.send_relation(0, MessageKind::WITHDRAWAL, "", id);
+        clients.change_room(0, Change::Invite(get_user(1)));
+        clients.advance_time(300.0);
+        assert_eq!((clients.is_listed(1, id), clients.find_stored_kind(1, id)), (true, Some(MessageKind::TOMBSTONE)));
+    }
+}
