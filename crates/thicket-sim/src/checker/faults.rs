@@ -101,9 +101,9 @@ impl<'a> FaultTimeline<'a> {
         self.faults_by_node[node].iter().any(|(fault, _)| fault.is_disk_loss() && fault.at_s <= time_s)
     }
 
-    /// Returns the components that remain under the permanent faults.
+    /// Returns the components that remain under the faults that outlast the run.
     pub(super) fn find_final_components(&self) -> Components {
-        self.build_network(f64::MAX).find_components()
+        self.build_network(self.scenario.duration_s + self.scenario.drain_s).find_components()
     }
 
     /// Returns the components of the links that have no fades, and no fault in `period_s`. Nets are left out, and so are links

@@ -18,6 +18,10 @@ use crate::scenario::{FaultKind, Media, Medium, NodeFault, Scenario, convert_sec
 const MAX_COVERED_DISK_LOSSES: usize = 2;
 /// A peer that loses its own disk within this time may not yet have returned its record of the node's spending.
 const RECORD_RETURN_S: f64 = 600.0;
+/// A fault excuses a frame that is declared lost too early for this long after its end, while the link's estimates recover.
+const LATE_FRAME_EXCUSE_S: f64 = 600.0;
+/// A frame that this many later ones have been offered behind is late whatever its length.
+const MAX_TRACKED_OFFERS: usize = 256;
 
 #[derive(Default)]
 struct MessageTrace {
@@ -44,6 +48,8 @@ pub(super) struct FrameChecker {
     outstanding_frames: Vec<[u64; 2]>,
     /// The time of the last offer, by link and direction.
     last_offer_us: Vec<[u64; 2]>,
+    /// The last offers, each with its time and the end of its airtime at the nominal rate, by link and direction.
+    recent_offers_us: Vec<[VecDeque<(u64, u64)>; 2]>,
     /// The time of the last offer that has arrived, by link and direction.
     arrived_offer_us: Vec<[u64; 2]>,
     /// (time, fault index) of the disk losses that the meters do not know of yet, latest first.
@@ -87,6 +93,7 @@ impl FrameChecker {
             nets: NetChecker::new(scenario, redundancy),
             outstanding_frames: vec![[0; 2]; scenario.links.len()],
             last_offer_us: vec![[0; 2]; scenario.links.len()],
+            recent_offers_us: vec![Default::default(); scenario.links.len()],
             arrived_offer_us: vec![[0; 2]; scenario.links.len()],
             unmetered_disk_losses: pending_disk_losses.clone(),
             last_disk_loss_us: vec![0; scenario.nodes.len()],
@@ -134,13 +141,7 @@ impl FrameChecker {
                 let arrived_offer_us = &mut self.arrived_offer_us[link_index][link.get_direction(from)];
                 *arrived_offer_us = offered_us.max(*arrived_offer_us);
                 self.late_count += u64::from(is_late);
-                // A frame that arrived within the link's nominal delay should not have been declared lost.
-                let max_delay_s = f64::from(link.latency_ms) / 1000.0 * (1.0 + link.jitter)
-                    + 8.0 * link.get_wire_bytes(0) as f64 / f64::from(link.bps);
-                let time_s = convert_us_to_seconds(time_us);
-                let is_excused = is_late
-                    && (convert_us_to_seconds(time_us.saturating_sub(offered_us)) > max_delay_s
-                        || context.faults.count_faults_during(link_index, &[from, to], &(0.0..time_s)) > 0);
+                let is_excused = is_late && self.may_be_declared_lost(context, link_index, from, offered_us..time_us);
                 for message_id in messages.iter().filter(|_| !is_excused) {
                     let message = context.messages.intern_id(message_id);
                     get_or_insert_entry(&mut self.traces, message).receivers.grow_and_insert(to);
@@ -154,12 +155,33 @@ impl FrameChecker {
         }
     }
 
+    /// Returns whether a frame that was under way during `period_us` exceeded its link's nominal delay, or met a fault.
+    fn may_be_declared_lost(&self, context: &Context, index: usize, from: usize, period_us: Range<u64>) -> bool {
+        let link = &context.scenario.links[index];
+        let mut offers_us = self.recent_offers_us[index][link.get_direction(from)].iter();
+        // A trace has times in milliseconds.
+        let offer_us = offers_us.find(|(time_us, _)| time_us / 1000 == period_us.start / 1000);
+        let airtime_end_us = offer_us.map_or(period_us.start, |&(_, end_us)| end_us);
+        let max_latency_s = f64::from(link.latency_ms) / 1000.0 * (1.0 + link.jitter);
+        let fault_period_s =
+            convert_us_to_seconds(period_us.start) - LATE_FRAME_EXCUSE_S..convert_us_to_seconds(period_us.end);
+        period_us.end > airtime_end_us + convert_seconds_to_us(max_latency_s)
+            || context.faults.count_faults_during(index, &link.get_ends(), &fault_period_s) > 0
+    }
+
     fn record_offer(&mut self, context: &mut Context, offer: Offer) {
         let (Offer { time_us, medium, from, bytes }, scenario) = (offer, context.scenario);
         for &index in self.media.get_links(&medium) {
             if let Some(direction) = self.media.find_transmitter(&scenario.links, Medium::Link(index), from) {
                 self.outstanding_frames[index][direction] += 1;
                 self.last_offer_us[index][direction] = time_us;
+                let (link, offers_us) = (&scenario.links[index], &mut self.recent_offers_us[index][direction]);
+                let start_us = offers_us.back().map_or(time_us, |&(_, end_us)| end_us.max(time_us));
+                let airtime_s = 8.0 * link.get_wire_bytes(bytes) as f64 / f64::from(link.bps);
+                if offers_us.len() == MAX_TRACKED_OFFERS {
+                    offers_us.pop_front();
+                }
+                offers_us.push_back((time_us, start_us + convert_seconds_to_us(airtime_s)));
             }
         }
         self.wire_bytes += scenario.links[self.media.get_settings_link(medium)].get_wire_bytes(bytes);

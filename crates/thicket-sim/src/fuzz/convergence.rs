@@ -82,7 +82,8 @@ fn run_until_idle(simulator: &mut Simulator) -> Result<(), FuzzFailure> {
         wait_for_idle_window(simulator, u64::MAX, &mut last_send)?;
     }
     simulator.disable_random_loss().map_err(SimulationError::from)?;
-    let max_frame_count = if has_permanent_outage(simulator) { MAX_PROBE_FRAME_COUNT } else { MAX_IDLE_FRAME_COUNT };
+    let has_dead_link = list_permanent_outages(simulator.get_scenario()).next().is_some();
+    let max_frame_count = if has_dead_link { MAX_PROBE_FRAME_COUNT } else { MAX_IDLE_FRAME_COUNT };
     wait_for_idle_window(simulator, max_frame_count, &mut last_send)
 }
 
@@ -154,7 +155,7 @@ fn run_idle_window(simulator: &mut Simulator, max_frame_count: u64) -> Result<()
     Ok(())
 }
 
-/// Checks that each tree spans the federation and that no node waits for anything, unless an outage is permanent.
+/// Checks that each tree spans the federation and that no node waits for anything, unless a node is permanently cut off.
 fn check_settled(simulator: &Simulator) -> Result<(), FuzzFailure> {
     if has_permanent_outage(simulator) {
         return Ok(());
@@ -181,9 +182,20 @@ fn check_settled(simulator: &Simulator) -> Result<(), FuzzFailure> {
     Ok(())
 }
 
+/// Returns the network without the links that are permanently cut.
+fn build_final_network(scenario: &Scenario) -> Network<'_> {
+    let mut network = Network::new(scenario);
+    for kind in list_permanent_outages(scenario) {
+        if let FaultKind::CutLink { link, .. } = *kind {
+            network.link_bps[link] = None;
+        }
+    }
+    network
+}
+
 /// Counts the groups of nodes that links outside nets connect. A tree has one root in each.
 fn count_backbones(scenario: &Scenario) -> usize {
-    let mut network = Network::new(scenario);
+    let mut network = build_final_network(scenario);
     for (bps, link) in network.link_bps.iter_mut().zip(&scenario.links) {
         *bps = bps.filter(|_| link.net.is_none());
     }
@@ -214,7 +226,18 @@ pub(super) fn count_disk_losses(scenario: &Scenario, origin: usize) -> usize {
     losses.count()
 }
 
+/// Lists the faults that stop a node or a link for good.
+fn list_permanent_outages(scenario: &Scenario) -> impl Iterator<Item = &FaultKind> {
+    let kinds = scenario.faults.iter().filter(|fault| fault.duration_s.is_none()).map(|fault| &fault.kind);
+    kinds.filter(|kind| {
+        !matches!(kind, FaultKind::Node { fault: NodeFault::ClockJump { .. }, .. } | FaultKind::DegradeLink { .. })
+    })
+}
+
+/// Returns whether some node is stopped or cut off for good.
 pub(super) fn has_permanent_outage(simulator: &Simulator) -> bool {
-    let mut permanent_faults = simulator.get_scenario().faults.iter().filter(|fault| fault.duration_s.is_none());
-    permanent_faults.any(|fault| !matches!(fault.kind, FaultKind::Node { fault: NodeFault::ClockJump { .. }, .. }))
+    let scenario = simulator.get_scenario();
+    let components = build_final_network(scenario).find_components();
+    list_permanent_outages(scenario).any(|kind| !matches!(kind, FaultKind::CutLink { .. }))
+        || !(0..scenario.nodes.len()).all(|node| components.are_connected(0, node))
 }

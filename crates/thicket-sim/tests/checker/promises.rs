@@ -2,7 +2,7 @@ use thicket_sim::checker::ViolationKind::*;
 use thicket_sim::history::{Delivery, FrameEvent, HistoryEvent};
 use thicket_sim::scenario::{Budget, NodeFault};
 
-use crate::fixture::{Event, MEMBER, MESSAGE_IDS, ORIGIN, OUTSIDER, Run, build_delivery};
+use crate::fixture::{Event, MEMBER, MESSAGE_IDS, ORIGIN, OUTSIDER, Run, SECOND, build_delivery};
 
 const SECOND_LINE_BUSY: HistoryEvent = HistoryEvent::Busy { node: ORIGIN, line: 1 };
 const SECOND_LINE_ERROR: HistoryEvent = HistoryEvent::Error { node: ORIGIN, line: 1 };
@@ -220,4 +220,27 @@ fn busy_needs_active_shedding_and_leaves_no_trace() {
     build_run().assert_violations(&[]);
     build_run().add_history(16, build_shedding(false)).assert_violations(&[BusyBeforeHintsDropped]);
     build_run().add_transfer(30, 1).assert_violations(&[RefusedMessageShown]);
+}
+
+#[test]
+fn late_frame_excuses_a_resend_only_beyond_its_own_airtime_or_near_a_fault() {
+    // 200 bytes take 2 s, and the latency is 1 s.
+    let build_run = |run: Run, arrival_s| {
+        let (messages, offered_us) = (&MESSAGE_IDS[1..], Some(2000 * SECOND));
+        let arrival = FrameEvent::Arrive { link: 0, to: MEMBER, messages, offered_us, is_late: true };
+        let run = run.add_transfer(30, 0).add_offer(2000, ORIGIN, 200).add_event(arrival_s, Event::Frame(arrival));
+        run.add_transfer(2030, 1)
+    };
+    build_run(Run::new_saved(), 2003).assert_violations(&[RedundancyExceeded]);
+    build_run(Run::new_saved(), 2005).assert_violations(&[]);
+    build_run(Run::new_saved().add_fault(100, MEMBER, NodeFault::Pause), 2003).assert_violations(&[RedundancyExceeded]);
+    build_run(Run::new_saved().add_fault(1980, MEMBER, NodeFault::Pause), 2003).assert_violations(&[]);
+}
+
+#[test]
+fn outage_that_outlasts_the_run_excuses_delivery() {
+    let mut run = Run::new_saved().add_fault(21, MEMBER, NodeFault::Kill);
+    run.assert_violations(&[Undelivered]);
+    run.scenario.faults[0].duration_s = Some(2e6);
+    run.assert_violations(&[]);
 }
