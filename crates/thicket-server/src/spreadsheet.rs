@@ -3,15 +3,13 @@
 use std::borrow::Cow;
 
 use anyhow::{Result, bail, ensure};
-use csv::{QuoteStyle, ReaderBuilder, StringRecord, Terminator, Trim, WriterBuilder};
+use csv::{QuoteStyle, ReaderBuilder, StringRecord, Terminator, WriterBuilder};
 use serde::Deserialize;
 
 /// The header must be among the first rows.
 pub(crate) const MAX_TITLE_ROWS: usize = 20;
 /// The first cell of a row of totals, normalized by [`normalize_column`].
 const TOTAL_LABELS: [&str; 6] = ["total", "totals", "grand_total", "sum", "totaux", "totales"];
-/// An added last row, which is read as one unless a quotation is open.
-const END_MARKER: &str = "#end";
 /// Without it, Excel reads a file in the system's legacy encoding.
 pub const BYTE_ORDER_MARK: &str = "\u{feff}";
 
@@ -28,12 +26,12 @@ pub(crate) struct Sheet {
 impl Sheet {
     /// The header is the first row whose columns satisfy `is_header`, with the delimiter that gives it the most columns.
     pub fn parse(text: &str, is_header: impl Fn(&[String]) -> bool) -> Result<Option<Self>> {
-        // The reader counts a line of CRLF only with the next record, and ends an open quotation at the end of its input.
-        let text = format!("{}\n{END_MARKER}", text.replace("\r\n", "\n"));
+        // The reader counts a line of CRLF only with the next record.
+        let text = text.replace("\r\n", "\n") + "\n";
         // Of equal candidates the last one wins, which is the comma.
         let candidates = [b'\t', b';', b','].into_iter().filter_map(|delimiter| {
             let mut builder = ReaderBuilder::new();
-            builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
+            builder.delimiter(delimiter).has_headers(false).flexible(true);
             let mut records = builder.from_reader(text.as_bytes()).into_records();
             let rows = records.by_ref().take(MAX_TITLE_ROWS).flatten();
             let mut headers = rows.map(|record| (Vec::from_iter(record.iter().map(normalize_column)), record));
@@ -43,18 +41,32 @@ impl Sheet {
         let best = candidates.max_by_key(|(columns, ..)| columns.len());
         best.map(|(columns, header, delimiter, records)| {
             let mut records: Vec<_> = records.collect::<Result<_, _>>()?;
-            let last_record = records.pop().unwrap_or_else(|| header.clone());
-            ensure!(
-                last_record == [END_MARKER][..],
-                "{}: a cell starts with a quotation mark that is never closed",
-                describe_line(&last_record)
-            );
+            records.iter().try_for_each(|record| check_quotations(&text, record))?;
+            records.iter_mut().for_each(StringRecord::trim);
             let records = select_data_rows(&columns, records)?;
             let has_percent_unit = header.iter().map(|heading| heading.contains('%')).collect();
             Ok(Self { columns, has_percent_unit, delimiter, records })
         })
         .transpose()
     }
+}
+
+/// Fails if a cell of the untrimmed `record` has a line break, but is not one quotation in `text`. The reader would end an open
+/// quotation only at the next quotation mark or the end of the text, and the rows up to there would be lost.
+fn check_quotations(text: &str, record: &StringRecord) -> Result<()> {
+    let rest = &text[record.position().map_or(0, |position| position.byte() as usize)..];
+    let is_quoted = |cell: &str| {
+        // Spaces may follow the closing quotation mark.
+        [cell, cell.trim_end_matches(' ')]
+            .iter()
+            .any(|cell| rest.contains(&format!("\"{}\"", cell.replace('"', "\"\""))))
+    };
+    ensure!(
+        record.iter().filter(|cell| cell.contains('\n')).all(is_quoted),
+        "{}: a cell starts with a quotation mark that is never closed",
+        describe_line(record)
+    );
+    Ok(())
 }
 
 /// Removes empty rows, repeated headers and Markdown code fences from `records`. Fails on other rows that are not data.

@@ -138,6 +138,7 @@ mod tests {
             "sep=;\na;b;bps;loss;budget.bytes;modem\n1;Jérémie, port;1.200;0,025;2.000.000,00;",
             "a;b;bps;Loss (%);budget.bytes\n1;Jérémie, port;1200;2,5;2000000",
             "a;b;bps;Loss %;budget.bytes\n1;Jérémie, port;1200;2,5%;2000000",
+            "a,b,bps,loss,budget.bytes,notes\n1,\"Jérémie, port\",1200,0.025,2000000,\" a \"\"new\"\"\r\ndish\" ",
             "a\tb\tbps\tloss\tbudget.bytes\n1\tJérémie, port\t1\u{202f}200\t2,5 %\t2,000,000",
         ] {
             assert_eq!(parse_links(text).unwrap(), std::slice::from_ref(&expected), "{text}");
@@ -156,6 +157,7 @@ mod tests {
                 "a,b,notes\r\nx,y,\"new dish\r\nx,z,\r\n",
                 "line 2: a cell starts with a quotation mark that is never closed",
             ),
+            ("a,b,notes\nx,y,\"new dish\nx,z,\"HF, old\"\n", "line 2: a cell starts with a quotation mark"),
             ("a,b\nx,y,300", "line 2: \"300\" is in column 3, which has no heading"),
             ("a,b,loss\nx,y,n/a", "line 2: loss is \"n/a\": expected a number"),
             ("```\na,b\nx,y\n```\nRegards, Amina", "line 5: \"Regards\" follows the code fence"),
