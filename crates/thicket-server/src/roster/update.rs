@@ -17,6 +17,8 @@ use crate::keys::{CoalitionKey, PublicKey};
 /// Signed before the body, so that a signature is valid for no other purpose or format.
 const SIGNATURE_CONTEXT: &[u8] = b"thicket roster update 1";
 const ROOM_SIGNATURE_CONTEXT: &[u8] = b"thicket room update 1";
+/// Precedes the payload of a replaced key. The previous release would refuse that update, and takes the line for a comment.
+const REPLACED_KEY_PREFIX: &str = "#key ";
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Update {
@@ -215,13 +217,19 @@ impl Roster {
 /// Returns the text of an update file: every entry of `roster` that changed after the federation was founded.
 pub fn format_update_file(roster: &Roster, key: &CoalitionKey) -> String {
     let updates = roster.list_updates().into_iter().chain(roster.list_replaced_key_updates());
-    updates.map(|update| format!("# {update}\n{}\n", hex::encode(update.sign_payload(key)))).collect()
+    let format_update = |update: Update| {
+        let is_replaced_key = matches!(&update, Update::Server(update) if update.is_replaced_key());
+        let prefix = if is_replaced_key { REPLACED_KEY_PREFIX } else { "" };
+        format!("# {update}\n{prefix}{}\n", hex::encode(update.sign_payload(key)))
+    };
+    updates.map(format_update).collect()
 }
 
 /// Returns each update in `text` with its payload. A line is blank, a `#` comment, or a payload in hexadecimal.
 pub fn parse_update_file(text: &str, roster: &Roster) -> Result<Vec<(Update, Vec<u8>)>> {
     let mut updates = Vec::new();
     for (index, line) in text.lines().map(str::trim).enumerate() {
+        let line = line.strip_prefix(REPLACED_KEY_PREFIX).unwrap_or(line);
         if line.is_empty() || line.starts_with('#') {
             continue;
         }

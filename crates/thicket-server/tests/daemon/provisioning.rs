@@ -189,6 +189,8 @@ fn new_coalition_key_signs_the_replaced_keys_of_servers() {
     deployment.provision_text(&texts[1]).unwrap();
 
     let updates = parse_update_file(&deployment.read_file("roster-updates.txt"), &cut_off_roster).unwrap();
+    let text = deployment.read_file("roster-updates.txt");
+    assert_eq!(text.lines().filter(|line| !line.starts_with('#')).count(), updates.len() - 1);
     let (updates, payloads): (Vec<_>, Vec<_>) = updates.into_iter().unzip();
     cut_off_roster.apply_updates(&payloads);
     assert_eq!(cut_off_roster.servers[2].public_key, keys[1]);
