@@ -12,7 +12,7 @@ use utoipa_axum::routes;
 
 use super::{Routes, ServiceState};
 use crate::camps::{self, CampList};
-use crate::http::extract::{JsonBody, choose_device_name};
+use crate::http::extract::{JsonBody, LoginBody, choose_device_name};
 use crate::service::{PresenceView, Result, Session, StatusView};
 
 pub(super) fn list_routes() -> Routes {
@@ -46,7 +46,7 @@ async fn log_in(
     State(service): ServiceState,
     ConnectInfo(address): ConnectInfo<SocketAddr>,
     headers: HeaderMap,
-    JsonBody(request): JsonBody<LoginRequest>,
+    JsonBody(request): LoginBody<LoginRequest>,
 ) -> Result<Json<LoginResponse>> {
     let device_name = choose_device_name(request.device_name.as_deref(), &headers)?;
     let credentials =

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::body::Bytes;
 use axum::extract::rejection::{JsonRejection, PathRejection};
-use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{AppendHeaders, IntoResponse, Response};
@@ -36,16 +36,18 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
 }
 
 /// A JSON request body, whatever the `Content-Type`. An empty body reads as `{}`.
-pub struct JsonBody<T>(pub T);
+pub struct JsonBody<T, const MAX_BYTES: usize = MAX_REQUEST_BYTES>(pub T);
 
-impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
+/// Anybody can send a login, so it may take less memory. This fits the longest password with every byte escaped.
+pub type LoginBody<T> = JsonBody<T, 8192>;
+
+impl<T: DeserializeOwned, S: Send + Sync, const MAX_BYTES: usize> FromRequest<S> for JsonBody<T, MAX_BYTES> {
     type Rejection = Error;
 
-    async fn from_request(request: Request, state: &S) -> Result<Self, Error> {
+    async fn from_request(mut request: Request, state: &S) -> Result<Self, Error> {
+        DefaultBodyLimit::max(MAX_BYTES).apply(&mut request);
         let bytes = Bytes::from_request(request, state).await.map_err(|rejection| match rejection.status() {
-            StatusCode::PAYLOAD_TOO_LARGE => {
-                Error::TooLarge(format!("the request body exceeds {MAX_REQUEST_BYTES} bytes"))
-            }
+            StatusCode::PAYLOAD_TOO_LARGE => Error::TooLarge(format!("the request body exceeds {MAX_BYTES} bytes")),
             _ => Error::Invalid(rejection.body_text()),
         })?;
         let result = Json::from_bytes(if bytes.is_empty() { b"{}" } else { &bytes });

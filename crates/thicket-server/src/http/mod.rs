@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use axum::Router;
-use axum::extract::DefaultBodyLimit;
 use axum::http::{HeaderValue, header};
 use axum::middleware::map_request_with_state;
 use axum::routing::get;
@@ -27,6 +26,8 @@ use crate::service::Service;
 
 /// Fits the longest message body with every byte escaped as `\u00XX`.
 const MAX_REQUEST_BYTES: usize = 64 * 1024;
+/// Fits a URL with two of the longest sync tokens.
+const MAX_HEADER_BYTES: usize = 32 * 1024;
 /// A connection is closed if a request's header or body takes longer, or if its client reads nothing for this long.
 const IO_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -47,7 +48,6 @@ pub(crate) async fn start_client_apis(
             set_header(header::CACHE_CONTROL, "no-store"),
             set_header(header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
             map_request_with_state(proxies, proxy::apply_forwarded_address),
-            DefaultBodyLimit::max(MAX_REQUEST_BYTES),
         ));
     Ok(serve_router(listener, application, tls.map(RustlsConfig::from_config), follow_node))
 }
@@ -71,7 +71,7 @@ pub(crate) async fn serve_router(
         .http1()
         .timer(TokioTimer::new())
         .header_read_timeout(IO_TIMEOUT)
-        .max_buf_size(MAX_REQUEST_BYTES);
+        .max_buf_size(MAX_HEADER_BYTES);
     let server = server.first_request_timeout(IO_TIMEOUT);
     let serve_clients = async move {
         match tls {

@@ -14,7 +14,7 @@ use super::events::{ROOM_VERSION, format_display_name, format_presence};
 use super::ids::{check_own_user_id, format_address, format_user_id, parse_address, resolve_user_id};
 use super::responses::KEY_COUNTS;
 use super::{Client, Reply, Routes, ServiceState, build_empty_reply};
-use crate::http::extract::{JsonBody, Path, choose_device_name};
+use crate::http::extract::{JsonBody, LoginBody, Path, choose_device_name};
 use crate::service::Error;
 
 pub(super) const PASSWORD_LOGIN: &str = "m.login.password";
@@ -81,7 +81,7 @@ async fn log_in(
     State(service): ServiceState,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
     headers: HeaderMap,
-    JsonBody(request): JsonBody<LoginRequest>,
+    JsonBody(request): LoginBody<LoginRequest>,
 ) -> Reply {
     if request.r#type != PASSWORD_LOGIN {
         return Err(Error::Invalid(format!("type is {:?}, but must be {PASSWORD_LOGIN:?}", request.r#type)));

@@ -65,3 +65,19 @@ async fn stream_does_not_wait_for_the_long_texts_of_another_room() {
         );
     }
 }
+
+#[tokio::test]
+async fn login_may_have_the_longest_password_and_not_much_more() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let client = Client::new(&server, "");
+    for path in ["/v1/login", "/_matrix/client/v3/login"] {
+        let mut request = json!({"user": "amina", "password": "\u{1}".repeat(1024)});
+        if path != "/v1/login" {
+            request["type"] = json!("m.login.password");
+        }
+        assert_eq!(client.send_request(&format!("POST {path}"), request.clone()).await.0, 403);
+        request["password"] = json!("x".repeat(8192));
+        assert_eq!(client.send_request(&format!("POST {path}"), request).await.0, 413);
+    }
+}
