@@ -5,16 +5,20 @@ use std::sync::Arc;
 use futures_util::future::OptionFuture;
 use sha2::{Digest, Sha256};
 use thicket_codec::MAX_TEXT_BYTES;
-use thicket_core::{Draft, MessageId, MessageKind, Payload, Priority, RoomId, SendError};
+use thicket_core::{Draft, Message, MessageId, MessageKind, Payload, Priority, RoomId, SendError};
 use thicket_store::client::messages::{self, SentMessage};
 use thicket_store::timeline;
 
+use super::entries::{MS_PER_MINUTE, convert_minute_to_ms};
 use super::history::parse_message_id;
 use super::{Coder, Database, Error, Feed, Result, Rooms, Session};
 use crate::ServerContext;
 use crate::driver::SqliteNode;
 
 const MAX_KEY_BYTES: usize = 255;
+/// After a disk loss, a retry is recognized among this many of its room's last messages, and for a day.
+const RETRY_SCAN_COUNT: u32 = 500;
+const RETRY_PERIOD_MS: u64 = 24 * 60 * MS_PER_MINUTE;
 
 /// What a user says or does.
 pub struct Content {
@@ -128,6 +132,11 @@ impl Sender {
                     Error::Conflict(format!("idempotency key {key:?} was used for message {id}, which was withdrawn"))
                         .with_reason("withdrawn")
                 }
+                messages::UNCERTAIN_REQUEST_HASH => Error::Conflict(format!(
+                    "message {id} has the same text, and this server has lost its idempotency key; to send the text once \
+                     more, use another key than {key:?}"
+                ))
+                .with_reason("possible_duplicate"),
                 _ => Error::Conflict(format!("idempotency key {key:?} was used for a different message, {id}")),
             });
         }
@@ -148,6 +157,29 @@ impl Sender {
         result.map_err(|error| Error::from_send_error(error, self.context.node.get_clock()))
     }
 
+    /// Returns a recent message like `draft` that has come back from another server after a disk loss. Keys do not cross the
+    /// links, so only the client can tell whether `draft` is its retry or a new message.
+    async fn find_lost_attempt(
+        &self,
+        draft: &Draft,
+        relation: Option<(MessageKind, MessageId)>,
+    ) -> Result<Option<MessageId>> {
+        let (draft, server_id) = (draft.clone(), self.context.server_id);
+        let unix_time_ms = self.context.node.get_clock().get_unix_time_ms();
+        let query = self.database.read(move |connection| {
+            let candidates =
+                messages::list_messages_without_key(connection, draft.room, server_id, &draft.user, RETRY_SCAN_COUNT)?;
+            let is_same = |message: &&Message| {
+                (message.kind, message.priority) == (draft.kind, draft.priority)
+                    && message.get_target() == relation.map(|(_, target)| target)
+                    && message.get_text().is_some_and(|text| *text == draft.payload)
+                    && convert_minute_to_ms(message.sent_minute).abs_diff(unix_time_ms) < RETRY_PERIOD_MS
+            };
+            Ok(candidates.iter().find(is_same).map(|message| message.id))
+        });
+        query.await
+    }
+
     /// Returns the earlier message instead if the request's key has been used.
     async fn save_message(&self, session: &Session, request: SendRequest, request_hash: i64) -> Result<SentMessage> {
         let kind = request.content.get_kind();
@@ -162,6 +194,9 @@ impl Sender {
         let encoding = kind.has_text().then_some(permit).map(|permit| self.coder.encode_text(permit, body.clone()));
         let payload = OptionFuture::from(encoding).await.unwrap_or_else(|| Ok(Payload::default()))?;
 
+        let draft = Draft { room, kind, priority, user: user.clone(), payload };
+        let is_checked = idempotency_key.is_some() && key_scope == messages::CHECKED_KEY_SCOPE;
+        let lost_attempt = if is_checked { self.find_lost_attempt(&draft, relation).await? } else { None };
         let operation = move |node: &mut SqliteNode, now| -> Result<Option<SentMessage>, SendError> {
             if let Some(key) = &idempotency_key
                 && let Some(sent) = node
@@ -171,19 +206,18 @@ impl Sender {
                 let room = node.get_storage_mut().read(|connection| messages::find_room(connection, sent.id))?;
                 return Ok((sent.is_forwarded || room.is_some()).then_some(sent));
             }
-            let draft = Draft { room, kind, priority, user: user.clone(), payload };
+            let user = user.to_string();
+            if let Some(id) = lost_attempt {
+                let request_hash = messages::UNCERTAIN_REQUEST_HASH;
+                let sent = SentMessage { id, user, key_scope, idempotency_key, request_hash, is_forwarded: true };
+                node.get_storage_mut().write(|connection| messages::insert_repeated_key(connection, &sent))?;
+                return Ok(Some(sent));
+            }
             let id = match relation {
                 Some((_, target)) => node.send_relation(now, draft, target)?,
                 None => node.send_message(now, draft)?,
             };
-            let sent = SentMessage {
-                id,
-                user: user.to_string(),
-                key_scope,
-                idempotency_key,
-                request_hash,
-                is_forwarded: false,
-            };
+            let sent = SentMessage { id, user, key_scope, idempotency_key, request_hash, is_forwarded: false };
             node.get_storage_mut().write(|connection| {
                 // A repeated acknowledgement returns the earlier message, which after a disk loss may be another server's.
                 if id.log.origin == server_id && messages::find_by_id(connection, id)?.is_none() {

@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::client::*;
+use crate::federation::{build_chain, start_chain_servers};
 use crate::support::*;
 
 const MESSAGES_PATH: &str = "/v1/rooms/operations/messages";
@@ -54,4 +55,26 @@ async fn used_key_does_not_confirm_a_send_to_an_unknown_room() {
     assert_eq!(send_order("medical").await, 201);
     amina.call_api("POST /v1/rooms/medical/leave", json!({})).await;
     assert_eq!([send_order("Medical").await, send_order("medcal").await, send_order("jean@hq").await], [201, 404, 404]);
+}
+
+#[tokio::test]
+async fn retry_of_a_message_that_has_returned_after_a_disk_loss_is_not_saved_again() {
+    let deployment = Deployment::new(&build_chain(""));
+    let [hq, relay, _field] = start_chain_servers(&deployment).await;
+    let send_order =
+        async |client: &Client, key| post_with_key(client, MESSAGES_PATH, key, json!({"body": "send 40 tents"})).await;
+    let id = get_string(&send_order(&Client::add_user(&hq, "amina"), "first").await.1, "message_id");
+    wait_for_texts(&relay, &["send 40 tents"]).await;
+    hq.stop().await.unwrap();
+    std::fs::remove_dir_all(deployment.load_config("hq").data_directory).unwrap();
+    let hq = deployment.start_server("hq").await;
+    wait_for_texts(&hq, &["send 40 tents"]).await;
+    let amina = Client::add_user(&hq, "amina");
+    for _ in 0..2 {
+        let (status, reply) = send_order(&amina, "first").await;
+        assert_eq!((status, &reply["reason"]), (409, &json!("possible_duplicate")));
+        assert_contains(&reply["message"], &[&id]);
+    }
+    assert_eq!(send_order(&amina, "second").await.0, 201);
+    wait_for_texts(&relay, &["send 40 tents"; 2]).await;
 }

@@ -2,9 +2,9 @@
 
 use rusqlite::{Connection, OptionalExtension, Result, Row, params};
 use sha2::{Digest, Sha256};
-use thicket_core::{MessageId, RoomId, ServerId};
+use thicket_core::{Message, MessageId, RoomId, ServerId};
 
-use crate::rows::{decode_log, encode_log};
+use crate::rows::{MESSAGE_COLUMNS, decode_log, decode_message, encode_log};
 
 /// The scope of the keys whose reuse for a different request is an error.
 pub const CHECKED_KEY_SCOPE: &str = "";
@@ -12,6 +12,8 @@ pub const CHECKED_KEY_SCOPE: &str = "";
 const HIDDEN_KEY_SCOPE: &str = "withdrawn";
 /// The [`SentMessage::request_hash`] of a withdrawn message that no request can be compared with.
 pub const WITHDRAWN_REQUEST_HASH: i64 = 0;
+/// The [`SentMessage::request_hash`] of a key that may have been that of a message from before a disk loss.
+pub const UNCERTAIN_REQUEST_HASH: i64 = 1;
 
 /// What is recorded about a message that a client of this server sent.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -92,6 +94,24 @@ pub fn find_by_key(connection: &Connection, user: &str, key_scope: &str, key: &s
         request_hash: sent.request_hash ^ mask,
         ..sent
     }))
+}
+
+/// Returns the texts of `user` among the last `limit` rows of the history of `room` that `server` once saved, and whose
+/// idempotency keys it has lost.
+pub fn list_messages_without_key(
+    connection: &Connection,
+    room: RoomId,
+    server: ServerId,
+    user: &str,
+    limit: u32,
+) -> Result<Vec<Message>> {
+    let mut statement = connection.prepare_cached(&format!(
+        "SELECT {MESSAGE_COLUMNS} FROM (SELECT message FROM timeline WHERE room = ? ORDER BY rank DESC LIMIT ?)
+         JOIN messages ON messages.id = message WHERE log >> 32 = ? AND user = ? AND has_text
+         AND NOT EXISTS (SELECT 1 FROM sent_messages WHERE log = messages.log AND sequence = messages.sequence)
+         AND NOT EXISTS (SELECT 1 FROM repeated_keys WHERE log = messages.log AND sequence = messages.sequence)"
+    ))?;
+    statement.query_map(params![room.0 as i64, limit, server.0, user], decode_message)?.collect()
 }
 
 pub fn find_by_id(connection: &Connection, id: MessageId) -> Result<Option<SentMessage>> {
