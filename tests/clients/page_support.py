@@ -8,6 +8,8 @@ from urllib.parse import urlsplit
 
 from support import TIMEOUT_S, wait_until
 
+# At this rate, the message that `send_preview` overtakes needs over 10 s.
+PREVIEW_BPS = 200
 BUSY_REPLY = {"status": 429, "json": {"error": "busy", "message": "busy", "retry_after_s": 42}}
 UNAVAILABLE_REPLY = {"status": 503, "json": {"error": "unavailable", "message": "the disk is full"}}
 

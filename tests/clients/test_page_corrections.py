@@ -2,6 +2,7 @@
 
 from page_support import (
     BUSY_REPLY,
+    PREVIEW_BPS,
     find_row,
     find_row_by_id,
     post_relation,
@@ -95,7 +96,7 @@ async def test_each_of_many_corrections_quotes_the_text_before_it(colleagues, op
 
 
 async def test_acknowledgement_of_a_preview_shows_its_refusal_and_its_success(start_federation, open_page):
-    federation = start_federation(["hq", "field"], bps=1000)
+    federation = start_federation(["hq", "field"], bps=PREVIEW_BPS)
     amina, jean = federation.add_user("hq", "amina"), federation.add_user("field", "jean")
     order_id = send_preview(federation, amina, jean, "evacuate")
     page = await open_page(jean, **PHONE)

@@ -4,6 +4,7 @@ import re
 
 import pytest
 from page_support import (
+    PREVIEW_BPS,
     UNAVAILABLE_REPLY,
     DelayedResponse,
     Proxy,
@@ -26,6 +27,21 @@ const startTimer = setTimeout;
 window.setTimeout = (callback, delayMs) => (delayMs > 15_000 ? 0 : startTimer(callback, delayMs));
 AbortSignal.timeout = () => new AbortController().signal;
 """
+# A route could not tell the room list that follows the user's change from that of a refresh. The leave is mocked, so no
+# event causes another refresh.
+DELAY_RESPONSE_AFTER_LEAVE = """() => {
+  const sendRequest = fetch;
+  window.fetch = async (url, options) => {
+    if (!url.endsWith("/leave")) return sendRequest(url, options);
+    window.fetch = async (...request) => {
+      window.fetch = sendRequest;
+      const response = await sendRequest(...request);
+      await new Promise((resolve) => (window.releaseResponse = resolve));
+      return response;
+    };
+    return new Response(null, { status: 204 });
+  };
+}"""
 
 
 async def disable_timeouts(page):
@@ -52,7 +68,7 @@ async def test_failed_load_is_reported_and_repeated_while_the_stream_stays_open(
 
 
 async def test_failed_loads_of_previews_and_read_marks_are_repeated(start_federation, open_page):
-    federation = start_federation(["hq", "field"], bps=1000)
+    federation = start_federation(["hq", "field"], bps=PREVIEW_BPS)
     amina, jean = federation.add_user("hq", "amina"), federation.add_user("field", "jean")
     page = await open_page(jean, **PHONE)
     await open_room(page, "operations")
@@ -153,14 +169,12 @@ async def test_late_room_list_does_not_replace_a_newer_one(colleagues, open_page
     page = await open_page(jean)
     await open_room(page, "medical")
     await click_button(page, "Details")
-    # The only request for the list that is in progress beside the refresh is that of the user's own change.
-    await page.route("**/leave", lambda route: route.fulfill(status=204))
-    delayed = await DelayedResponse.install(page, "**/v1/rooms")
+    await page.evaluate(DELAY_RESPONSE_AFTER_LEAVE)
     await click_button(page, "Leave room")
-    await delayed.wait_until_fetched()
+    await page.wait_for_function("() => 'releaseResponse' in window")
     amina.send_message("operations", "evacuate", "urgent")
     await expect(page.locator("#urgent-alert")).to_be_attached()
-    await delayed.release()
+    await page.evaluate("releaseResponse()")
     await expect(page.locator("dialog")).to_have_count(0)
     await expect(page.locator("#urgent-alert")).to_be_visible()
 

@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from page_support import BUSY_REPLY, find_row, find_row_by_id, send_filler_messages, send_preview
+from page_support import BUSY_REPLY, PREVIEW_BPS, find_row, find_row_by_id, send_filler_messages, send_preview
 from playwright.async_api import expect
 from support import PHONE, click_button, open_room
 
@@ -90,7 +90,7 @@ async def test_quotation_shows_its_start_in_the_other_text_direction(colleagues,
 
 
 async def test_send_stays_on_a_screen_that_the_keyboard_has_shrunk(start_federation, open_page):
-    federation = start_federation(["hq", "field"], bps=1000)
+    federation = start_federation(["hq", "field"], bps=PREVIEW_BPS)
     amina, jean = federation.add_user("hq", "amina"), federation.add_user("field", "jean")
     order_id = send_preview(federation, amina, jean, "evacuate\nto the north\nbefore dark")
     federation.add_user("field", "omar").send_message("medical", "need blood", "urgent")

@@ -21,8 +21,6 @@ async def test_part_of_a_name_is_not_taken_for_a_user(start_federation, open_pag
     federation.add_user("west", "wendy")
     amina.call_api("rooms", {"name": "market", "access": "open"})
     page = await open_page(amina)
-    questions = []
-    page.on("dialog", lambda dialog: questions.append(dialog.message) or dialog.dismiss())
 
     async def submit_name(name):
         await page.locator("#user-dialog [name=server]").select_option("west")
@@ -36,18 +34,27 @@ async def test_part_of_a_name_is_not_taken_for_a_user(start_federation, open_pag
     await open_room(page, "market")
     await click_button(page, "Details")
     await click_button(page, "Remove someone")
-    await expect_refusal("wendi")
-    await page.locator("#user-dialog [name=user]").fill("")
+    await page.locator("#user-dialog [name=server]").select_option("west")
     await click_button(page, "Ask west for its list")
     await expect(page.locator("#user-list strong")).to_have_text(["wendy"])
-    for name in ["wen", "wendi"]:
-        await expect_refusal(name)
+    await expect_refusal("wen")
     await submit_name("Wendy")
-    await expect(page.locator("#user-dialog")).to_have_count(0)
-    members = amina.call_api("rooms/market")["members"]
-    assert [member["user"] for member in members if member["membership"] == "removed"] == ["wendy"]
-
+    await expect(page.locator("#details li", has_text="(removed")).to_have_text(["wendy west (removed) Invite"])
+    await click_button(page, "Close")
     await click_button(page, "Direct message")
     await expect_refusal("wen")
-    # Only the first name could not be checked against a complete list.
-    assert [question.split()[0] for question in questions] == ["wendi@west"]
+
+
+async def test_removal_that_the_other_camp_cannot_confirm_says_so(start_federation, open_page):
+    federation = start_federation(["hq", "west"])
+    federation.stop_server("west")
+    amina = federation.add_user("hq", "amina")
+    amina.call_api("rooms", {"name": "market", "access": "open"})
+    page = await open_page(amina)
+    await open_room(page, "market")
+    await click_button(page, "Details")
+    await click_button(page, "Remove someone")
+    await page.locator("#user-dialog [name=server]").select_option("west")
+    await page.locator("#user-dialog [name=user]").fill("wendi")
+    await click_button(page, "Continue")
+    await expect(page.locator("#details li", has_text="wendi")).to_contain_text("no such user is known here")

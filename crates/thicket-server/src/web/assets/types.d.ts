@@ -54,6 +54,7 @@ interface Member extends UserAddress {
   membership: Room["membership"] | "unknown" | "disabled";
   administrator: boolean;
   poster: boolean;
+  unverified?: boolean;
 }
 
 interface RoomDetails extends Room {

@@ -35,7 +35,8 @@ export function openDirectDialog() {
 /** @typedef {(method: string, action: string, body: object) => unknown} RoomRequester */
 
 /** @param {Member} member */
-function describeMember({ membership, administrator, poster }) {
+function describeMember({ membership, administrator, poster, unverified }) {
+  if (unverified) return getText("details.unverified");
   if (membership !== "joined" && membership !== "left") return getText(`details.${membership}`);
   return administrator ? getText("details.administrator") : poster ? getText("details.poster") : nothing;
 }
@@ -110,8 +111,11 @@ function renderDetails(room, sendRequest) {
 function renderAdministratorButtons(room) {
   /** @type {(id: string, title: StringKey, action: string, fields?: object, label?: StringKey) => unknown} */
   const renderButton = (id, title, action, fields = {}, label = title) => {
-    const sendRequest = (/** @type {string} */ user) =>
-      callApi("POST", `${getRoomPath(room.room)}/${action}`, { user, ...fields });
+    const sendRequest = async (/** @type {string} */ user) => {
+      await callApi("POST", `${getRoomPath(room.room)}/${action}`, { user, ...fields });
+      // The list says if the user's camp could not confirm the name.
+      if (action === "remove") openDetailsDialog(room);
+    };
     return html`<button id=${id} @click=${() => promptForUser(title, action === "invite", sendRequest)}>
       ${getText(label)}
     </button>`;

@@ -10,6 +10,9 @@ import { handleSubmit, renderUser } from "./common.js";
 import { Dialog } from "./dialog.js";
 import { renderTexts } from "./relations.js";
 
+/** The fields of a search's response that say why the server may lack matching messages. */
+const MISSING_HISTORY_REASONS = /** @type {const} */ (["has_earlier", "catching_up", "urgent_only"]);
+
 /** @param {string | undefined} roomId The room that is selected at first. */
 function renderSelectionFields(roomId) {
   const rooms = [...store.rooms.values()].filter((room) => room.membership === "joined");
@@ -91,7 +94,7 @@ function setSearchResults(results) {
 
 export function openSearchDialog() {
   const dialog = new Dialog("search-dialog", () => setSearchResults(undefined));
-  /** @type {{parameters: URLSearchParams, results: MessageCache, hasMore: boolean, unsearchedCount: number} | undefined} */
+  /** @type {{parameters: URLSearchParams, results: MessageCache, hasMore: boolean, unsearchedCount: number, warnings: Set<StringKey>} | undefined} */
   let search;
   // The server ends a page after a second of scanning, so a page may be empty.
   const loadResults = async () => {
@@ -101,13 +104,20 @@ export function openSearchDialog() {
       const page = await callApi("GET", `search?${search.parameters}`);
       for (const message of page.messages) search.results.addEntry(message, changeCount);
       search.unsearchedCount += page.unsearched_count;
+      for (const reason of MISSING_HISTORY_REASONS) if (page[reason]) search.warnings.add(`search.${reason}`);
       search.hasMore = page.next !== null;
       search.parameters.set("before", page.next);
       requestRender();
     }
   };
   const startSearch = handleSubmit(dialog.actionName, (fields) => {
-    search = { parameters: buildSelection(fields), results: new MessageCache(), hasMore: true, unsearchedCount: 0 };
+    search = {
+      parameters: buildSelection(fields),
+      results: new MessageCache(),
+      hasMore: true,
+      unsearchedCount: 0,
+      warnings: new Set(),
+    };
     setSearchResults(search.results);
     search.parameters.set("query", fields.query);
     return loadResults();
@@ -133,7 +143,7 @@ export function openSearchDialog() {
           ${[...(search?.results.entries.values() ?? [])].filter(isMessage).map((message) => renderResult(message, dialog))}
         </ol>
         <div id="search-outcome" role="status">
-          ${renderOutcome()}
+          ${renderOutcome()} ${[...(search?.warnings ?? [])].map((key) => html`<p class="gap">${getText(key)}</p>`)}
           ${search?.unsearchedCount ? html`<p>${getText("search.unsearched", { number: search.unsearchedCount })}</p>` : nothing}
         </div>
         ${dialog.renderFooter(exportButton)}`,

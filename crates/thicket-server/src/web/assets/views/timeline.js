@@ -26,15 +26,18 @@ function renderButton(id, text, action, actionName = getActionName()) {
 
 /**
  * Says what precedes the first loaded message.
+ * @param {Room} room
  * @param {Timeline} timeline
  * @param {boolean} isEmpty
  */
-function renderStart(timeline, isEmpty) {
+function renderStart(room, timeline, isEmpty) {
   const renderNote = (/** @type {StringKey} */ key) => html`<p id="timeline-start" class="muted">${getText(key)}</p>`;
   const loadMessages = () => model.loadOlderMessages(timeline);
   if (!timeline.next) return renderNote("timeline.loading");
   if (timeline.start) return renderButton("load-older", getText("timeline.earlier"), loadMessages);
   if (timeline.isFetchingEarlier) return renderNote("timeline.fetching");
+  // What an invitation has left out cannot be fetched.
+  if (timeline.hasEarlier && room.access !== "open") return renderNote("timeline.incomplete");
   if (timeline.hasEarlier)
     return [renderNote("timeline.incomplete"), renderButton("fetch-earlier", getText("timeline.fetch"), loadMessages)];
   const isCatchingUp = typeof store.status === "object" && store.status.catching_up;
@@ -100,17 +103,32 @@ function renderHeldMessages({ roomId, cache }) {
 }
 
 /**
+ * Returns whether `entries[index]` is where the history of an invitation starts, at a server that returned to the room.
+ * @param {(Message | Gap)[]} entries
+ * @param {number} index
+ */
+function isStartOfHistory(entries, index) {
+  const isHistory = (/** @type {Message | Gap} */ entry) => isMessage(entry) && entry.history;
+  return index > 0 && isHistory(entries[index]) && !isHistory(entries[index - 1]);
+}
+
+/**
  * @param {Room} room
  * @param {Timeline} timeline
  */
 export function renderTimeline(room, timeline) {
   const entries = timeline.next ? model.listEntries(timeline) : [];
   const divider = html`<li class="divider">${getText("unread.divider")}</li>`;
-  const renderEntry = (/** @type {Message | Gap} */ entry) =>
-    html`${model.getEntryId(entry) === timeline.firstUnreadId ? divider : nothing}${isMessage(entry) ? renderMessage(entry) : renderGap(entry)}`;
+  const omission = html`<li class="gap">${getText("timeline.omitted")}</li>`;
+  const isHistoryTruncated = timeline.hasEarlier && room.access !== "open";
+  const renderEntry = (/** @type {Message | Gap} */ entry, /** @type {number} */ index) => [
+    isHistoryTruncated && isStartOfHistory(entries, index) ? omission : nothing,
+    model.getEntryId(entry) === timeline.firstUnreadId ? divider : nothing,
+    isMessage(entry) ? renderMessage(entry) : renderGap(entry),
+  ];
   const loadLaterMessages = () => model.loadLaterMessages(timeline);
   return html`<div id="scroller" tabindex="0" @scroll=${handleScroll}>
-      ${renderStart(timeline, entries.length === 0)}
+      ${renderStart(room, timeline, entries.length === 0)}
       <ol id="timeline" role="log" aria-label=${getText("timeline.label")}>
         ${repeat(entries, model.getEntryId, renderEntry)}
       </ol>

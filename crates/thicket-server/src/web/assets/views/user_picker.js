@@ -28,9 +28,8 @@ function getListPath(server, name) {
  * a user name, or a display name.
  * @param {string} name
  * @param {string} server
- * @param {boolean} isInvitation The room reports the invitation of an unknown user, but no other change to one.
  */
-async function resolveUser(name, server, isInvitation) {
+async function resolveUser(name, server) {
   /** @type {UserList} */
   const { users, state } = await callApi("GET", getListPath(server, name));
   // A list can be older than an account, and omits the users for whom a service token acts.
@@ -40,7 +39,8 @@ async function resolveUser(name, server, isInvitation) {
     knownUsers.find(({ user }) => user === name) ??
     knownUsers.find(({ user }) => caseInsensitiveCollator.compare(user, name) === 0);
   const address = formatAddress(match ?? { user: name, server });
-  if (match || (isInvitation && users.length === 0)) return address;
+  // The server or the room reports a name that matches nobody.
+  if (match || users.length === 0) return address;
   if (state !== "complete" && confirm(getText("user.confirm_unlisted", { user: address }))) return address;
   throw new Error(getText("user.unlisted", { user: address }));
 }
@@ -152,7 +152,7 @@ export function promptForUser(title, isInvitation, action) {
   dialog.open(() =>
     dialog.renderForm(
       { title: getText(title), submitLabel: getText("user.submit"), fields: picker.renderFields(isInvitation) },
-      async (fields) => action(await resolveUser(fields.user.trim(), fields.server, isInvitation)),
+      async (fields) => action(await resolveUser(fields.user.trim(), fields.server)),
     ),
   );
   dialog.runAction(async () => (picker.servers = (await callApi("GET", "servers")).servers.sort()));
