@@ -61,3 +61,15 @@ async def test_change_of_priority_after_a_lost_response_sends_no_duplicate_unask
     await click_button(page, "Send")
     await expect(page.locator("#draft")).to_have_value("")
     assert list_priorities() == ["normal", "urgent"]
+
+
+async def test_possible_duplicate_is_reported_and_can_be_sent_again(page, colleagues):
+    """The reply is mocked, because the server gives it only after it has lost its disk."""
+    await send_with_lost_response(page, "OK")
+    reply = {"error": "conflict", "reason": "possible_duplicate", "message": "the room has this text"}
+    await page.route("**/messages", lambda route: route.fulfill(status=409, json=reply), times=1)
+    await click_button(page, "Send")
+    await expect(page.locator("#composer .error")).to_contain_text("already has this text")
+    await click_button(page, "Send")
+    await expect(page.locator("#draft")).to_have_value("")
+    assert colleagues[0].list_bodies("operations") == ["OK", "OK"]

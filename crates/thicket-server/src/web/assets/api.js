@@ -19,6 +19,7 @@ export class ApiError extends Error {
     const key = [`error.${body.reason}`, `error.${body.error}`].find(hasString) ?? "error.unavailable";
     super(getText(key, { seconds: body.retry_after_s ?? 0 }), { cause: body.message });
     this.code = body.error;
+    this.reason = body.reason;
   }
 }
 

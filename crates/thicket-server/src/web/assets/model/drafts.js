@@ -67,10 +67,12 @@ export async function sendDraft(room) {
       headers,
     );
   } catch (error) {
-    if (!(isRetry && error instanceof ApiError && error.code === "conflict")) throw error;
-    if (hasPriorityChanged) {
+    if (!(error instanceof ApiError && error.code === "conflict")) throw error;
+    // A server that has lost its disk finds the text without its key, so that may be an earlier message's.
+    const isAttemptSaved = isRetry && error.reason !== "possible_duplicate";
+    if (!isAttemptSaved || hasPriorityChanged) {
       updateDraft(room, { attempt: undefined });
-      throw new Error(getText("composer.already_sent"), { cause: error });
+      throw isAttemptSaved ? new Error(getText("composer.already_sent")) : error;
     }
   }
   // Another tab may have started a new draft meanwhile, and a tap on Reply may have chosen the next message's target.
