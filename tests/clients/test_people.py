@@ -8,7 +8,7 @@ from dataclasses import asdict, replace
 
 from federation import run_thicket
 from playwright.async_api import expect
-from support import PHONE, REPOSITORY, TIMEOUT_S, check_response, click_button, open_room, sign_in
+from support import PHONE, REPOSITORY, TIMEOUT_S, check_response, click_button, open_room, sign_in, wait_until
 
 
 async def test_imported_user_changes_password_and_signs_a_lost_phone_out(start_federation, open_page, tmp_path):
@@ -68,6 +68,8 @@ async def test_page_finds_a_message_shows_it_in_its_room_and_exports_it(start_fe
     await click_button(page, "Export as CSV")
     await page.locator("[name=since]").fill("2001-01-01")
     await page.locator("[name=until]").fill("2999-01-01")
+    # An export during the catch-up after the start has an additional row for each room.
+    wait_until(lambda: not amina.call_api("status")["catching_up"])
     async with page.expect_download() as download:
         await click_button(page, "Download")
     text = (await (await download.value).path()).read_text(encoding="utf-8-sig")
