@@ -164,7 +164,8 @@ fn get_peer(node: usize, link: LinkId) -> (usize, LinkId) {
 
 pub(crate) fn build_config(node: usize, federation: &Arc<Federation>) -> Config {
     let get_private_key = |node: usize| [node as u8 + 1; 32];
-    let build_link = |link| LinkConfig {
+    let build_link = |link: LinkId| LinkConfig {
+        name: format!("link{}", link.0).into(),
         peer: ServerId(get_peer(node, link).0 as u16),
         peer_public_key: derive_public_key(&get_private_key(get_peer(node, link).0)),
         keep_alive: None,
@@ -187,7 +188,7 @@ pub(crate) fn build_config(node: usize, federation: &Arc<Federation>) -> Config 
         accepts_any_user: true,
         federation: federation.clone(),
         links: [LinkId(0), LinkId(1)].map(build_link).into(),
-        modems: vec![ModemConfig { bps: 2000.0, budget: None }],
+        modems: vec![ModemConfig { name: "modem".into(), bps: 2000.0, budget: None }],
         nets: Vec::new(),
         text_model: 0,
     }

@@ -189,7 +189,7 @@ impl<S: Storage + 'static> Node<S> {
     /// Deletes the text messages of `log` below sequence number `end`, except those that are held, and this
     /// server's own from the first unsent one. A server that requests them afterwards shows a gap.
     pub fn expire_text(&mut self, log: LogId, end: u32) {
-        let keeps_unsent = !self.config.links.is_empty() || !self.config.nets.is_empty();
+        let keeps_unsent = !self.config.is_standalone();
         self.apply_input(|engine, store| engine.logs.expire_text(store, log, end, keeps_unsent)).ok();
     }
 

@@ -165,6 +165,7 @@ impl Admission {
             let reason = if wait_s.is_finite() { BusyReason::Congestion } else { BusyReason::MessageLength };
             (reason, wait_s.min(MAX_RETRY_AFTER_S))
         } else {
+            self.backlog.requesting_user = Some(draft.user.clone());
             return Ok(());
         };
         self.refused_count += 1;

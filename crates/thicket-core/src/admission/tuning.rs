@@ -16,6 +16,8 @@ pub const MAX_RETRY_AFTER_S: f64 = 120.0;
 /// A normal message is accepted while the backlog plus its user's part of it is below this, so one user can fill half.
 /// It holds about 28,000 typical messages.
 pub const MAX_BACKLOG_BITS: usize = 8 * (512 << 10);
+/// A longer room change has the limit of normal messages, unless it is urgent.
+pub const MAX_RESERVED_RECORD_BYTES: usize = 256;
 pub const READ_BATCH: usize = 256;
 
 // The signal

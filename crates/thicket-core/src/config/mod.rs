@@ -48,6 +48,8 @@ impl Budget {
 /// A modem that several links share.
 #[derive(Clone, Debug, PartialEq)]
 pub struct ModemConfig {
+    /// Identifies the stored spending of `budget`.
+    pub name: Arc<str>,
     pub bps: f64,
     pub budget: Option<Budget>,
 }
@@ -55,6 +57,8 @@ pub struct ModemConfig {
 /// The nominal properties of a link. Each applies to both directions.
 #[derive(Clone, Debug, PartialEq)]
 pub struct LinkConfig {
+    /// Identifies the stored spending of `budget` among the links to `peer`.
+    pub name: Arc<str>,
     pub peer: ServerId,
     pub peer_public_key: Key,
     pub bps: f64,
@@ -185,6 +189,14 @@ impl Config {
     /// Returns this server's index in the station list of `net`.
     pub(crate) fn find_own_station(&self, net: NetId) -> usize {
         self.nets[net.0].stations.iter().take_while(|station| station.server != self.server).count()
+    }
+
+    /// Returns whether no other server could store this server's messages, now or over a later link.
+    pub(crate) fn is_standalone(&self) -> bool {
+        let mut servers = self.roster.servers.iter().enumerate();
+        self.links.is_empty()
+            && self.nets.is_empty()
+            && servers.all(|(index, server)| server.is_retired || index == usize::from(self.server.0))
     }
 
     pub(crate) fn list_private_keys(&self) -> Vec<Key> {

@@ -37,6 +37,7 @@ impl Engine {
             Timer::SampleCatchUp => {
                 self.start_recovery.update_progress(&build_view!(self, now, store), &self.replicator);
                 self.sample_completeness(now);
+                self.logs.is_joining &= !self.start_recovery.is_finished();
                 let backlogs = self.catch_up.update_progress(&build_view!(self, now, store));
                 backlogs
                     .into_iter()
@@ -46,6 +47,7 @@ impl Engine {
             Timer::Search => self.advance_searches(now, store),
             Timer::Offer => {
                 self.admission.backlog.read_messages(&self.logs, store);
+                self.report_forwarded();
                 // This passes over the messages that neighbours have returned after a disk loss.
                 self.logs.list_own_logs().to_vec().into_iter().for_each(|log| self.save_forwarded_end(log));
                 self.replicator.offer_messages(&build_view!(self, now, store), self.admission.backlog.list_messages());
@@ -59,11 +61,11 @@ impl Engine {
                 }
             }
             Timer::Audit => {
+                self.logs.age_logs(store, timer.get_interval_s());
                 self.broadcaster.audit_logs(&build_view!(self, now, store));
                 self.call_replicator(now, store, Replicator::audit_requests);
             }
             Timer::Compact => self.compact_logs(now, store),
-            Timer::AgeLogs => self.logs.age_logs(),
         }
     }
 
@@ -82,7 +84,8 @@ impl Engine {
         for link in self.links.take_released_links() {
             self.end_session(now, link);
         }
-        self.links.select_peers(now, self.forest.is_in_minority(), &mut self.rng);
+        let unreachable = self.reachability.list_unreachable_servers();
+        self.links.select_peers(now, self.forest.is_in_minority(), &unreachable, &mut self.rng);
         self.links.update_allowances(now, store);
         let has_traffic = self.has_traffic(now);
         for link in self.links.get_active().to_vec() {

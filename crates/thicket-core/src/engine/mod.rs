@@ -135,15 +135,16 @@ impl Engine {
         let stored = StoredState::load(store)?;
         let mut logs = Logs::load(&config, &stored, store, || rng.random())?;
         let (mut links, mut forest) = (Links::new(now, &config), Forest::new(now, &config));
-        links.load_spending(now, &stored)?;
-        links.select_peers(now, false, &mut rng);
+        links.load_spending(now, &config, &stored, store)?;
         forest.set_joined_rooms(logs.list_room_changes());
         let load_tree = |index| Ok(stored.get_value(StateKey::Tree(index))?.unwrap_or_default());
         let saved_trees = (0..config.federation.tree_count).map(load_tree).collect::<Result<Vec<_>, StorageError>>()?;
         logs.restore_relay_coverage(&stored, &forest.load_trees(&config, saved_trees.clone()));
+        forest.list_saved_links().for_each(|link| links.activate_link(link));
+        links.select_peers(now, false, &[], &mut rng);
         Ok(Self {
             nets: Nets::new(now, &config, forest.get_local_path()),
-            replicator: Replicator::default(),
+            replicator: Replicator::load(&config, &stored, &mut logs, store)?,
             broadcaster: Broadcaster::new(config.nets.len()),
             directory: Directory::load(now, &config, store, ChaCha12Rng::from_rng(&mut rng))?,
             admission: Admission::load(now, &config, &logs, store),
@@ -244,6 +245,7 @@ impl Engine {
         self.update_shedding(now);
         self.events.extend(self.hints.take_dropped_count().map(Event::HintsDropped));
         self.decrypt_events();
+        self.replicator.save_state(&self.config, &self.logs, store);
         self.save_logs(store);
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::Engine;
 use crate::event::Event;
 use crate::log::{Insertion, LogIndex, WrittenMessage};
-use crate::message::{Gap, LinkId, LogId, Message, MessageId, Payload};
+use crate::message::{Gap, LinkId, LogId, Message, MessageId, MessageKind, Payload};
 use crate::range_set::RangeSet;
 use crate::replication::{Action, ReceivedAnswer, Replicator, View, build_header};
 use crate::storage::Store;
@@ -46,7 +46,10 @@ impl Engine {
                     let missing = self.logs.mark_unavailable(store, log, &sequences);
                     self.replicator.searches.start_repair(now, log, &missing);
                 }
-                Action::MarkForwarded(_, log, sequences) => self.record_forwarded(log, sequences),
+                Action::MarkForwarded(link, log, sequences) => {
+                    self.replicator.record_forwarded(&self.config, link, log, sequences.clone());
+                    self.record_forwarded(log, sequences);
+                }
             }
         }
     }
@@ -84,9 +87,16 @@ impl Engine {
     }
 
     pub(super) fn record_forwarded(&mut self, log: LogIndex, sequences: Range<u32>) {
-        let (id, removed) = (self.logs[log].id, self.admission.backlog.remove_forwarded(log, sequences));
-        self.events.extend(removed.iter().map(|&sequence| Event::Forwarded(MessageId { log: id, sequence })));
-        if !removed.is_empty() {
+        if self.admission.backlog.remove_messages(log, sequences, true) {
+            self.report_forwarded();
+            self.save_forwarded_end(log);
+        }
+    }
+
+    /// Reports the stored messages whose preceding lineage records are stored too.
+    pub(super) fn report_forwarded(&mut self) {
+        for (log, sequence) in self.admission.backlog.take_forwarded(&self.logs) {
+            self.events.push(Event::Forwarded(MessageId { log: self.logs[log].id, sequence }));
             self.save_forwarded_end(log);
         }
     }
@@ -100,7 +110,7 @@ impl Engine {
     /// Records where the backlog of this server's `log` starts, for the next start and for retention.
     pub(super) fn save_forwarded_end(&mut self, log: LogIndex) {
         let end = self.admission.backlog.find_first_unsent(log).unwrap_or(self.logs[log].state.known_end);
-        self.logs.set_forwarded_end(log, end);
+        self.logs.set_forwarded_end(log, if self.logs.is_current(log) && !self.logs.has_header() { 0 } else { end });
     }
 
     /// Stores, shows and forwards what an answer from `link` holds.
@@ -152,6 +162,9 @@ impl Engine {
         if message.sent_minute > 0 {
             self.survey.record_message(now, message.id.log.origin, self.minute.saturating_sub(message.sent_minute));
         }
+        if message.kind == MessageKind::DISK_LOSS {
+            self.replicator.handle_disk_loss(message.id.log.origin);
+        }
         self.show_or_hold(now, store, log, message);
         let tree = self.call_replicator(now, store, |replicator, view| {
             replicator.forward_message(view, log, message, is_live);
@@ -181,6 +194,7 @@ impl Engine {
             self.admission.backlog.add_user_message(log, &message, &author);
             self.publish_message(now, store, log, &message, true);
         }
+        self.admission.backlog.requesting_user = None;
     }
 
     /// Ends the wait for `sequences` of `log`, whose origin is this server or a retired one.
@@ -200,7 +214,7 @@ impl Engine {
         if self.logs[log].is_own {
             // No supplier can make up for the origin, so the servers that still lack these must not wait for them.
             self.logs.declare_gaps(store, log, &missing);
-            missing.iter().for_each(|sequences| drop(self.admission.backlog.remove_forwarded(log, sequences)));
+            missing.iter().for_each(|sequences| _ = self.admission.backlog.remove_messages(log, sequences, false));
         }
         self.replicator.searches.start_repair(now, log, &missing);
         // A request that preceded the `Repair` would be answered as if this node held the messages.

@@ -17,16 +17,14 @@ pub enum Timer {
     Offer,
     /// Decides over how many trees this server spreads its messages.
     Spread,
-    /// Asks suppliers for the answers that they have deferred.
+    /// Asks suppliers for the answers that they have deferred, and ages the logs.
     Audit,
     /// Frees the state of settled logs.
     Compact,
-    /// Makes old filtered ranges due, long before their messages expire.
-    AgeLogs,
 }
 
 impl Timer {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 8] = [
         Self::SelectPeers,
         Self::Rebalance,
         Self::SampleCatchUp,
@@ -35,7 +33,6 @@ impl Timer {
         Self::Spread,
         Self::Audit,
         Self::Compact,
-        Self::AgeLogs,
     ];
 
     /// Returns the mean interval at which the timer repeats.
@@ -46,7 +43,6 @@ impl Timer {
             }
             Self::Audit => 300.0,
             Self::Compact => 3600.0,
-            Self::AgeLogs => 6.0 * 3600.0,
         }
     }
 }
@@ -55,11 +51,9 @@ impl Timer {
 pub struct TimerTable([Instant; Timer::ALL.len()]);
 
 impl TimerTable {
-    /// Sets the timers to expire at `now`, except `AgeLogs`, which would add to the traffic after a start.
+    /// Sets the timers to expire at `now`.
     pub fn new(now: Instant) -> Self {
-        Self(
-            Timer::ALL.map(|timer| if timer == Timer::AgeLogs { now.add_seconds(timer.get_interval_s()) } else { now }),
-        )
+        Self([now; Timer::ALL.len()])
     }
 
     /// Makes `timer` expire at `deadline`, unless it expires sooner.

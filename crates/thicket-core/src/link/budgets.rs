@@ -4,7 +4,9 @@
 //! and sends messages only while the bound that the peer has acknowledged covers all that it has spent.
 
 use super::Links;
+use super::ledger_indexes::LedgerIndexes;
 use super::medium::allowance::{Allowance, AllowanceTimes, Announcement, Ledger};
+use crate::config::Config;
 use crate::link::tuning::PROMPT_DIAL_COUNT;
 use crate::message::LinkId;
 use crate::storage::{StateKey, StorageError, Store, StoredState};
@@ -24,13 +26,19 @@ impl Links {
 
     /// Returns the keys of the ledgers of `link`, and that of its peer's spending.
     fn list_state_keys(&self, link: LinkId) -> ([StateKey; 2], StateKey) {
-        let config = self[link].path.get_config();
-        let index = self.links[..link.0].iter().filter(|other| other.path.get_config().peer == config.peer).count();
-        let modem_key = StateKey::ModemLedger(config.modem.unwrap_or_default());
+        let (config, index) = (self[link].path.get_config(), self.ledger_indexes.links[link.0]);
+        let modem_key = StateKey::ModemLedger(config.modem.map_or(0, |modem| self.ledger_indexes.modems[modem]));
         ([StateKey::LinkLedger(config.peer, index), modem_key], StateKey::PeerSpending(config.peer, index))
     }
 
-    pub fn load_spending(&mut self, now: Instant, stored: &StoredState) -> Result<(), StorageError> {
+    pub fn load_spending(
+        &mut self,
+        now: Instant,
+        config: &Config,
+        stored: &StoredState,
+        store: &mut Store,
+    ) -> Result<(), StorageError> {
+        self.ledger_indexes = LedgerIndexes::load(config, stored, store)?;
         for link in (0..self.links.len()).map(LinkId) {
             let (ledger_keys, peer_key) = self.list_state_keys(link);
             self[link].exchange.peer_spending = stored.get_value(peer_key)?.unwrap_or_default();

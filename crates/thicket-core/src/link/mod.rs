@@ -5,6 +5,7 @@
 mod budgets;
 mod congestion;
 mod connection;
+mod ledger_indexes;
 mod medium;
 mod peer_selection;
 mod recovery;
@@ -18,6 +19,7 @@ use std::ops::{Index, IndexMut};
 
 pub use connection::Link;
 use connection::Reception;
+use ledger_indexes::LedgerIndexes;
 use medium::modem::Modem;
 pub use medium::pacer::Pacer;
 use peer_selection::PeerSelection;
@@ -50,6 +52,7 @@ pub struct Links {
     /// The links that have a session or try to get one; see `peer_selection`.
     active: SmallVec<[LinkId; 8]>,
     selection: PeerSelection,
+    ledger_indexes: LedgerIndexes,
     /// Whether any link or modem has a budget. Without one, scheduling need not look for allowances.
     has_budget: bool,
 }
@@ -68,6 +71,7 @@ impl Links {
             cached_turns,
             active: SmallVec::new(),
             selection: PeerSelection::new(now),
+            ledger_indexes: LedgerIndexes::default(),
             has_budget: config.links.iter().any(|link| link.budget.is_some())
                 || config.modems.iter().any(|modem| modem.budget.is_some()),
         }
@@ -213,6 +217,10 @@ impl Links {
         datagram: &[u8],
         rng: &mut ChaCha12Rng,
     ) -> Option<Reception> {
+        // A peer that still uses a session from before this node's start would not dial until that session times out.
+        if self[link].counters.unauthenticated_datagrams + self[link].counters.established_sessions == 0 {
+            self.activate_link(link);
+        }
         let (link, modem) = self.split_link(link);
         link.handle_datagram(now, datagram, modem, rng)
     }

@@ -2,14 +2,14 @@
 //!
 //! A node with a slow modem sees the same rate on all its links, so it learns only in a session which peers are fast.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
 
 use super::Links;
 use crate::link::tuning::*;
-use crate::message::LinkId;
+use crate::message::{LinkId, ServerId};
 use crate::time::Instant;
 use crate::wire::control::Record;
 
@@ -22,6 +22,8 @@ pub(super) struct PeerSelection {
     /// The links whose session ends when the `Release` is sent, and those on which one has arrived.
     releasing: BTreeSet<LinkId>,
     released_by_peer: BTreeSet<LinkId>,
+    /// When each link may next be selected because its peer is unreachable.
+    retry_times: BTreeMap<LinkId, Instant>,
 }
 
 impl PeerSelection {
@@ -65,7 +67,14 @@ impl Links {
         finished
     }
 
-    pub fn select_peers(&mut self, now: Instant, is_in_minority: bool, rng: &mut ChaCha12Rng) {
+    /// `unreachable` lists, in ascending order, the servers to which the trees have no path.
+    pub fn select_peers(
+        &mut self,
+        now: Instant,
+        is_in_minority: bool,
+        unreachable: &[ServerId],
+        rng: &mut ChaCha12Rng,
+    ) {
         let should_explore = is_in_minority && now >= self.selection.next_exploration_at;
         if should_explore || !is_in_minority {
             let intervals_s = self.modems.iter().map(|modem| EXPLORATION_INTERVAL_BITS / modem.bps);
@@ -86,6 +95,7 @@ impl Links {
                         should_explore,
                         rng,
                     );
+                    self.select_unreachable_peers(now, &links, unreachable);
                 }
                 _ => links.iter().for_each(|&link| self.activate_link(link)),
             }
@@ -120,6 +130,29 @@ impl Links {
 
     fn count_active(&self, sorted_links: &[LinkId]) -> usize {
         self.active.iter().filter(|link| sorted_links.binary_search(link).is_ok()).count()
+    }
+
+    /// Dials in turn the `unreachable` peers that may depend on it: a NAT keeps them from dialling, or this node is a hub, most
+    /// of whose peers have no other link. In a mesh, every node would dial the same peer.
+    fn select_unreachable_peers(&mut self, now: Instant, links: &[LinkId], unreachable: &[ServerId]) {
+        let peers = links.iter().filter(|&&link| !unreachable.is_empty() && self.is_responsive(link));
+        let is_leaf = |&&link: &&LinkId| self[link].path.peer_modem.is_none_or(|modem| modem.link_count <= 1);
+        let is_hub = 2 * peers.clone().filter(is_leaf).count() > peers.count();
+        let (active, mut standby): (Vec<LinkId>, Vec<LinkId>) = links
+            .iter()
+            .filter(|&&link| {
+                let config = self[link].path.get_config();
+                (is_hub || config.keep_alive.is_some()) && unreachable.binary_search(&config.peer).is_ok()
+            })
+            .partition(|link| self.active.contains(link));
+        let get_retry_time = |link: &LinkId| self.selection.retry_times.get(link).copied().unwrap_or_default();
+        standby.retain(|link| get_retry_time(link) <= now);
+        standby.sort_by_key(get_retry_time);
+        let dialing_count = active.iter().filter(|&&link| self[link].session.is_none()).count();
+        for link in standby.into_iter().take(MAX_UNREACHABLE_DIALS.saturating_sub(dialing_count)) {
+            self.selection.retry_times.insert(link, now.add_seconds(UNREACHABLE_RETRY_INTERVAL_S));
+            self.active.push(link);
+        }
     }
 
     fn select_modem_peers(

@@ -385,6 +385,9 @@ pub const SELECTION_RATE_EXPONENT: i32 = 3;
 pub const SLOW_PEER_WEIGHT: f64 = 0.1;
 /// A selected peer is replaced after this many unanswered handshakes.
 pub const MAX_DIAL_COUNT: u32 = 3;
+/// A hub or a node behind a NAT dials at most this many unreachable peers at a time, and selects each at most at this interval.
+pub const MAX_UNREACHABLE_DIALS: usize = 4;
+pub const UNREACHABLE_RETRY_INTERVAL_S: f64 = 300.0;
 /// While its trees span only a minority of the servers, a node selects one more peer at this interval.
 pub const EXPLORATION_INTERVAL_S: f64 = 120.0;
 /// The interval is at least the time that a modem needs for this many bits, since it learns of a majority no sooner.

@@ -125,9 +125,8 @@ impl Logs {
         let (mut messages, mut end) = self.read_complete_run(store, index, backfill.clone());
         if end == backfill.start {
             let Some(gap_end) = self.find_gap_end(store, index, end) else { return };
-            let expired =
-                if self.can_declare_gaps(index) { self[index].get_unavailable() } else { RangeSet::default() };
-            self.release_gaps(index, &RangeSet::from(end..gap_end).get_difference(&expired));
+            let expired = self.find_expired_history(index, backfill.end);
+            self.release_gaps(index, &RangeSet::from(end..gap_end.min(backfill.end)).get_difference(&expired));
             end = gap_end;
         }
         messages.retain(|message| self.is_visible(message));

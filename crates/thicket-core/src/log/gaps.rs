@@ -6,9 +6,11 @@ use std::ops::Range;
 
 use super::{Log, LogIndex, Logs, Release};
 use crate::message::{Gap, LogId};
-use crate::range_set::RangeSet;
+use crate::range_set::{OPEN_END, RangeSet};
 use crate::room_set::RoomSet;
-use crate::storage::Store;
+use crate::storage::{StateKey, Store};
+
+const AGING_INTERVAL_S: f64 = 6.0 * 3600.0;
 
 fn add_ranges(ranges: &mut Vec<Range<u32>>, added: &RangeSet) {
     let mut merged = RangeSet::from_ranges(ranges);
@@ -32,9 +34,18 @@ impl Log {
 }
 
 impl Logs {
-    /// Returns whether the origin of log `index` declares its destroyed messages, so that the other unavailable ones have expired.
-    pub(super) fn can_declare_gaps(&self, index: LogIndex) -> bool {
-        !self.is_retired(index)
+    /// Returns the numbers of log `index` at which a missing message has expired before this server joined its room, and is no loss.
+    /// `history_end` is where the server had reached at its last join.
+    ///
+    /// An origin declares its destroyed messages, so the other unavailable ones have expired, unless it is retired.
+    pub(super) fn find_expired_history(&self, index: LogIndex, history_end: u32) -> RangeSet {
+        let is_all_history = self.is_joining && !self.is_rolled_back();
+        let history = 0..if is_all_history { OPEN_END } else { history_end };
+        if self.is_retired(index) {
+            RangeSet::default()
+        } else {
+            self[index].get_unavailable().get_intersection(&history.into())
+        }
     }
 
     /// If `start` is in a gap, returns the end of that gap, or the next message in it that the node has or does not need.
@@ -60,11 +71,12 @@ impl Logs {
         // Later answers may cover these, so the gap is shown now and not when the timeline reaches it.
         let needs = self.find_own_needs(index).get_intersection(sequences).get_difference(&self[index].get_gaps());
         let missing = store.find_unstored(self[index].id, &needs);
-        // No room lacks history that had expired before this server joined it.
-        let history_end = if self.can_declare_gaps(index) { self[index].state.shown_end } else { 0 };
-        self.release_gaps(index, &missing.get_difference(&(0..history_end).into()));
         add_ranges(&mut self.edit_state(index).gaps, &missing);
         add_ranges(&mut self.logs[index].extension.unavailable, sequences);
+        self.release_gaps(
+            index,
+            &missing.get_difference(&self.find_expired_history(index, self[index].state.shown_end)),
+        );
         self.save_extension(store, index);
         self.mark_ready(index);
         missing
@@ -82,9 +94,13 @@ impl Logs {
     }
 
     /// A short filtered range is normally not reported to a requester. If its messages expired unreported, the requester
-    /// would show a gap although it missed nothing. So all that exist now become due.
-    pub fn age_logs(&mut self) {
-        for (index, log) in self.logs.iter_mut().enumerate() {
+    /// would show a gap although it missed nothing. So all that exist become due after each [`AGING_INTERVAL_S`] of running time,
+    /// which counts across starts as retention does.
+    pub fn age_logs(&mut self, store: &mut Store, elapsed_s: f64) {
+        let is_due = self.unaged_s + elapsed_s >= AGING_INTERVAL_S;
+        self.unaged_s = if is_due { 0.0 } else { self.unaged_s + elapsed_s };
+        store.put_value(StateKey::UnagedTime, &self.unaged_s);
+        for (index, log) in self.logs.iter_mut().enumerate().filter(|_| is_due) {
             let is_changed = std::mem::replace(&mut log.aged_end, log.state.known_end) != log.state.known_end;
             self.changed.extend(is_changed.then_some(index));
         }

@@ -163,6 +163,10 @@ pub struct Logs {
     /// The configured and the joined rooms.
     own_rooms: Arc<RoomSet>,
     retired_servers: BTreeSet<ServerId>,
+    /// Set during the first catch-up of a server that was added to a running federation.
+    pub is_joining: bool,
+    /// See [`Self::age_logs`].
+    unaged_s: f64,
     /// The logs whose timeline may be able to advance, and what has been released from them.
     ready: Vec<LogIndex>,
     releases: VecDeque<Release>,
@@ -349,7 +353,8 @@ impl Logs {
                     end
                 }
                 LineageEntry::Gap { sequences, .. } => {
-                    state.gaps.push(sequences.clone());
+                    let unexpired = sequences.start.max(state.expired_end)..sequences.end;
+                    state.gaps.extend((!unexpired.is_empty()).then_some(unexpired));
                     sequences.end
                 }
             };

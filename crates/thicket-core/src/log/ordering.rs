@@ -8,6 +8,7 @@ use rustc_hash::FxHashSet;
 
 use super::{LogIndex, Logs, push_unless_last};
 use crate::message::{Delivery, Gap, LogId, Message, MessageKind, ServerId};
+use crate::range_set::RangeSet;
 use crate::storage::Store;
 use crate::wire::descriptor::{LogDescriptor, Placement};
 use crate::wire::lineage::{LineageEntry, decode_lineage};
@@ -103,7 +104,7 @@ impl Logs {
         let (messages, mut end) = self.read_complete_run(store, index, start..self[index].state.known_end);
         if end == start && (may_pass_header || self.may_pass_gap(store, index, start)) {
             end = self.find_gap_end(store, index, start).unwrap_or(start);
-            self.release_gaps(index, &(start..end).into());
+            self.release_gaps(index, &RangeSet::from(start..end).get_difference(&self.find_expired_history(index, 0)));
         }
         for message in &messages {
             if let Some((other, required_end)) = self.find_blocking_log(store, index, message) {

@@ -49,6 +49,9 @@ impl Logs {
             urgent_only_overrides,
             have_rooms_changed: false,
             retired_servers: stored.get_value(StateKey::RetiredServers)?.unwrap_or_default(),
+            is_joining: usize::from(config.server.0) >= config.federation.get_founder_count()
+                && !stored.list_keys().any(|key| matches!(key, StateKey::Log(_))),
+            unaged_s: stored.get_value(StateKey::UnagedTime)?.unwrap_or_default(),
             ready: Vec::new(),
             releases: Default::default(),
             lost_headers: Default::default(),

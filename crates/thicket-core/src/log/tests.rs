@@ -497,3 +497,41 @@ fn history_that_expired_before_join_is_no_gap() {
     reader.logs.mark_unavailable(&mut reader.store, index, &(1..53).into());
     assert_eq!((reader.describe_timeline().as_str(), reader.logs.is_backfilling()), ("50..53 50..53", false));
 }
+
+#[test]
+fn text_that_expired_before_server_was_added_is_no_gap() {
+    for (server, is_rolled_back, has_gap) in [(2, false, false), (2, true, true), (READER, false, true)] {
+        let (mut reader, (_, messages)) = (Run::start(server, 1, MemoryStorage::default()), run_starts(1));
+        reader.logs.writer.is_rolled_back = is_rolled_back;
+        reader.receive_messages(&messages[..1]);
+        let index = reader.find_origin_log(1);
+        reader.logs.mark_unavailable(&mut reader.store, index, &(1..11).into());
+        assert_eq!((reader.describe_timeline().contains("1..11"), reader.logs[index].state.shown_end), (has_gap, 11));
+    }
+}
+
+#[test]
+fn declared_gap_does_not_show_expired_message_again() {
+    let (mut reader, (mut origin, messages)) = (Run::start_reader(), run_starts(1));
+    reader.receive_messages(&messages);
+    reader.logs.expire_text(&mut reader.store, messages[1].id.log, 2, true);
+    let mut origin = Run::start(ORIGIN, 2, origin.copy_disk());
+    let mut later = origin.send_text(2);
+    let index = origin.find_origin_log(1);
+    origin.logs.declare_gaps(&mut origin.store, index, &(1..2).into());
+    later.extend(origin.send_text(3));
+    reader.receive_messages(&later);
+    reader.receive_messages(&messages);
+    assert_eq!(reader.describe_timeline(), "1 2 3");
+}
+
+#[test]
+fn logs_age_with_running_time_across_starts() {
+    let (mut reader, (_, messages)) = (Run::start_reader(), run_starts(1));
+    reader.receive_messages(&messages);
+    for (incarnation, expected_end) in [(2, 0), (3, 2)] {
+        reader = Run::start(READER, incarnation, reader.copy_disk());
+        reader.logs.age_logs(&mut reader.store, 5.0 * 3600.0);
+        assert_eq!(reader.logs[reader.find_origin_log(1)].aged_end, expected_end);
+    }
+}

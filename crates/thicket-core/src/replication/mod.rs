@@ -16,6 +16,7 @@ mod peer;
 mod records;
 mod scheduler;
 mod search;
+mod second_copies;
 mod session;
 mod subscriptions;
 #[cfg(test)]
@@ -23,6 +24,7 @@ mod tests;
 mod tuning;
 mod view;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use fragments::Reassembler;
@@ -33,17 +35,20 @@ use rustc_hash::FxHashMap;
 pub use scheduler::FrameContents;
 use scheduler::FrameFiller;
 use search::Searches;
+use second_copies::SecondCopies;
 use session::StreamTarget;
 pub use session::{ReceivedAnswer, Session, build_header, resolve_room};
 use subscriptions::SubscriptionKey;
 use tuning::{LIVE_EFFICIENCY, MAX_REPAIR_BACKLOG};
 pub use view::{Action, View};
 
+use crate::config::Config;
 use crate::link::{FrameBuilder, Links};
 use crate::log::{LogIndex, Logs};
-use crate::message::{LinkId, Message, RoomId};
-use crate::range_set::RangeSet;
+use crate::message::{LinkId, Message, MessageId, RoomId, ServerId};
+use crate::range_set::{OPEN_END, RangeSet};
 use crate::room_set::RoomSet;
+use crate::storage::{StorageError, Store, StoredState};
 use crate::time::Instant;
 use crate::wire::control::LogRecord;
 use crate::wire::health::Backlog;
@@ -59,6 +64,37 @@ pub struct Replicator {
 }
 
 impl Replicator {
+    pub fn load(
+        config: &Config,
+        stored: &StoredState,
+        logs: &mut Logs,
+        store: &mut Store,
+    ) -> Result<Self, StorageError> {
+        let mut replicator = Self::default();
+        replicator.offers.copies = SecondCopies::load(stored, logs, store)?;
+        for (peer, mut reassembler) in Reassembler::load_all(stored)? {
+            let links = Vec::from_iter((0..config.links.len()).filter(|&index| config.links[index].peer == peer));
+            reassembler.end_session();
+            reassembler.remove_partials(|_| links.is_empty());
+            reassembler.save_partials(store, peer);
+            replicator.idle_reassemblers.extend(links.into_iter().map(|index| (LinkId(index), reassembler.clone())));
+        }
+        Ok(replicator)
+    }
+
+    /// Writes the changed state into the open transaction.
+    pub fn save_state(&mut self, config: &Config, logs: &Logs, store: &mut Store) {
+        self.offers.copies.save_entries(logs, store);
+        for (link, reassembler) in self.list_reassemblers() {
+            reassembler.save_partials(store, config.links[link.0].peer);
+        }
+    }
+
+    fn list_reassemblers(&mut self) -> impl Iterator<Item = (LinkId, &mut Reassembler)> {
+        let active = self.peers.iter_mut().map(|(&link, peer)| (link, &mut peer.session.reassembler));
+        active.chain(self.idle_reassemblers.iter_mut().map(|(&link, reassembler)| (link, reassembler)))
+    }
+
     /// Tells a new peer what this node knows of the peer's own logs, in case it has lost its disk.
     pub fn start_session(&mut self, view: &View, link: LinkId) {
         let reassembler = self.idle_reassemblers.remove(&link).unwrap_or_default();
@@ -99,11 +135,6 @@ impl Replicator {
     pub fn take_actions(&mut self) -> Vec<Action> {
         let mut actions = Vec::new();
         self.peers.values_mut().for_each(|peer| peer.session.move_actions(&mut actions));
-        for action in &actions {
-            if let Action::MarkForwarded(link, log, sequences) = action {
-                self.offers.record_forwarded(*link, *log, sequences.clone());
-            }
-        }
         actions
     }
 
@@ -257,6 +288,7 @@ impl Replicator {
         if let Some(Peer { session, subscriptions, scheduler, .. }) = self.peers.get_mut(&link).map(Box::as_mut) {
             scheduler.handle_outcomes(view, session, subscriptions, outcomes);
             subscriptions.resume_answers(view, session);
+            session.confirm_headers(view);
         }
     }
 
@@ -270,6 +302,27 @@ impl Replicator {
         self.offers.offer_messages(view, &mut self.peers, unsent);
     }
 
+    /// Records that the peer on `link` has stored `sequences` of this server's `log`.
+    pub fn record_forwarded(&mut self, config: &Config, link: LinkId, log: LogIndex, sequences: Range<u32>) {
+        let channel = self.peers.get(&link).and_then(|peer| peer.subscriptions.find_channel(log));
+        let mut streams = channel
+            .into_iter()
+            .flat_map(|channel| &channel.subscriptions)
+            .filter_map(|subscription| subscription.outgoing);
+        let is_child = streams.any(|stream| !stream.is_unfiltered);
+        self.offers.record_forwarded(link, config.links[link.0].peer, is_child, log, sequences);
+    }
+
+    /// Offers again what `Offer`s had placed at `server`, which has announced a disk loss.
+    pub fn handle_disk_loss(&mut self, server: ServerId) {
+        self.offers.copies.mark_lost(server);
+    }
+
+    /// Counts the forwarded messages of this server whose only known copy is lost, or at a neighbour that is gone.
+    pub fn count_lost_copies(&self, logs: &Logs) -> u64 {
+        self.offers.copies.list_lost(logs).values().map(|sequences| u64::from(sequences.count_below(OPEN_END))).sum()
+    }
+
     /// Asks the suppliers for the answers that they have deferred.
     pub fn audit_requests(&mut self, view: &View) {
         for peer in self.peers.values_mut() {
@@ -279,6 +332,11 @@ impl Replicator {
 
     /// Frees the memory of long sessions. Returns the settled logs that no peer requests or supplies.
     pub fn compact_channels(&mut self, view: &View) -> Vec<LogIndex> {
+        let is_expired = |id: MessageId| {
+            view.logs.find_log(id.log).is_some_and(|log| id.sequence < view.logs[log].state.expired_end)
+        };
+        self.idle_reassemblers.values_mut().for_each(|reassembler| reassembler.remove_partials(is_expired));
+        self.list_reassemblers().for_each(|(_, reassembler)| reassembler.remove_partials(|id| view.has_message(id)));
         self.peers.values_mut().for_each(|peer| peer.subscriptions.compact_channels(view, &mut peer.session));
         let is_unused = |log| self.peers.values().all(|peer| peer.subscriptions.find_channel(log).is_none());
         (0..view.logs.count_logs()).filter(|&log| view.logs[log].is_settled() && is_unused(log)).collect()

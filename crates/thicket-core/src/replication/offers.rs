@@ -4,15 +4,17 @@
 //! are all unreachable would thus die with its disk. So the origin sends one neighbour an `Offer` of what nobody
 //! requests. The reply also settles the messages whose acknowledgement was lost with a session or in a restart.
 //!
-//! That neighbour would not request such a message after a disk loss, so each new session repeats the `Offer`.
+//! That neighbour would not request such a message after a disk loss, so each new session repeats the last `Offer`s. A disk loses
+//! its latest writes first, so a `Fetch` for one of those shows that the others may be gone too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use super::peer::{Peer, Peers};
+use super::second_copies::SecondCopies;
 use super::view::View;
 use crate::log::LogIndex;
-use crate::message::{LinkId, RoomId};
+use crate::message::{LinkId, RoomId, ServerId};
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::wire::bits::{DecodeResult, check_below};
 use crate::wire::control::LogRecord;
@@ -23,20 +25,43 @@ const MAX_OFFERED_MESSAGES: usize = 256;
 /// Messages are identified by log and sequence number.
 #[derive(Default)]
 pub struct Offers {
-    /// The unsent messages that each link's session has had an `Offer` for.
+    /// The messages that each link's session has had an `Offer` for, and has not confirmed.
     offered: BTreeMap<LinkId, BTreeSet<(LogIndex, u32)>>,
-    /// The link of the last `Offer` of each message, until another link's peer stores it. Outlives sessions.
-    offer_links: BTreeMap<(LogIndex, u32), LinkId>,
+    pub copies: SecondCopies,
 }
 
 impl Offers {
-    /// Records that the peer on `link` has stored `sequences` of this server's `log`.
-    pub fn record_forwarded(&mut self, link: LinkId, log: LogIndex, sequences: Range<u32>) {
+    /// Records that `peer`, on `link`, has stored `sequences` of this server's `log`. It becomes their holder, unless it
+    /// has requested them for its rooms, as it does if it `is_child`.
+    pub fn record_forwarded(
+        &mut self,
+        link: LinkId,
+        peer: ServerId,
+        is_child: bool,
+        log: LogIndex,
+        sequences: Range<u32>,
+    ) {
         let keys = (log, sequences.start)..(log, sequences.end);
-        self.offer_links.extract_if(keys, |_, offer_link| *offer_link != link).for_each(drop);
+        let offered =
+            self.offered.get_mut(&link).into_iter().flat_map(|offered| offered.extract_if(keys.clone(), |_| true));
+        let offered = RangeSet::from_iter(offered.map(|(_, sequence)| sequence));
+        let renewed = self.copies.remove_messages(log, &sequences.into(), Some(peer));
+        self.copies.add_messages(Some(peer), log, &if is_child { renewed.get_intersection(&offered) } else { renewed });
     }
 
-    /// Offers those of `unsent`, each a log, a sequence number and a room, that no neighbour requests.
+    /// Records that the peer on `link` lacks `sequences` of `log`, and becomes the holder of those that it was offered.
+    pub fn handle_fetch(&mut self, view: &View, link: LinkId, log: LogIndex, sequences: &RangeSet) {
+        let peer = view.config.links[link.0].peer;
+        if self.copies.has_confirmed(view.logs, peer, log, sequences) {
+            self.copies.mark_lost(peer);
+        }
+        let offered = self.offered.get(&link).into_iter().flat_map(|offered| offered.range((log, 0)..(log + 1, 0)));
+        let offered = RangeSet::from_iter(offered.map(|&(_, sequence)| sequence));
+        self.copies.add_messages(Some(peer), log, &offered.get_intersection(sequences));
+    }
+
+    /// Offers those of `unsent`, each a log, a sequence number and a room, that no neighbour requests, and then the messages whose
+    /// copies are lost.
     pub fn offer_messages(
         &mut self,
         view: &View,
@@ -47,8 +72,15 @@ impl Offers {
         let unrequested = unsent.filter(|&(log, sequence, room)| {
             !responsive.iter().any(|peer| is_requested(view, peer, log, sequence, room))
         });
-        let offered: BTreeSet<_> =
+        let mut offered: BTreeSet<_> =
             unrequested.map(|(log, sequence, _)| (log, sequence)).take(MAX_OFFERED_MESSAGES).collect();
+        self.copies.update_holders(view);
+        for (log, lost) in self.copies.list_lost(view.logs) {
+            let batch = RangeSet::from_iter(lost.iter().flatten().take(MAX_OFFERED_MESSAGES - offered.len()));
+            let damaged = view.find_unstored(log, &batch);
+            self.copies.remove_messages(log, &damaged, None);
+            offered.extend(batch.get_difference(&damaged).iter().flatten().map(|sequence| (log, sequence)));
+        }
         let links = responsive
             .iter()
             .filter(|peer| !offered.is_empty() && is_subscriber(view, peer))
@@ -58,23 +90,17 @@ impl Offers {
         let previous = self.offered.entry(link).or_default();
         let added: Vec<_> = offered.difference(previous).copied().collect();
         *previous = offered;
-        self.offer_links.extend(added.iter().map(|&key| (key, link)));
-        while self.offer_links.len() > MAX_OFFERED_MESSAGES {
-            self.offer_links.pop_first();
-        }
         send_offers(view, peer, added);
     }
 
-    /// Repeats in a new session the offers of the messages that no other neighbour has stored since.
+    /// Repeats in a new session the last offers of the messages that no other neighbour has stored since.
     pub fn start_session(&mut self, view: &View, peer: &mut Peer) {
         let link = peer.session.link;
-        self.offered.remove(&link);
-        self.offer_links.retain(|&(log, sequence), _| sequence >= view.logs[log].state.expired_end);
-        send_offers(
-            view,
-            peer,
-            self.offer_links.iter().filter(|(_, offer_link)| **offer_link == link).map(|(&key, _)| key),
-        );
+        let newest = self.copies.list_newest(view.config.links[link.0].peer);
+        let newest = newest.filter(|&(log, sequence)| sequence >= view.logs[log].state.expired_end);
+        let offered = BTreeSet::from_iter(newest.take(MAX_OFFERED_MESSAGES));
+        send_offers(view, peer, offered.iter().copied());
+        self.offered.insert(link, offered);
     }
 }
 

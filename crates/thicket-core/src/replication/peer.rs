@@ -77,7 +77,7 @@ impl Peer {
     /// Requests messages that the peer has announced.
     pub fn send_fetch(&mut self, view: &View, log: LogIndex, sequences: RangeSet) {
         let stream = self.session.open_stream(view, StreamTarget { log, replica: 0, is_unfiltered: true });
-        self.session.report_partial_messages(log, stream, &sequences);
+        self.session.report_partial_messages(view.logs[log].id, stream, &sequences);
         self.session.send_record(LogRecord::Fetch { stream, sequences });
     }
 

@@ -69,6 +69,7 @@ impl Replicator {
             }
             LogRecord::Fetch { stream, sequences } => {
                 let log = session.compressor.get_target(stream)?.log;
+                self.offers.handle_fetch(view, link, log, &sequences);
                 subscriptions.handle_fetch(view, session, log, stream, &sequences);
             }
             LogRecord::Query { log, sequences } => {

@@ -115,6 +115,11 @@ pub const MAX_ACTIVE_TRANSFERS: usize = 8;
 /// A transfer that the peer has stopped requesting is forgotten after this time.
 pub const PAUSED_TRANSFER_TIMEOUT_S: f64 = 3600.0;
 
+// Offers
+
+/// The messages that only an `Offer` has placed at a neighbour get another copy once that neighbour has been silent for this long.
+pub const HOLDER_TIMEOUT_S: f64 = 300.0;
+
 // Searches
 
 /// A root searches for the messages of an origin that has been absent from its tree for this long.

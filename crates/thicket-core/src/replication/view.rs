@@ -61,10 +61,6 @@ impl View<'_> {
         self.messages.0.borrow_mut().read_messages(self.logs[log].id, sequences, limit)
     }
 
-    pub fn is_stored(&self, log: LogIndex, sequence: u32) -> bool {
-        self.has_message(MessageId { log: self.logs[log].id, sequence })
-    }
-
     pub fn has_message(&self, id: MessageId) -> bool {
         self.messages.0.borrow_mut().read_message(id).is_some()
     }

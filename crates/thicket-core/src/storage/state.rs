@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{StorageError, Store};
-use crate::message::{LogId, ServerId};
+use crate::message::{LogId, MessageId, ServerId};
 
 /// A build reads the state of earlier versions, and refuses that of later ones.
 const STATE_VERSION: u32 = 5;
@@ -25,7 +25,7 @@ pub(crate) enum StateKey {
     Unused5,
     Unused6,
     LastHeaderIncarnation,
-    /// A link is identified by its peer and by its index among the links to that peer.
+    /// A link is identified by its peer and by the index that `LedgerNames` gives its name.
     LinkLedger(ServerId, usize),
     ModemLedger(usize),
     PeerSpending(ServerId, usize),
@@ -34,6 +34,13 @@ pub(crate) enum StateKey {
     Tree(usize),
     UrgentOnlyOverrides,
     Repair,
+    /// The running time since the logs were last aged.
+    UnagedTime,
+    LedgerNames,
+    /// The fragments that have arrived from a neighbour.
+    PartialMessage(ServerId, MessageId),
+    /// What `Offer`s have placed at a neighbour, or under `None` at one that has lost it.
+    SecondCopies(Option<ServerId>, LogId),
 }
 
 impl StateKey {
@@ -90,12 +97,15 @@ impl Store {
         });
     }
 
+    pub fn delete_value(&mut self, key: StateKey) {
+        self.run_operation(|storage| storage.delete_state(&key.encode()));
+    }
+
     /// Replaces the values of `log` that a start loads by `value`, which [`Self::read_archived_logs`] returns.
     pub fn archive_log(&mut self, log: LogId, value: &impl Serialize) {
+        self.delete_value(StateKey::Log(log));
+        self.delete_value(StateKey::LogExtension(log));
         self.run_operation(|storage| {
-            for key in [StateKey::Log(log), StateKey::LogExtension(log)] {
-                storage.delete_state(&key.encode())?;
-            }
             storage.put_archived_log(log, &postcard::to_extend(value, Vec::new()).map_err(describe_damage)?)
         });
     }

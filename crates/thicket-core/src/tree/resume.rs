@@ -78,6 +78,14 @@ impl Forest {
         self.trees.iter().map(|tree| tree.rooms.clone()).collect()
     }
 
+    /// Iterates over the links to the saved parents and children that have not been heard from.
+    pub fn list_saved_links(&self) -> impl Iterator<Item = LinkId> {
+        self.resumption.iter().flat_map(|resumption| &resumption.trees).flat_map(|tree| {
+            let parent = tree.parent.iter().map(|&((link, _), _)| link);
+            parent.chain(tree.children.iter().map(|&((link, _), ..)| link))
+        })
+    }
+
     /// Returns whether this node offers to resume, in the `Hello` of a new session.
     pub fn is_resuming(&self) -> bool {
         self.resumption.is_some()

@@ -47,7 +47,11 @@ pub struct ModemConfig {
 
 impl ModemConfig {
     pub fn to_core_config(&self) -> thicket_core::ModemConfig {
-        thicket_core::ModemConfig { bps: self.bps.into(), budget: self.budget.map(Budget::from) }
+        thicket_core::ModemConfig {
+            name: self.name.as_str().into(),
+            bps: self.bps.into(),
+            budget: self.budget.map(Budget::from),
+        }
     }
 }
 
@@ -125,6 +129,7 @@ impl LinkConfig {
         modems: &[ModemConfig],
     ) -> thicket_core::LinkConfig {
         thicket_core::LinkConfig {
+            name: self.name.as_str().into(),
             peer,
             peer_public_key,
             keep_alive: self.udp.as_ref().and_then(|udp| Duration::try_from_secs_f64(udp.keep_alive_s?).ok()),

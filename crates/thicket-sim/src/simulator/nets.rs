@@ -30,6 +30,7 @@ pub(super) fn replace_nets_by_links(config: &mut Config, net_indexes: &[usize]) 
         for station in settings.stations.iter().filter(|station| station.server != config.server) {
             station_links.push(StationLink { net, peer: station.server.0.into() });
             config.links.push(thicket_core::LinkConfig {
+                name: format!("net-link{}", config.links.len()).into(),
                 bps: settings.bps,
                 latency: settings.latency,
                 jitter: settings.jitter,
@@ -42,7 +43,11 @@ pub(super) fn replace_nets_by_links(config: &mut Config, net_indexes: &[usize]) 
                 ..LinkConfig::new("", "", 1, 0).to_core_config(station.server, station.public_key, &[])
             });
         }
-        config.modems.push(ModemConfig { bps: settings.bps, budget: settings.budget });
+        config.modems.push(ModemConfig {
+            name: format!("net-modem{}", config.modems.len()).into(),
+            bps: settings.bps,
+            budget: settings.budget,
+        });
     }
     station_links
 }

@@ -2,6 +2,7 @@
 
 use thicket_core::Event;
 use thicket_sim::scenario::{FaultKind, NodeFault, Priority, Room, Scenario};
+use thicket_sim::simulator::Simulator;
 
 use crate::support::*;
 
@@ -105,4 +106,67 @@ fn messages_that_returned_after_disk_loss_are_not_unsent_after_restart() {
     let mut simulator = start_simulator(&scenario);
     run_until_second(&mut simulator, START_S + 800.0);
     assert_eq!(simulator.get_status(0).unwrap().unsent_count, Some(0));
+}
+
+fn get_unsent_count(simulator: &Simulator, node: usize) -> u64 {
+    simulator.get_status(node).unwrap().unsent_count.unwrap()
+}
+
+#[test]
+fn message_is_unsent_until_header_of_its_log_is_forwarded() {
+    // Node 4 delays its first header, because its neighbour 3 is off.
+    let mut scenario = build_network(1200, [(0, 1), (1, 2), (2, 3), (3, 4), (4, 0)]);
+    scenario.add_node_fault(0.0, Some(2.0 * START_S), 3, NodeFault::Kill);
+    scenario.add_node_fault(0.0, Some(START_S), 4, NodeFault::Wipe);
+    scenario.add_message(START_S + 1.0, 4, "order");
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    let is_forwarded = |&second: &u32| {
+        run_until_second(&mut simulator, START_S + f64::from(second));
+        get_unsent_count(&simulator, 4) == 0
+    };
+    assert!((2..300).find(is_forwarded).is_some());
+    simulator.stop_node(4);
+    run_until_second(&mut simulator, 4.0 * START_S);
+    (0..4).for_each(|node| assert!(events.find_shown_time_s(node, "order").is_some(), "node={node}"));
+}
+
+#[test]
+fn message_is_unsent_at_server_without_links_while_roster_has_others() {
+    let mut scenario = build_chain(2, 1200);
+    scenario.add_message(START_S, 0, "order");
+    let mut simulator =
+        Simulator::with_config_override(&scenario, build_options(), |config| config.links.clear()).unwrap();
+    run_until_second(&mut simulator, START_S + 60.0);
+    assert_eq!(get_unsent_count(&simulator, 0), 1);
+}
+
+#[test]
+fn all_offered_messages_are_renewed_after_restart_of_origin_and_disk_loss_of_holder() {
+    let mut scenario = build_root_with_unreachable_members("order");
+    (0..600)
+        .for_each(|index| scenario.add_room_message(SEND_S, 0, EVEN_NODES_ROOM, Priority::Normal, &index.to_string()));
+    scenario.add_node_fault(SEND_S + 600.0, Some(10.0), 0, NodeFault::Kill);
+    [1, 3].into_iter().for_each(|node| scenario.add_node_fault(SEND_S + 900.0, Some(10.0), node, NodeFault::Wipe));
+    // The origin also restarts during the renewal.
+    scenario.add_node_fault(SEND_S + 960.0, Some(10.0), 0, NodeFault::Kill);
+    scenario.add_node_fault(SEND_S + 1800.0, None, 0, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, START_S + 10_000.0);
+    for body in ["order", "0", "300", "599"] {
+        assert!(events.find_shown_time_s(2, body).is_some(), "body={body}");
+    }
+}
+
+#[test]
+fn offered_message_is_renewed_at_other_neighbor_while_its_holder_is_silent() {
+    for holder in [1, 3] {
+        let mut scenario = build_root_with_unreachable_members("order");
+        // The fastest link gets the offer.
+        scenario.links[holder - 1].bps = 1300;
+        scenario.add_node_fault(SEND_S + 120.0, None, holder, NodeFault::Kill);
+        scenario.add_node_fault(SEND_S + 1200.0, None, 0, NodeFault::Kill);
+        assert!(run_scenario(&scenario).1.find_shown_time_s(5 - holder, "order").is_some());
+    }
 }

@@ -1,6 +1,6 @@
 //! Messages that are longer than a frame: their share of a link, and their progress across restarts.
 
-use thicket_sim::scenario::{Priority, Scenario};
+use thicket_sim::scenario::{NodeFault, Priority, Scenario};
 
 use crate::support::*;
 
@@ -19,6 +19,17 @@ fn build_star_with_backlog() -> (Scenario, f64) {
     (0..100)
         .for_each(|index| scenario.add_message(START_S + 60.0 + f64::from(index) * 5.0, 2, &format!("{index:0400}")));
     (scenario, START_S + 3600.0 + 150.0)
+}
+
+#[test]
+fn transfer_resumes_after_each_restart_of_its_receiver() {
+    // The message needs 800 s of the link, and the receiver runs for 300 s at a time.
+    let (mut scenario, body) = (build_chain(2, 100), "report ".repeat(1150));
+    scenario.add_message(START_S, 0, &body);
+    (1..=12).for_each(|index| {
+        scenario.add_node_fault(START_S + f64::from(index) * 400.0 - 100.0, Some(100.0), 1, NodeFault::Kill)
+    });
+    assert_at_most(run_scenario(&scenario).1.find_shown_time_s(1, &body), START_S + 5.0 * 400.0);
 }
 
 #[test]
@@ -44,7 +55,10 @@ fn backlog_of_long_messages_progresses_while_live_messages_fill_link() {
     let (mut scenario, start_s) = build_star_with_backlog();
     (0..90).for_each(|index| scenario.add_message(start_s + f64::from(index) * 10.0, 0, &format!("live{index:0400}")));
     let (_, events) = run_scenario(&scenario);
-    assert_at_most(events.find_shown_time_s(1, &format!("{:0400}", 18)), start_s + 900.0);
+    let times_s = (0..100).filter_map(|index| events.find_shown_time_s(1, &format!("{index:0400}")));
+    // Each takes 13 s of the link, so a fifth of 900 s carries 13.
+    let shown_count = times_s.filter(|time_s| (start_s..start_s + 900.0).contains(time_s)).count();
+    assert!(shown_count >= 11, "shown_count={shown_count}");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use thicket_core::LinkState;
-use thicket_sim::scenario::{Modem, Scenario};
+use thicket_sim::scenario::{Modem, NodeFault, Scenario};
 
 use crate::support::*;
 
@@ -37,4 +37,44 @@ fn slow_node_finds_fast_peer_and_uses_it_as_its_only_parent() {
         assert!(usize::from(parent.peer.0) >= SLOW_NODE_COUNT, "node {node} has the slow parent {:?}", parent.peer);
     }
     assert_convergence(simulator);
+}
+
+/// Node 0 has more links on its modem than it keeps sessions on by itself, and each other node has only that link.
+fn build_hub() -> Scenario {
+    let mut scenario = build_network(2000, (1..NODE_COUNT).map(|leaf| (0, leaf)));
+    scenario.nodes[0].modems.push(Modem { name: "satellite".to_owned(), bps: 2000, budget: None });
+    scenario
+        .links
+        .iter_mut()
+        .for_each(|link| (link.frame_overhead_bytes, link.modem) = (28, Some("satellite".to_owned())));
+    scenario
+}
+
+#[test]
+fn hub_reaches_all_leaves_within_minutes_of_restart_or_disk_loss() {
+    for fault in [NodeFault::Kill, NodeFault::Wipe, NodeFault::Restore { snapshot_at_s: 1.0 }] {
+        let mut scenario = build_hub();
+        scenario.add_node_fault(START_S, Some(5.0), 0, fault);
+        scenario.add_message(START_S + 10.0, 0, "order");
+        let (_, events) = run_scenario(&scenario);
+        (1..NODE_COUNT).for_each(|leaf| assert_at_most(events.find_shown_time_s(leaf, "order"), START_S + 600.0));
+    }
+}
+
+#[test]
+fn hub_behind_nat_dials_every_leaf() {
+    let mut scenario = build_hub();
+    scenario.links.iter_mut().for_each(|link| link.a_keep_alive_s = Some(600.0));
+    // Dead leaves must not keep the hub from dialling the others.
+    (1..7).for_each(|leaf| scenario.add_node_fault(0.0, Some(3.0 * START_S), leaf, NodeFault::Kill));
+    scenario.add_message(2.0 * START_S, 0, "order");
+    let (mut simulator, mut mapped_links) = (start_simulator(&scenario), BTreeSet::new());
+    let events = EventLog::attach_to(&mut simulator);
+    simulator.set_arrival_filter(move |arrival| {
+        mapped_links.extend((arrival.from == 0).then_some(arrival.link));
+        mapped_links.contains(&arrival.link)
+    });
+    run_until_second(&mut simulator, 5.0 * START_S);
+    (7..NODE_COUNT).for_each(|leaf| assert_at_most(events.find_shown_time_s(leaf, "order"), 2.0 * START_S + 120.0));
+    (1..7).for_each(|leaf| assert!(events.find_shown_time_s(leaf, "order").is_some(), "leaf={leaf}"));
 }

@@ -18,6 +18,7 @@ const MESSAGE_BYTES: usize = 20;
 
 pub fn make_config(bps: f64, latency_s: u64) -> LinkConfig {
     LinkConfig {
+        name: "link".into(),
         peer: ServerId(0),
         peer_public_key: [0; 32],
         keep_alive: None,

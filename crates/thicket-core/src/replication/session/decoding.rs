@@ -42,15 +42,10 @@ impl Session {
                     (decompressor.decode_range(frame_number, stream, start, skipped_count)?, None, true)
                 }
                 Item::Fragment { sequence, is_live, total_length, offset, bytes, .. } => {
-                    let is_stored = |log, sequence| view.is_stored(log, sequence);
-                    let (body, is_repeated) = self.reassembler.add_fragment(
-                        (target.log, sequence),
-                        total_length,
-                        offset,
-                        &bytes,
-                        is_stored,
-                    )?;
-                    arrivals.extend(is_repeated.then_some(MessageId { log: log.id, sequence }));
+                    let (id, is_stored) = (MessageId { log: log.id, sequence }, |id| view.has_message(id));
+                    let (body, is_repeated) =
+                        self.reassembler.add_fragment(id, total_length, offset, &bytes, is_stored)?;
+                    arrivals.extend(is_repeated.then_some(id));
                     let Some(body) = body else { continue };
                     ((sequence, sequence), Some(body), is_live)
                 }

@@ -18,7 +18,7 @@ pub use successors::build_header;
 use super::fragments::Reassembler;
 use super::view::{Action, View};
 use crate::log::LogIndex;
-use crate::message::LinkId;
+use crate::message::{LinkId, LogId};
 use crate::range_set::RangeSet;
 use crate::wire::bits::{DecodeResult, check_below};
 use crate::wire::control::{LogName, LogRecord};
@@ -35,6 +35,8 @@ pub struct Session {
     peer_names: Vec<LogIndex>,
     /// How this node refers to each log that either end has named.
     names: FxHashMap<LogIndex, LogName>,
+    /// The position of each unacknowledged record that stands for the header of an own log.
+    sent_headers: VecDeque<(u64, LogIndex)>,
     sent_digests: VecDeque<digests::SentDigest>,
     /// Set if the names that `sent_digests` may save would take longer to send than the replies take to arrive.
     awaits_digest_replies: bool,
@@ -55,6 +57,7 @@ impl Session {
             own_names: Vec::new(),
             peer_names: Vec::new(),
             names: FxHashMap::default(),
+            sent_headers: VecDeque::new(),
             sent_digests: VecDeque::new(),
             awaits_digest_replies: false,
             compressor: Compressor::default(),
@@ -96,8 +99,22 @@ impl Session {
         let name = LogName { is_own: true, index: self.own_names.len() as u32 };
         self.own_names.push(log);
         self.names.insert(log, name);
-        self.send_record(self.build_name_record(view, log));
+        let record = self.build_name_record(view, log);
+        let has_header = matches!(record, LogRecord::Successor { .. } | LogRecord::Name { has_empty_header: true, .. });
+        self.send_record(record);
+        if has_header && view.logs[log].is_own {
+            self.sent_headers.push_back((self.get_position(view), log));
+        }
         name
+    }
+
+    /// Reports this server's headers as forwarded whose records the peer has acknowledged.
+    pub fn confirm_headers(&mut self, view: &View) {
+        while let Some((_, log)) =
+            self.sent_headers.pop_front_if(|(position, _)| view.links.is_processed(self.link, *position))
+        {
+            self.actions.push(Action::MarkForwarded(self.link, log, 0..1));
+        }
     }
 
     /// Forgets how this node refers to the logs that fail `is_used`. A later use names and opens them again.
@@ -140,7 +157,7 @@ impl Session {
     }
 
     /// Tells the peer which bytes of the messages in `sequences` have already arrived from it.
-    pub fn report_partial_messages(&mut self, log: LogIndex, stream: u32, sequences: &RangeSet) {
+    pub fn report_partial_messages(&mut self, log: LogId, stream: u32, sequences: &RangeSet) {
         for (sequence, bytes) in self.reassembler.list_partial_messages(log, sequences) {
             self.send_record(LogRecord::Partial { stream, sequence, bytes });
         }

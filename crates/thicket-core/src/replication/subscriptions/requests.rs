@@ -56,7 +56,7 @@ impl Subscriptions {
         let subscription = &mut self.get_channel(log).subscriptions[replica];
         subscription.incoming = Some(Stream { index, is_unfiltered });
         subscription.requested.insert(missing.get_span());
-        session.report_partial_messages(log, index, &missing);
+        session.report_partial_messages(view.logs[log].id, index, &missing);
         session.send_record(LogRecord::Want { stream: index, missing });
         self.want_position = session.get_position(view);
     }

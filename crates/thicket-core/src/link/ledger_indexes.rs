@@ -1,0 +1,147 @@
+//! Gives each link and modem the index under which its spending is stored, whatever its position in the configuration.
+//!
+//! The index follows the name. A budget with an unknown name takes over the fullest ledger whose name is gone, so that
+//! renaming does not reset it.
+
+use std::collections::BTreeMap;
+
+use super::medium::allowance::Ledger;
+use crate::config::Config;
+use crate::message::ServerId;
+use crate::storage::{StateKey, StorageError, Store, StoredState};
+
+/// By position in the configuration. The index of a link counts among the links to its peer.
+#[derive(Default)]
+pub(super) struct LedgerIndexes {
+    pub links: Vec<usize>,
+    pub modems: Vec<usize>,
+}
+
+/// The stored names by index: of the links to each peer, and under `None` of the modems. State version 4 has none.
+type LedgerNames = BTreeMap<Option<ServerId>, BTreeMap<usize, String>>;
+
+/// The name of a link or a modem, and whether it has a budget.
+type Owner<'a> = (&'a str, bool);
+
+/// Returns the index of each of `owners`, and enters it in `names`. `spent_bytes` has the stored ledgers by index.
+fn assign_indexes(
+    owners: &[Owner],
+    names: &mut BTreeMap<usize, String>,
+    spent_bytes: &BTreeMap<usize, u64>,
+) -> Vec<usize> {
+    let is_first = names.is_empty();
+    let mut indexes = Vec::from_iter(owners.iter().enumerate().map(|(position, &(name, has_budget))| {
+        let named = names.iter().find(|(_, other)| *other == name).map(|(&index, _)| index);
+        // Ledgers without names are stored by position.
+        named.or((is_first && has_budget == spent_bytes.contains_key(&position)).then_some(position))
+    }));
+    for (position, &(name, has_budget)) in owners.iter().enumerate() {
+        let is_free = |index: &usize| !indexes.contains(&Some(*index));
+        let orphans = spent_bytes.iter().filter(|(index, _)| has_budget && is_free(index));
+        let inherited = orphans.max_by_key(|&(_, bytes)| bytes).map(|(&index, _)| index);
+        let unused =
+            (0..).find(|index| is_free(index) && !names.contains_key(index) && !spent_bytes.contains_key(index));
+        indexes[position] = indexes[position].or(inherited).or(unused);
+        names.extend(indexes[position].map(|index| (index, name.to_owned())));
+    }
+    indexes.into_iter().flatten().collect()
+}
+
+impl LedgerIndexes {
+    /// Stores the names if they have changed.
+    pub fn load(config: &Config, stored: &StoredState, store: &mut Store) -> Result<Self, StorageError> {
+        let mut spent_bytes = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for key in stored.list_keys() {
+            let (peer, index) = match key {
+                StateKey::LinkLedger(peer, index) => (Some(peer), index),
+                StateKey::ModemLedger(index) => (None, index),
+                _ => continue,
+            };
+            let ledger: Ledger = stored.get_value(key)?.unwrap_or_default();
+            spent_bytes.entry(peer).or_default().insert(index, ledger.count_window_bytes());
+        }
+        let mut owners = BTreeMap::<_, Vec<Owner>>::new();
+        let links = config.links.iter().map(|link| (Some(link.peer), (&*link.name, link.budget.is_some())));
+        let modems = config.modems.iter().map(|modem| (None, (&*modem.name, modem.budget.is_some())));
+        links.chain(modems).for_each(|(peer, owner)| owners.entry(peer).or_default().push(owner));
+
+        let stored_names: LedgerNames = stored.get_value(StateKey::LedgerNames)?.unwrap_or_default();
+        let mut names = stored_names.clone();
+        let mut indexes = BTreeMap::from_iter(owners.into_iter().map(|(peer, owners)| {
+            (
+                peer,
+                assign_indexes(&owners, names.entry(peer).or_default(), spent_bytes.entry(peer).or_default())
+                    .into_iter(),
+            )
+        }));
+        if names != stored_names {
+            store.put_value(StateKey::LedgerNames, &names);
+        }
+        let links = config.links.iter().filter_map(|link| indexes.get_mut(&Some(link.peer))?.next()).collect();
+        Ok(Self { links, modems: indexes.remove(&None).into_iter().flatten().collect() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use super::*;
+    use crate::link::Links;
+    use crate::{Budget, Federation, Instant, LinkConfig, LinkId, MemoryStorage, ModemConfig};
+
+    const BUDGET: Budget = Budget { bytes: 100_000, window: Duration::from_secs(86_400) };
+
+    /// Starts with a link to one peer for each of `names`, and spends 10,000 bytes on the last. Each link but `radio` has a budget,
+    /// or has a modem with one if `uses_modems`. Returns what the last had spent before, in units of 10,000 bytes.
+    fn spend_on_last_link(store: &mut Store, names: &[&str], uses_modems: bool) -> u64 {
+        let (now, federation) = (Instant::default(), Arc::new(Federation::new(Vec::new(), 1, 1).unwrap()));
+        let mut config = crate::fuzzing::build_config(0, &federation);
+        let get_budget = |name: &str, is_modem| (name != "radio" && is_modem == uses_modems).then_some(BUDGET);
+        let build_link = |(index, &name): (usize, &&str)| LinkConfig {
+            name: name.into(),
+            budget: get_budget(name, false),
+            modem: Some(index),
+            ..config.links[0].clone()
+        };
+        config.links = names.iter().enumerate().map(build_link).collect();
+        let build_modem = |&name: &&str| ModemConfig { name: name.into(), bps: 2000.0, budget: get_budget(name, true) };
+        config.modems = names.iter().map(build_modem).collect();
+        let (mut links, link) = (Links::new(now, &config), LinkId(names.len() - 1));
+        links.load_spending(now, &config, &StoredState::load(store).unwrap(), store).unwrap();
+        let remaining_bytes = links.get_remaining_budget_bytes(link).unwrap();
+        links.record_offer(now, link, &[0; 10_000]);
+        links.save_spending(link, store);
+        (BUDGET.bytes - remaining_bytes) / 10_000
+    }
+
+    #[test]
+    fn spending_follows_link_or_modem_through_removal_reordering_and_renaming() {
+        for uses_modems in [false, true] {
+            let mut store = Store { error: None, storage: MemoryStorage::default() };
+            let starts: [(&[&str], u64); 7] = [
+                (&["radio", "satellite"], 0),
+                (&["satellite"], 1),
+                (&["satellite", "backup"], 0),
+                (&["backup", "radio", "satellite"], 2),
+                (&["backup", "renamed"], 3),
+                (&["satellite"], 4),
+                (&["backup"], 1),
+            ];
+            for (names, expected) in starts {
+                assert_eq!(spend_on_last_link(&mut store, names, uses_modems), expected, "names={names:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn ledgers_without_names_keep_their_positions_unless_links_were_removed() {
+        let (radio, satellite, backup) = (("radio", false), ("satellite", true), ("backup", true));
+        let cases: [(&[Owner], &[usize]); 3] =
+            [(&[radio, satellite, backup], &[0, 1, 2]), (&[satellite], &[1]), (&[satellite, radio], &[1, 0])];
+        for (owners, expected) in cases {
+            assert_eq!(assign_indexes(owners, &mut BTreeMap::new(), &BTreeMap::from([(1, 900), (2, 50)])), expected);
+        }
+    }
+}
