@@ -30,7 +30,7 @@ impl ResolvedConfig {
             }
         }
         let find_station = |name: &String| {
-            let station = roster.find_server(name)?;
+            let station = roster.find_station(name)?;
             let entry = roster.get_server(station)?;
             Some(Station { server: station, public_key: entry.public_key.0, is_retired: entry.retired })
         };

@@ -113,6 +113,17 @@ mod tests {
     }
 
     #[test]
+    fn station_keeps_its_id_during_dispute_and_after_its_retirement() {
+        let [mesa, ford] =
+            [("mesa", 1), ("ford", 2)].map(|(name, key_byte)| create_update(1, name, key_byte, 1, false));
+        let retirement = create_update(1, "ford", 2, 2, true);
+        for updates in [&[&mesa, &ford][..], &[&mesa, &ford, &retirement]] {
+            let roster = build_roster(updates);
+            assert_eq!((roster.find_server("mesa"), roster.find_station("mesa")), (None, Some(ServerId(1))));
+        }
+    }
+
+    #[test]
     fn refuses_each_kind_of_update_from_outdated_directory() {
         let roster = build_roster(&[&create_update(1, "mesa", 1, 2, false)]);
         for (update, expected) in [

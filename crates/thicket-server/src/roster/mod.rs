@@ -47,6 +47,9 @@ pub struct Roster {
     pub layout: Option<Layout>,
     #[serde(skip)]
     pub disputes: Vec<Dispute>,
+    /// The names that have lost their ID in a dispute, which may have ended since.
+    #[serde(skip)]
+    pub displaced_names: Vec<(String, ServerId)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -86,6 +89,7 @@ impl Default for Roster {
             rooms,
             replaced_keys,
             disputes,
+            displaced_names: Vec::new(),
         }
     }
 }
@@ -120,6 +124,13 @@ impl Roster {
 
     pub fn find_server(&self, name: &str) -> Option<ServerId> {
         self.servers.iter().position(|server| server.name == name).map(|index| ServerId(index as u16))
+    }
+
+    /// Like [`Self::find_server`], but a name keeps its ID in a dispute. Otherwise the stations of a net that have heard of the
+    /// dispute would have another station list than the rest.
+    pub fn find_station(&self, name: &str) -> Option<ServerId> {
+        let find_displaced = || self.displaced_names.iter().find(|(other, _)| other == name).map(|&(_, server)| server);
+        self.find_server(name).or_else(find_displaced)
     }
 
     /// Returns what the database of the server `name` records as its owner.

@@ -192,6 +192,8 @@ impl Roster {
             let Some((entry, dispute)) = merge_entries(server, &entries).filter(|_| index <= self.servers.len()) else {
                 break;
             };
+            let displaced = entries.iter().filter(|other| other.name != entry.name);
+            self.displaced_names.extend(displaced.map(|other| (other.name.clone(), server)));
             match self.servers.get_mut(index) {
                 Some(current) => {
                     let listed_names = self.rooms.iter_mut().flat_map(|room| &mut room.servers);
