@@ -35,6 +35,10 @@ impl ServerConfig {
         for (index, link) in self.links.iter().enumerate() {
             let mut link_problems = self.find_link_problems(link);
             check_adapter(link, &self.links[..index], &mut link_problems);
+            if let Some(udp) = link.udp.as_ref().filter(|udp| udp.remote.is_none()) {
+                let rule = "different for each link to one peer if one of them has a budget and one lacks udp.remote";
+                link_problems.check_value(!self.is_budget_ambiguous(index), "udp.bind", udp.bind, rule);
+            }
             problems.add_problems(format_args!("links[{index}] ({})", link.name), link_problems);
         }
         problems.check_names("nets", self.nets.iter().map(|net| &net.name));
@@ -44,6 +48,18 @@ impl ServerConfig {
             problems.add_problems(format_args!("nets[{index}] ({})", net.name), net_problems);
         }
         problems
+    }
+
+    /// Returns whether link `index` shares its peer and its socket with another link, and one of them has a budget. A handshake
+    /// names no link, so only its source tells which budget applies.
+    pub(crate) fn is_budget_ambiguous(&self, index: usize) -> bool {
+        let get_ends = |link: &LinkConfig| Some((link.peer.clone(), link.udp.as_ref()?.bind));
+        let has_budget = |link: &LinkConfig| {
+            let mut modems = self.modems.iter().filter(|modem| link.modem.as_ref() == Some(&modem.name));
+            link.budget.is_some() || modems.any(|modem| modem.budget.is_some())
+        };
+        let parallel = self.links.iter().filter(|link| get_ends(link) == get_ends(&self.links[index]));
+        parallel.clone().count() > 1 && parallel.clone().any(has_budget)
     }
 
     fn find_net_problems(&self, net: &NetConfig) -> Problems {

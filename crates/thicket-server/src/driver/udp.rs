@@ -25,8 +25,16 @@ impl Driver {
     ) {
         let configured = self
             .list_udp_links()
-            .find(|(_, link)| link.uses_socket(socket) && link.lock_address().configured == Some(source));
-        let Some(index) = configured.map(|(index, _)| index).or_else(|| self.find_moved_link(socket, source, datagram))
+            .find(|(_, link)| link.uses_socket(socket) && link.lock_address().configured == Some(source))
+            .map(|(index, _)| index);
+        // The peer may have left that address, which a provider has then given to another one.
+        let is_confirmed = |index: &usize| {
+            let link = self.resolved.link_indexes.binary_search(index).map(LinkId);
+            *index >= self.files.config.links.len() || link.is_ok_and(|link| self.node.is_from_peer(link, datagram))
+        };
+        let confirmed = configured.filter(is_confirmed);
+        let Some(index) =
+            confirmed.or_else(|| self.find_moved_link(socket, source, configured, datagram)).or(configured)
         else {
             return socket.count_unmatched_datagram();
         };
@@ -38,9 +46,18 @@ impl Driver {
         }
     }
 
-    /// Returns the link whose peer sent `datagram` from `source`, which is no link's configured address.
-    fn find_moved_link(&mut self, socket: &Arc<SharedSocket>, source: SocketAddr, datagram: &[u8]) -> Option<usize> {
+    /// Returns the link whose peer sent `datagram` from `source`. Only link `configured`, which has not confirmed it, has that
+    /// address.
+    fn find_moved_link(
+        &mut self,
+        socket: &Arc<SharedSocket>,
+        source: SocketAddr,
+        configured: Option<usize>,
+        datagram: &[u8],
+    ) -> Option<usize> {
+        let links = &self.files.config.links;
         let mut candidates: Vec<_> = (self.resolved.link_indexes.iter().enumerate())
+            .filter(|&(_, &index)| configured.is_none_or(|configured| links[configured].peer != links[index].peer))
             .filter_map(|(id, &index)| {
                 let address =
                     self.senders[index].get_udp_link().filter(|link| link.uses_socket(socket))?.lock_address();
@@ -56,18 +73,32 @@ impl Driver {
                 return Some(index);
             }
             // A NAT may have given the address to another peer.
-            let links = &self.files.config.links;
             candidates.retain(|&(.., other, _)| links[other].peer != links[index].peer);
         }
         let start = std::time::Instant::now();
         if start >= self.next_search_at {
-            if let Some(&(.., index, _)) = candidates.iter().find(|&&(.., link)| self.node.is_from_peer(link, datagram))
-            {
-                return Some(index);
+            let mut matches = candidates.iter().filter(|&&(.., link)| self.node.is_from_peer(link, datagram));
+            match matches.next() {
+                Some(&(.., index, _)) if self.files.config.is_budget_ambiguous(index) => {
+                    let indexes = Vec::from_iter([index].into_iter().chain(matches.map(|&(.., other, _)| other)));
+                    return self.choose_link_by_host(indexes, source);
+                }
+                Some(&(.., index, _)) => return Some(index),
+                None => {}
             }
             self.next_search_at = std::time::Instant::now() + start.elapsed() * SEARCH_PAUSE_FACTOR;
         }
         learned.map(|(index, _)| index)
+    }
+
+    /// Returns the only one of `indexes`, or the only one whose configured address differs from `source` just in its port. A guess
+    /// could put a metered path under another link's budget.
+    fn choose_link_by_host(&self, mut indexes: Vec<usize>, source: SocketAddr) -> Option<usize> {
+        if indexes.len() > 1 {
+            let get_configured = |index: usize| self.senders[index].get_udp_link()?.lock_address().configured;
+            indexes.retain(|&index| get_configured(index).is_some_and(|address| address.ip() == source.ip()));
+        }
+        indexes.pop().filter(|_| indexes.is_empty())
     }
 
     /// Lists the links and then the nets, each with its index in `senders`.

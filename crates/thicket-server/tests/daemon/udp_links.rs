@@ -102,3 +102,59 @@ async fn session_follows_new_port_and_ignores_replay_from_another_one() {
     assert_eq!(count_sessions(&field).await, 1);
     assert!(replayer.try_recv(&mut [0; 2048]).is_err(), "a replay redirected the link");
 }
+
+#[tokio::test]
+async fn peer_is_followed_to_configured_address_of_another_peer() {
+    let [hq_address, pool_address, former_address] = [(); 3].map(|()| allocate_udp_address());
+    let deployment = Deployment::new(&build_star(&hq_address.to_string()));
+    let (mut hq_config, mut field_config) = (deployment.load_config("hq"), deployment.load_config("field"));
+    for link in &mut hq_config.links {
+        link.udp = Some(UdpConfig::new(hq_address, if link.peer == "relay" { pool_address } else { former_address }));
+    }
+    field_config.links[0].udp = Some(UdpConfig::new(pool_address, hq_address));
+    let (hq, field) = (Server::start(hq_config).await.unwrap(), Server::start(field_config).await.unwrap());
+    send_text(&hq, "first").await.unwrap();
+    wait_for_texts(&field, &["first"]).await;
+}
+
+/// Two links from `field` end on one port of `hq`, and the second one is metered.
+fn build_parallel_links(hq_address: SocketAddr, hq_remotes: [String; 2], field_addresses: [SocketAddr; 2]) -> String {
+    let links = [0, 1].map(|index| {
+        format!(
+            "{{ name = 'link{index}', a = 'hq', b = 'field', {LINK_FIELDS}, {} a_udp = {{ bind = '{hq_address}' {} }}, \
+             b_udp = {{ bind = '{}', remote = '{hq_address}' }} }}",
+            ["", "budget = { bytes = 30000, window_s = 600 },"][index],
+            hq_remotes[index],
+            field_addresses[index]
+        )
+    });
+    format!(
+        "rooms = [{{ name = 'operations' }}]\ncamps = [{{ name = 'hq' }}, {{ name = 'field' }}]\nlinks = [{}]",
+        links.join(", ")
+    )
+}
+
+#[test]
+fn metered_link_that_cannot_be_told_from_parallel_one_is_refused() {
+    let text =
+        build_parallel_links(allocate_udp_address(), Default::default(), [(); 2].map(|()| allocate_udp_address()));
+    let error = Deployment::new_empty().provision_text(&text).err().unwrap();
+    assert_contains(format!("{error:#}"), &["udp.bind", "one of them has a budget"]);
+}
+
+/// Only Linux has several loopback hosts.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn handshake_from_new_port_goes_to_parallel_link_of_same_host() {
+    let [hq_address, other_address, metered_address] = [(); 3].map(|()| allocate_udp_address());
+    let former_address = SocketAddr::new(metered_address.ip(), metered_address.port() ^ 1);
+    let remotes = [other_address, former_address].map(|address| format!(", remote = '{address}'"));
+    let deployment = Deployment::new(&build_parallel_links(hq_address, remotes, [other_address, metered_address]));
+    let mut field_config = deployment.load_config("field");
+    field_config.links.remove(0);
+    let (hq, field) = (deployment.start_server("hq").await, Server::start(field_config).await.unwrap());
+    send_text(&hq, "first").await.unwrap();
+    wait_for_texts(&field, &["first"]).await;
+    let links = get_report(&hq).await.node.links;
+    assert_eq!([0, 1].map(|index| links[index].counters.established_sessions > 0), [false, true]);
+}
