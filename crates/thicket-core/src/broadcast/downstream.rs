@@ -196,6 +196,8 @@ impl Downstream {
             .control
             .push_back(Control::Item(NetItem::Subscribed { station, count: child.subscription_count }));
         self.children.update_rooms();
+        // A child ignores those reports while it only listens.
+        self.outgoing.reported_unavailable.clear();
         self.reconsider_filtered();
     }
 

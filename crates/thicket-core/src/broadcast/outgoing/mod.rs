@@ -93,7 +93,7 @@ pub struct Outgoing {
     pub postponed_logs: BTreeSet<LogIndex>,
     /// The bits that catch-up may send ahead of live messages.
     catch_up_credit: isize,
-    reported_unavailable: BTreeMap<LogIndex, RangeSet>,
+    pub reported_unavailable: BTreeMap<LogIndex, RangeSet>,
     /// This server's own messages, each with the number of symbols of the stream up to its end.
     own_messages: VecDeque<(u64, LogIndex, u32)>,
     /// The text messages written without a request, for tracing.

@@ -1,5 +1,6 @@
 //! The rules of replication that hold on links hold on nets too, also beside a dead link.
 
+use thicket_core::{Gap, TimelineEntry};
 use thicket_sim::scenario::{FaultKind, Link, NodeFault, Priority, Scenario};
 
 use super::fixtures::*;
@@ -101,5 +102,25 @@ fn wiped_coordinator_declares_no_gap_while_last_station_holds_its_messages() {
         run_until_second(&mut simulator, START_S + 5900.0);
         assert_eq!(list_gaps(&simulator, GATEWAY), [], "running_count is {running_count}");
         assert_eq!(simulator.get_disk(GATEWAY).contents.get_timeline().len(), 11);
+    }
+}
+
+#[test]
+fn station_that_only_listens_at_first_shows_gap_of_expired_messages() {
+    let mut scenario = build_office_net(&build_direwolf_1200(), 3, &[]);
+    // Node 3 waits for its link before it takes a parent, whereas node 2 does so at once.
+    scenario.links.push(Link { name: "second".to_owned(), b: 3, ..scenario.links[0].clone() });
+    scenario.add_cut(START_S - 60.0, 9000.0, find_link(&scenario, OFFICE, 3));
+    (2..4).for_each(|node| scenario.add_node_fault(START_S - 60.0, Some(3060.0), node, NodeFault::Kill));
+    add_messages(&mut scenario, START_S..START_S + 40.0, 10.0, (OFFICE, ALL_NODES_ROOM), Priority::Normal);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 2000.0);
+    let TimelineEntry::Message(id, _) = simulator.get_disk(OFFICE).contents.get_timeline()[0] else { panic!() };
+    for node in [OFFICE, GATEWAY] {
+        simulator.call_node(node, |core, _| core.expire_text(id.log, 4)).unwrap().unwrap();
+    }
+    run_until_second(&mut simulator, START_S + 6000.0);
+    for node in 2..4 {
+        assert_eq!(list_gaps(&simulator, node), [Gap { log: id.log, start: 1, end: 4 }], "node is {node}");
     }
 }
