@@ -19,6 +19,7 @@ mod log;
 mod message;
 mod net;
 mod node;
+mod node_config;
 mod node_rooms;
 mod range_set;
 mod receipts;

@@ -3,11 +3,12 @@
 use super::Engine;
 use super::start::NetProgress;
 use crate::broadcast::{Action, BroadcastSource};
+use crate::config::Config;
 use crate::event::Event;
 use crate::health::ReportPeer;
 use crate::log::LogIndex;
 use crate::message::{MessageId, MessageKind, Neighbor, NetId, NetPeer};
-use crate::net::NetEvent;
+use crate::net::{NetEvent, Nets};
 use crate::room_set::RoomSet;
 use crate::storage::Store;
 use crate::time::Instant;
@@ -28,6 +29,19 @@ pub struct NetTransmit {
 }
 
 impl Engine {
+    pub fn update_net_stations(&mut self, now: Instant, config: &Config) {
+        self.nets.update_stations(now, config);
+    }
+
+    pub fn continue_net_terms(&mut self, now: Instant, previous: Nets) {
+        self.nets.continue_terms(now, &self.config, previous);
+    }
+
+    /// For an engine that is about to be replaced.
+    pub fn take_nets(&mut self, now: Instant) -> Nets {
+        std::mem::replace(&mut self.nets, Nets::new(now, &self.config, self.forest.get_local_path()))
+    }
+
     pub fn handle_net_datagram(
         &mut self,
         now: Instant,

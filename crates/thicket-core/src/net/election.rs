@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use super::clock::NetClock;
-use super::keys::Term;
+use super::keys::{Term, find_retired_stations};
 use super::medium::Medium;
 use super::neighbors::Neighbors;
 use super::schedule::{Schedule, Turn};
@@ -52,6 +52,8 @@ pub struct Election {
     is_unconfirmed: bool,
     /// When another station last sent a frame in the current term.
     confirmed_at: Instant,
+    /// When this station learned that the term's key has to be replaced. It sends nothing more with that key.
+    pub revoked_at: Option<Instant>,
 }
 
 impl Election {
@@ -69,6 +71,7 @@ impl Election {
             false_alarms: TokenBucket::default(),
             is_unconfirmed: false,
             confirmed_at: now,
+            revoked_at: None,
         }
     }
 
@@ -191,6 +194,20 @@ impl Election {
         })
     }
 
+    /// Returns the bit set of the stations that this one or its coordinator knows to be retired.
+    pub fn get_excluded_stations(&self, medium: &Medium) -> u32 {
+        find_retired_stations(&medium.config.stations) | self.term.map_or(0, |term| term.excluded_stations)
+    }
+
+    /// Returns whether a retired station coordinates `term`, or could read it although it cannot read the current one. A
+    /// coordinator that is not followed may still join such a term, since the retirement has no other way to the others.
+    fn is_exposed(&self, medium: &Medium, term: Term, may_yield: bool) -> bool {
+        let excluded =
+            self.term.map_or(0, |term| term.excluded_stations) & find_retired_stations(&medium.config.stations);
+        self.get_excluded_stations(medium) >> term.coordinator & 1 == 1
+            || term.excluded_stations.count_ones() < excluded.count_ones() && !may_yield
+    }
+
     /// Follows `plan`, which came in `frame` under `term`, if it is the best one. `is_newer` says that `term` was learned
     /// after the current one. Returns `false` if the sender follows a term that ought to end.
     pub fn handle_plan(
@@ -210,19 +227,17 @@ impl Election {
             planned_at > source.planned_at.add_seconds(if frame.sender == source.station { 0.0 } else { burst_s })
         });
         let is_new_term = self.term != Some(term);
+        // The grants of a coordinator that is not heard, as on a busy net, would never arrive, whatever its rank.
+        let inactive_stations = plan.hidden_stations | 1 << term.coordinator | 1 << self.own;
+        let has_followers = hop_count > 0 || (inactive_stations.count_ones() as usize) < medium.count_stations();
+        let is_alone =
+            now.get_seconds_since(self.confirmed_at.max(self.followed_since)) > medium.get_presence_timeout_s();
+        let may_yield = self.is_unconfirmed && has_followers || self.is_coordinator() && is_alone;
         let is_followed = match (self.term, self.source) {
-            _ if term.coordinator == self.own => false,
+            _ if term.coordinator == self.own || self.is_exposed(medium, term, may_yield) => false,
             (None, _) => true,
             (Some(current), source) if is_new_term => {
-                // The grants of a station that is not heard on a busy net would never arrive, whatever its rank.
-                let inactive_stations = plan.hidden_stations | 1 << term.coordinator | 1 << self.own;
-                let has_followers =
-                    hop_count > 0 || (inactive_stations.count_ones() as usize) < medium.count_stations();
-                let is_alone =
-                    now.get_seconds_since(self.confirmed_at.max(self.followed_since)) > medium.get_presence_timeout_s();
-                let is_better = (term.get_rank(), is_newer) > (current.get_rank(), false)
-                    || self.is_unconfirmed && has_followers
-                    || self.is_coordinator() && is_alone;
+                let is_better = (term.get_rank(), is_newer) > (current.get_rank(), false) || may_yield;
                 // Relays repeat a dead coordinator's plan for a while, so only one that is newer than this term counts.
                 is_better && planned_at >= self.followed_since
                     || is_fresher && self.is_orphan(now, medium)
@@ -256,6 +271,7 @@ impl Election {
             Some(Source { station: frame.sender, hop_count, planned_at, heard_at: now, orphaned_at: Instant::NEVER });
         if is_new_term {
             (self.term, self.followed_since, self.is_unconfirmed) = (Some(term), now, false);
+            self.revoked_at = None;
         }
         true
     }
@@ -291,18 +307,26 @@ impl Election {
             let wait_start = self.activity_at.min(self.started_at.add_seconds(4.0 * listen_s));
             return wait_start.add_seconds(listen_s);
         };
+        if let Some(revoked_at) = self.revoked_at {
+            let order = if self.capacity_class > 0 { position } else { 1.0 + self.own as f64 };
+            let delay_s = 2.0 * stagger_s * order;
+            return if self.is_coordinator() { self.find_free_time(now) } else { revoked_at.add_seconds(delay_s) };
+        }
         let timeout_s = self.get_silence_timeout_s(medium);
         let orphaned_at = self.get_orphan_time(medium);
+        // A station that lacks a retirement would admit that station again.
+        let may_replace =
+            term.excluded_stations.count_ones() <= find_retired_stations(&medium.config.stations).count_ones();
         // Nobody would follow the term of a station whose transmitter is dead.
         let is_heard = self.get_hidden_stations() >> self.own & 1 == 0
             || neighbors.list_reported_stations().iter().any(|stations| stations >> self.own & 1 == 1);
-        if self.capacity_class >= term.capacity_class + PREEMPTION_CLASS_COUNT && is_heard {
+        if self.capacity_class >= term.capacity_class + PREEMPTION_CLASS_COUNT && is_heard && may_replace {
             return self.followed_since.add_seconds(stagger_s * (1.0 + 3.0 * position));
         }
         let successor = self.schedule.as_ref().and_then(|schedule| schedule.successor);
         let successor = successor.filter(|successor| successor.station == self.own && !medium.is_budget_small());
         let is_weaker = self.capacity_class + PREEMPTION_CLASS_COUNT <= term.capacity_class;
-        if successor.is_some_and(|successor| successor.is_due) && !is_weaker && now < orphaned_at {
+        if successor.is_some_and(|successor| successor.is_due) && may_replace && !is_weaker && now < orphaned_at {
             return now;
         }
         let own_turn = successor.filter(|_| self.capacity_class >= term.capacity_class);
@@ -358,7 +382,9 @@ impl Election {
 
     /// Returns the capacity class and the priority of a term that starts now. It outranks a working one that it replaces.
     pub fn get_claim_rank(&self, now: Instant, medium: &Medium) -> (u8, u8) {
-        let replaced = self.term.filter(|_| !self.is_orphan(now, medium));
+        let replaced = self
+            .term
+            .filter(|term| !self.is_orphan(now, medium) && !medium.config.stations[term.coordinator].is_retired);
         replaced.map_or((self.capacity_class, u8::from(!medium.is_budget_small())), |term| {
             (self.capacity_class.max(term.capacity_class), term.priority.saturating_add(1))
         })
@@ -367,7 +393,7 @@ impl Election {
     /// The caller then sets the first schedule.
     pub fn start_term(&mut self, now: Instant, term: Term) {
         self.clock.become_reference();
-        (self.followed_since, self.is_unconfirmed) = (now, self.term.is_none());
+        (self.followed_since, self.is_unconfirmed, self.revoked_at) = (now, self.term.is_none(), None);
         (self.term, self.source, self.schedule) = (Some(term), None, None);
     }
 }

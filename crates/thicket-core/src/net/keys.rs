@@ -66,7 +66,7 @@ pub struct Term {
     /// Above that of a working term that this one has replaced. Otherwise 1, or 0 if the coordinator has a small budget.
     pub priority: u8,
     /// The bit set of the stations that the coordinator knows to be retired. Nobody grants them the key.
-    excluded_stations: u32,
+    pub excluded_stations: u32,
 }
 
 impl Term {
@@ -76,8 +76,8 @@ impl Term {
     }
 
     /// When two coordinators meet, the one with the greater rank stays.
-    pub fn get_rank(&self) -> (u8, u8, Reverse<usize>) {
-        (self.capacity_class, self.priority, Reverse(self.coordinator))
+    pub fn get_rank(&self) -> (u32, u8, u8, Reverse<usize>) {
+        (self.excluded_stations.count_ones(), self.capacity_class, self.priority, Reverse(self.coordinator))
     }
 
     fn to_bytes(self) -> Vec<u8> {
@@ -92,6 +92,11 @@ impl Term {
         let excluded_stations = u32::from_be_bytes(excluded.try_into().ok()?);
         Some(Self { secret, coordinator: coordinator.into(), capacity_class, priority, excluded_stations })
     }
+}
+
+/// Returns the bit set of the retired ones of `stations`.
+pub fn find_retired_stations(stations: &[Station]) -> u32 {
+    stations.iter().rfold(0, |set, station| set << 1 | u32::from(station.is_retired))
 }
 
 pub enum Opened {
@@ -131,10 +136,15 @@ impl KeyRing {
         Self {
             pair_ciphers: stations.iter().map(make_ciphers).collect(),
             key_requests: (0..stations.len()).map(make_request).collect(),
-            retired_stations: stations.iter().rfold(0, |set, station| set << 1 | u32::from(station.is_retired)),
+            retired_stations: find_retired_stations(stations),
             terms: VecDeque::new(),
             grant_count: 0,
         }
+    }
+
+    /// Replaces the public keys and the retirements of the same `stations`, and keeps the known terms.
+    pub fn set_stations(&mut self, stations: &[Station], private_keys: &[Key]) {
+        *self = Self { terms: std::mem::take(&mut self.terms), ..Self::new(stations, private_keys) };
     }
 
     pub fn start_term(
@@ -161,14 +171,6 @@ impl KeyRing {
     pub fn is_newer(&self, term: Term, other: Term) -> bool {
         let find_index = |term| self.terms.iter().position(|(known, _)| *known == term);
         find_index(term) > find_index(other)
-    }
-
-    pub fn is_retired(&self, station: usize) -> bool {
-        self.retired_stations >> station & 1 == 1
-    }
-
-    pub fn get_retired_stations(&self) -> u32 {
-        self.retired_stations
     }
 
     /// The stations that follow `known_term` do not answer the request.

@@ -105,6 +105,23 @@ impl Nets {
         }
     }
 
+    /// Applies the keys and the retirements in `config`, whose nets have the same servers as before.
+    pub fn update_stations(&mut self, now: Instant, config: &Config) {
+        self.stations.iter_mut().for_each(|station| station.update_stations(now, config, &mut self.events));
+        self.review_at = self.review_at.min(now);
+    }
+
+    /// Continues the terms of `previous`, which ran before a restart, on each net that has the same servers in `config`.
+    pub fn continue_terms(&mut self, now: Instant, config: &Config, previous: Self) {
+        for (station, mut previous) in self.stations.iter_mut().zip(previous.stations) {
+            if previous.medium.config.has_same_servers(&station.medium.config) {
+                previous.restart_streams(config);
+                previous.update_stations(now, config, &mut self.events);
+                *station = previous;
+            }
+        }
+    }
+
     /// Returns the net of this server's parent, and its path through that parent. A parent that has repeatedly not answered
     /// does not count, so that the servers behind this one look for another path.
     pub fn get_route(&self) -> Option<(NetId, Path)> {

@@ -69,6 +69,10 @@ impl Neighbors {
         self.neighbors[station].as_ref()
     }
 
+    pub fn forget_station(&mut self, station: usize) {
+        (self.neighbors[station], self.demands[station]) = (None, None);
+    }
+
     /// Iterates over the stations that have not missed their heartbeats.
     pub fn list_present(&self, now: Instant, medium: &Medium) -> impl Iterator<Item = (usize, &Neighbor)> {
         let timeout_s = medium.get_presence_timeout_s();

@@ -14,7 +14,7 @@ use crate::config::ResolvedConfig;
 use crate::roster::Update;
 
 impl Driver {
-    /// Recomputes the roster, and restarts the protocol if a neighbour changed. No transaction may be open.
+    /// Recomputes the roster, and restarts the protocol if a link or the servers of a net changed. No transaction may be open.
     pub(super) fn refresh_roster(&mut self) -> Result<()> {
         // After a read error the roster stays marked as stale, so the next iteration retries.
         let Ok(payloads) = self.node.get_storage_mut().read(list_roster_payloads) else { return Ok(()) };
@@ -30,9 +30,10 @@ impl Driver {
         if resolved.core.links != self.resolved.core.links || resolved.core.nets != self.resolved.core.nets {
             let find_previous_link = |index| self.resolved.link_indexes.binary_search(index).ok().map(LinkId);
             let previous_links: Vec<_> = resolved.link_indexes.iter().map(find_previous_link).collect();
-            self.node.restart_with_config(self.clock.get_now(), resolved.core.clone(), &previous_links)?;
+            if self.node.update_neighbors(self.clock.get_now(), resolved.core.clone(), &previous_links)? {
+                self.rooms.record_restart();
+            }
             self.resolved = resolved;
-            self.rooms.record_restart();
         }
         for (_, index) in roster.servers.iter().zip(0..=u16::MAX).filter(|(entry, _)| entry.retired) {
             self.node.retire_server(ServerId(index));

@@ -3,6 +3,7 @@
 mod access;
 mod fixtures;
 mod replication;
+mod retirement;
 mod status;
 
 use thicket_core::{NetStatus, Receipts, RoomId, ServerId, TimelineEntry};

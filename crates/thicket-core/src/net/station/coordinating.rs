@@ -25,7 +25,7 @@ impl NetStation {
     }
 
     pub fn is_term_due(&self, now: Instant) -> bool {
-        !self.election.is_coordinator()
+        (!self.election.is_coordinator() || self.election.revoked_at.is_some())
             && now >= self.transmitter.ready_at
             && now >= self.election.get_claim_time(&self.medium, &self.neighbors, now)
     }
@@ -35,7 +35,8 @@ impl NetStation {
         self.election
             .start_term(now, self.keys.start_term(rng.random(), own, self.election.get_claim_rank(now, &self.medium)));
         self.grants.cancel_request();
-        self.grants.unconfirmed_stations = self.neighbors.get_other_stations();
+        self.grants.unconfirmed_stations =
+            self.neighbors.get_other_stations() & !self.election.get_excluded_stations(&self.medium);
         self.planner = Planner::default();
         self.counters.term_count += 1;
     }

@@ -15,7 +15,7 @@ impl NetStation {
         let is_responsible = self.election.is_coordinator() || is_hidden && is_near;
         if self.election.has_plans(now, &self.medium)
             && station != self.neighbors.own
-            && !self.keys.is_retired(station)
+            && !self.is_excluded(station)
             && self.grants.try_invite(now, &self.medium, station)
             && self.grants.handle_request(station, is_responsible)
         {
@@ -46,7 +46,7 @@ impl NetStation {
         let since = std::mem::replace(&mut self.grants.offered_at, now);
         let candidates = if self.election.is_coordinator() { u32::MAX } else { self.election.get_hidden_stations() };
         let silent = candidates & self.neighbors.find_silent_stations(now, &self.medium, since);
-        let stations = silent & !self.keys.get_retired_stations();
+        let stations = silent & !self.election.get_excluded_stations(&self.medium);
         // A station that has just been heard has probably restarted, whereas the others may be off for good.
         let recent = stations & self.neighbors.get_heard_stations(now, &self.medium);
         let limit = self.medium.count_base_slot_bytes() / GRANT_BYTES;

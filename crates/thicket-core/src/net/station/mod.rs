@@ -6,6 +6,7 @@ mod framing;
 mod inviting;
 mod receiving;
 mod reporting;
+mod roster;
 mod sending;
 
 use rand::{Rng, RngExt};
@@ -58,10 +59,10 @@ pub struct NetStation {
 
 impl NetStation {
     pub fn new(now: Instant, config: &Config, id: NetId) -> Self {
-        let net = &config.nets[id.0];
+        let net = &roster::build_net_config(config, id);
         let own = config.find_own_station(id);
         let medium = Medium::new(net);
-        let capacity_class = if medium.is_budget_small() { 0 } else { compute_capacity_class(config, id) };
+        let capacity_class = compute_capacity_class(config, id, &medium);
         Self {
             id,
             keys: KeyRing::new(&net.stations, &config.list_private_keys()),
@@ -149,8 +150,12 @@ fn build_pacer(now: Instant, medium: &Medium) -> Pacer {
     Pacer::new(now, medium.config.bps, medium.config.budget, min_bytes.max(saved_bytes), max_bytes)
 }
 
-/// Returns the binary logarithm of the rate of this server's links and of its nets that are faster than net `id`.
-fn compute_capacity_class(config: &Config, id: NetId) -> u8 {
+/// Returns the binary logarithm of the rate of this server's links and of its nets that are faster than net `id`, or 0 if
+/// its budget is too small for a coordinator.
+fn compute_capacity_class(config: &Config, id: NetId, medium: &Medium) -> u8 {
+    if medium.is_budget_small() {
+        return 0;
+    }
     let faster_nets = config.nets.iter().map(|net| net.bps).filter(|&bps| bps > config.nets[id.0].bps);
     (config.links.iter().map(|link| link.bps).chain(faster_nets).sum::<f64>() + 1.0).log2() as u8
 }

@@ -48,7 +48,7 @@ impl NetStation {
             return false;
         };
         // Some modems return this station's own frames.
-        if frame.sender == self.neighbors.own || self.keys.is_retired(frame.sender) {
+        if frame.sender == self.neighbors.own || self.is_excluded(frame.sender) {
             return false;
         }
         self.counters.received_frames += 1;
@@ -56,6 +56,7 @@ impl NetStation {
         let is_newest = self.neighbors.record_frame(now, &self.medium, term, &frame);
         if is_newest {
             self.handle_access(now, term, &frame, has_plans, was_orphan);
+            self.forget_excluded_stations(events);
             if own_path.add_hop().is_some_and(|path| path.get_rank() > frame.path.get_rank()) {
                 self.request_report();
             }

@@ -25,6 +25,10 @@ impl NetStation {
             self.poll_at = self.transmitter.ready_at;
             return None;
         }
+        if self.election.revoked_at.is_some() {
+            self.poll_at = self.election.get_claim_time(&self.medium, &self.neighbors, now);
+            return None;
+        }
         self.update_schedule(now, source, rng);
         let datagram = self.build_datagram(now, path, source)?;
         self.transmitter.record_offer(now, self.medium.get_airtime_s(datagram.len()));
