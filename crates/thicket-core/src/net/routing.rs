@@ -204,7 +204,12 @@ impl Router {
                 let is_outdated = neighbor.term != term
                     && neighbor.path.backbone != Backbone::Majority
                     && self.route.is_none_or(|(current, _)| current != parent);
+                // That of a station that has missed a retirement may lead through the retired one.
+                let may_be_retired = neighbor.path.depth > 0
+                    && (station.election.revoked_at.is_some() && !station.election.is_coordinator()
+                        || neighbor.term.excluded_stations & term.excluded_stations != term.excluded_stations);
                 let is_usable = !is_outdated
+                    && !may_be_retired
                     && !is_lost
                     && !is_child
                     && !is_withdrawn(now, station, neighbor.path.backbone, local_path);
