@@ -166,6 +166,7 @@ struct Child {
 #[derive(Default)]
 struct MissedReports {
     count: u32,
+    first_at: Option<Instant>,
     counted_at: Instant,
     outstanding_symbols: usize,
 }
@@ -196,7 +197,7 @@ impl ChildSessions {
     /// Returns the bit set of the children that have owed an acknowledgement for `delay_s` more than their interval of reports.
     pub fn find_overdue_children(&self, now: Instant, delay_s: f64) -> u32 {
         let is_overdue = |child: &Child| {
-            child.missed_reports.count > 1 && now.get_seconds_since(child.heard_at) > REPORT_INTERVAL_S + delay_s
+            child.missed_reports.first_at.is_some_and(|at| now.get_seconds_since(at) > REPORT_INTERVAL_S + delay_s)
         };
         self.children.iter().fold(0, |stations, (station, child)| stations | u32::from(is_overdue(child)) << station)
     }
@@ -330,7 +331,13 @@ impl ChildSessions {
             if outstanding > missed.outstanding_symbols
                 && now.get_seconds_since(missed.counted_at) >= REPORT_INTERVAL_S + cycle_s
             {
-                *missed = MissedReports { count: missed.count + 1, counted_at: now, outstanding_symbols: outstanding };
+                let first_at = missed.first_at.or(Some(now));
+                *missed = MissedReports {
+                    count: missed.count + 1,
+                    first_at,
+                    counted_at: now,
+                    outstanding_symbols: outstanding,
+                };
             }
             if f64::from(missed.count) > CHILD_TIMEOUT_COUNT
                 || now.get_seconds_since(child.heard_at)

@@ -27,7 +27,7 @@ impl NetStation {
                 && self.is_heard(now, session.parent)
                 && self.neighbors.get(session.parent).is_some_and(|parent| parent.may_hear(self.neighbors.own))
         });
-        let overdue = self.children.find_overdue_children(now, TIMEOUT_CYCLES * cycle_s);
+        let overdue = self.children.find_overdue_children(now, 2.0 * cycle_s);
         has_parent
             || self
                 .children

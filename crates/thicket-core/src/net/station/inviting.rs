@@ -32,7 +32,7 @@ impl NetStation {
             return;
         }
         // A child that misses a report may have restarted.
-        let [overdue, long_overdue] = [2.0, 5.0]
+        let [overdue, long_overdue] = [1.0, 4.0]
             .map(|cycle_count| self.children.find_overdue_children(now, cycle_count * self.election.get_cycle_s()));
         if overdue != long_overdue {
             self.grants.owed_stations |= overdue & !long_overdue & !self.grants.granted_stations;

@@ -79,3 +79,16 @@ fn restarted_station_with_cut_link_finishes_catching_up() {
     run_until_second(&mut simulator, START_S + 900.0);
     assert!(!simulator.get_status(3).unwrap().is_catching_up);
 }
+
+#[test]
+fn parent_is_disconnected_soon_after_send_while_its_radio_is_dead() {
+    let mut scenario = build_office_net(&build_direwolf_1200(), 4, &[]);
+    scenario.add_cut(START_S - 600.0, 3600.0, 0);
+    (2..5).for_each(|other| scenario.add_cut(START_S, 1800.0, find_link(&scenario, GATEWAY, other)));
+    scenario.add_message(START_S + 1.0, GATEWAY, "evacuate");
+    let mut simulator = start_simulator(&scenario);
+    for (time_s, expected) in [(0.0, true), (90.0, false)] {
+        run_until_second(&mut simulator, START_S + time_s);
+        assert_eq!(simulator.get_status(GATEWAY).unwrap().is_connected, expected, "time_s is {time_s}");
+    }
+}
