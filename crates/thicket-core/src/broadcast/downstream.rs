@@ -12,7 +12,7 @@ use super::{SentEnds, find_first_unsent};
 use crate::config::NetConfig;
 use crate::federation::Federation;
 use crate::log::LogIndex;
-use crate::message::{LinkId, LogId, RoomId, ServerId};
+use crate::message::{LinkId, LogId, Priority, RoomId, ServerId};
 use crate::range_set::RangeSet;
 use crate::replication::View;
 use crate::room_set::RoomSet;
@@ -255,10 +255,15 @@ impl Downstream {
         let expects_messages = shares_room(&view.config.federation, view.logs[log].id.origin, &rooms);
         self.outgoing.update_live(view, log, &rooms, expects_messages);
         // An urgent message that overtakes a queue leaves as many numbers unresolved, but those then arrive as live messages.
-        if self.catch_up_logs.remove(&log)
-            && !is_sole_holder
-            && self.outgoing.live[&log].unresolved.count_below(state.known_end)
-                > MAX_LIVE_BACKLOG + START_SEARCH_DEPTH * u32::from(self.outgoing.live[&log].sent_end == 0)
+        let is_overtaken = || {
+            let last = view.read_messages(log, state.known_end - 1..state.known_end, 1);
+            last.iter().any(|message| message.priority == Priority::Urgent)
+        };
+        let (live, has_catch_up) = (&self.outgoing.live[&log], self.catch_up_logs.remove(&log));
+        if !is_sole_holder
+            && live.unresolved.count_below(state.known_end)
+                > MAX_LIVE_BACKLOG + START_SEARCH_DEPTH * u32::from(live.sent_end == 0)
+            && (has_catch_up || !is_overtaken())
         {
             self.outgoing.start_live(view, log, state.known_end, true);
         }

@@ -124,3 +124,18 @@ fn station_that_only_listens_at_first_shows_gap_of_expired_messages() {
         assert_eq!(list_gaps(&simulator, node), [Gap { log: id.log, start: 1, end: 4 }], "node is {node}");
     }
 }
+
+#[test]
+fn backlog_of_fade_on_link_of_gateway_causes_no_refusal_on_net() {
+    for fade_s in [600.0, 720.0, 840.0, 900.0] {
+        let mut scenario = build_office_net(&build_direwolf_300(), 4, &[]);
+        scenario.add_cut(START_S, fade_s, 0);
+        for index in 0..(fade_s / 2.8) as usize {
+            scenario.add_message(START_S + 2.8 * index as f64, OFFICE, &format!("{index:040}"));
+        }
+        (0..30).for_each(|index| scenario.add_message(START_S + fade_s + 20.0 * index as f64, 1 + index % 4, "shift"));
+        let mut simulator = start_simulator(&scenario);
+        run_until_second(&mut simulator, START_S + fade_s + 6000.0);
+        assert_eq!(simulator.get_disk(2).contents.get_timeline().len(), scenario.workload.len(), "fade_s is {fade_s}");
+    }
+}
