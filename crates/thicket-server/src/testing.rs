@@ -6,7 +6,15 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
-use thicket_core::{Event, MessageKind};
+use thicket_core::{Config, Event, MessageKind};
+
+use crate::config::{LoadedFiles, ResolvedConfig, ServerConfig};
+
+/// Returns the configuration that a server would give its node, for a test that drives the node itself.
+pub fn load_node_config(config: ServerConfig) -> anyhow::Result<Config> {
+    let files = LoadedFiles::load(config)?;
+    Ok(ResolvedConfig::new(&files, &files.read_effective_roster()?)?.core)
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -58,7 +58,8 @@ impl TextCodec {
             let is_unique = codec.find_model(prefix).is_none_or(|other| other.get_id() == hash);
             ensure!(is_unique, "text model {} has the same hash prefix {prefix:08x} as another model", path.display());
             codec.loaded_models.insert(prefix, model);
-            if config.model.as_ref() == Some(path) {
+            // That model identifies the logs of the first release, so its successor takes its place.
+            if config.model.as_ref() == Some(path) && prefix != FIRST_BUILTIN_TEXT_MODEL {
                 codec.sending_model = prefix;
             }
         }

@@ -6,9 +6,12 @@ use rusqlite::{Connection, Result};
 use thicket_core::{ServerId, get_followed_rooms_key, parse_log_state_key};
 
 use crate::client::rooms::carry_over_rooms;
+use crate::error::is_read_error;
 use crate::list_roster_payloads;
 use crate::recovery;
-use crate::rows::encode_log;
+use crate::repair::request_state_repair;
+use crate::retention::delete_text;
+use crate::rows::{decode_log, encode_log};
 use crate::storage::parse_archive_key;
 use crate::table_copy::TableCopy;
 
@@ -16,29 +19,49 @@ use crate::table_copy::TableCopy;
 const REPLACED_TABLES: [&str; 6] =
     ["tokens", "room_members", "ended_memberships", "room_requests", "access_version", "access_history"];
 /// The tables whose rows in a later state supersede those of the backup with the same key.
-const MERGED_TABLES: [&str; 5] = ["users", "account_data", "sent_messages", "repeated_keys", "expected_logs"];
+const MERGED_TABLES: [&str; 5] = ["started_logs", "account_data", "sent_messages", "repeated_keys", "expected_logs"];
 
-/// Returns whether `replaced` is a later state of `restored`, so that its accounts were kept.
+/// Runs `step`, or undoes it and returns `None` if the replaced database is too damaged for it. Fails if the disk does.
+fn try_step<T>(restored: &Connection, step: impl FnOnce() -> Result<T>) -> Result<Option<T>> {
+    restored.execute_batch("SAVEPOINT step")?;
+    match step() {
+        Ok(value) => restored.execute_batch("RELEASE step").map(|()| Some(value)),
+        Err(cause) if is_read_error(&cause) => Err(cause),
+        Err(_) => restored.execute_batch("ROLLBACK TO step; RELEASE step").map(|()| None),
+    }
+}
+
+/// Returns whether `replaced` is a later state of `restored`, so that its accounts were kept. Damage is the usual reason for a
+/// restore, so a damaged table costs only what depends on it.
 pub(crate) fn carry_over_state(replaced: &Connection, restored: &Connection, server: ServerId) -> Result<bool> {
-    recovery::keep_roster_updates(restored, &list_roster_payloads(replaced)?)?;
-    if recovery::needs_loss_notice(replaced)? {
+    restored.execute("DELETE FROM started_logs", [])?;
+    try_step(restored, || delete_expired_text(replaced, restored))?;
+    try_step(restored, || recovery::keep_roster_updates(restored, &list_roster_payloads(replaced)?))?;
+    if try_step(restored, || recovery::needs_loss_notice(replaced))? != Some(false) {
         recovery::request_loss_notice(restored)?;
     }
-    let sql = "SELECT version, tag FROM access_history ORDER BY version DESC";
-    let last_change: (i64, i64) = restored.query_row(sql, [], |row| row.try_into())?;
-    let is_later =
-        replaced.prepare("SELECT 1 FROM access_history WHERE version >= ? AND tag = ?")?.exists(last_change)?
-            && (last_change.1 != 0 || has_common_past(replaced, restored)?);
-    if is_later {
-        copy_accounts(replaced, restored)?;
-        copy_protocol_state(replaced, restored, server)?;
-        let sql = "UPDATE recovery SET expects_rollback = 1, knows_lost_logs = NOT ?, has_sent_loss_notice = 0";
-        restored.execute(sql, [recovery::expects_any_log(replaced)?])?;
+    let has_accounts = try_step(restored, || copy_later_accounts(replaced, restored))? == Some(true);
+    if has_accounts {
+        for table in MERGED_TABLES {
+            // The rows before any damage are kept.
+            TableCopy::new(replaced, restored, table)?
+                .copy_rows("", [])?
+                .source_error
+                .filter(is_read_error)
+                .map_or(Ok(()), Err)?;
+        }
+        try_step(restored, || copy_followed_rooms(replaced, restored))?;
+        let knows_lost_logs = try_step(restored, || copy_own_logs(replaced, restored, server))? == Some(true);
+        let sql = "UPDATE recovery SET expects_rollback = 1, knows_lost_logs = ?, has_sent_loss_notice = 0";
+        restored.execute(sql, [knows_lost_logs])?;
     } else {
-        copy_restrictions(replaced, restored)?;
+        try_step(restored, || copy_disabled_users(replaced, restored))?;
+        try_step(restored, || copy_ended_memberships(replaced, restored))?;
     }
-    carry_over_rooms(Some(replaced), restored)?;
-    Ok(is_later)
+    if try_step(restored, || carry_over_rooms(Some(replaced), restored))?.is_none() {
+        carry_over_rooms(None, restored)?;
+    }
+    Ok(has_accounts)
 }
 
 /// Every database of the first release has the tag 0, so only its other random values tell it from one that was created after
@@ -52,21 +75,40 @@ fn has_common_past(replaced: &Connection, restored: &Connection) -> Result<bool>
     Ok(!list_values(replaced)?.is_disjoint(&list_values(restored)?))
 }
 
-fn copy_accounts(replaced: &Connection, restored: &Connection) -> Result<()> {
-    for table in MERGED_TABLES.into_iter().chain(REPLACED_TABLES) {
-        if REPLACED_TABLES.contains(&table) {
-            restored.execute(&format!("DELETE FROM {table}"), [])?;
-        }
-        TableCopy::new(replaced, restored, table)?.copy_all_rows()?;
-    }
-    Ok(())
+/// A withdrawal expires with its target, so the backup's copy of that text would be shown for another retention period.
+fn delete_expired_text(replaced: &Connection, restored: &Connection) -> Result<()> {
+    let mut statement = replaced.prepare("SELECT log, expired_end FROM log_ends WHERE expired_end > 0")?;
+    let ends: Vec<(i64, u32)> = statement.query_map([], |row| row.try_into())?.collect::<Result<_>>()?;
+    ends.iter().try_for_each(|&(log, end)| delete_text(restored, decode_log(log), end))?;
+    if ends.is_empty() { Ok(()) } else { request_state_repair(restored, false) }
 }
 
-/// Keeps the operator's choice of urgent-only rooms, and records which own logs the neighbours may return.
-fn copy_protocol_state(replaced: &Connection, restored: &Connection, server: ServerId) -> Result<()> {
+/// Returns `false`, and copies nothing, unless `replaced` is a later state of `restored`.
+fn copy_later_accounts(replaced: &Connection, restored: &Connection) -> Result<bool> {
+    let sql = "SELECT version, tag FROM access_history ORDER BY version DESC";
+    let last_change: (i64, i64) = restored.query_row(sql, [], |row| row.try_into())?;
+    if !replaced.prepare("SELECT 1 FROM access_history WHERE version >= ? AND tag = ?")?.exists(last_change)?
+        || last_change.1 == 0 && !has_common_past(replaced, restored)?
+    {
+        return Ok(false);
+    }
+    TableCopy::new(replaced, restored, "users")?.copy_all_rows()?;
+    for table in REPLACED_TABLES {
+        restored.execute(&format!("DELETE FROM {table}"), [])?;
+        TableCopy::new(replaced, restored, table)?.copy_all_rows()?;
+    }
+    Ok(true)
+}
+
+/// Keeps the operator's choice of urgent-only rooms.
+fn copy_followed_rooms(replaced: &Connection, restored: &Connection) -> Result<()> {
     let progress =
         TableCopy::new(replaced, restored, "state")?.copy_rows("WHERE key = ?", [get_followed_rooms_key()])?;
-    progress.source_error.map_or(Ok(()), Err)?;
+    progress.source_error.map_or(Ok(()), Err)
+}
+
+/// Records which own logs the neighbours may return. Returns `false` if `replaced` expected others too.
+fn copy_own_logs(replaced: &Connection, restored: &Connection, server: ServerId) -> Result<bool> {
     for key in replaced.prepare("SELECT key FROM state")?.query_map([], |row| row.get::<_, Vec<u8>>(0))? {
         let key = key?;
         if let Some(log) =
@@ -75,16 +117,20 @@ fn copy_protocol_state(replaced: &Connection, restored: &Connection, server: Ser
             restored.execute("INSERT OR IGNORE INTO expected_logs VALUES (?)", [encode_log(log)])?;
         }
     }
-    Ok(())
+    Ok(!recovery::expects_any_log(replaced)?)
 }
 
 /// Neither database has all changes of the other, so what either has taken away stays away.
-fn copy_restrictions(replaced: &Connection, restored: &Connection) -> Result<()> {
+fn copy_disabled_users(replaced: &Connection, restored: &Connection) -> Result<()> {
     for name in
         replaced.prepare("SELECT name FROM users WHERE is_disabled")?.query_map([], |row| row.get::<_, String>(0))?
     {
         restored.execute("UPDATE users SET is_disabled = 1 WHERE name = ?", [name?])?;
     }
+    Ok(())
+}
+
+fn copy_ended_memberships(replaced: &Connection, restored: &Connection) -> Result<()> {
     TableCopy::new(replaced, restored, "ended_memberships")?.copy_all_rows()?;
     restored
         .execute("DELETE FROM room_members WHERE (user, room, revision) IN (SELECT * FROM ended_memberships)", [])?;

@@ -15,7 +15,7 @@ use thicket_core::{
 
 use crate::history::{OrderKey, raise_rank};
 use crate::rows::{decode_delivery, decode_log, encode_delivery};
-use crate::timeline::clamp_integer;
+use crate::timeline::{clamp_integer, find_position};
 
 struct RankedRow {
     key: OrderKey,
@@ -54,6 +54,19 @@ fn get_next_rank(rank: u64) -> u64 {
     } else {
         (rank - max_sequence + (1 << RANK_CLOCK_SHIFT)).min(i64::MAX as u64)
     }
+}
+
+/// Returns whether the first release wrote `message`. Such messages sort before all others, by arrival unless they are history.
+fn lacks_clock(message: &Message) -> bool {
+    message.room_clock == 0 && message.kind.is_chat()
+}
+
+/// The logs of fetched history arrive side by side, so a message without a clock is ranked by its log's number.
+fn rank_by_send_order(connection: &Connection, message: &Message, order: &SendOrder) -> Result<()> {
+    let older_count = order.other_logs.values().filter(|ordering| ordering.is_lt()).count().min(u16::MAX.into()) as u64;
+    let rank = older_count << RANK_ORIGIN_SHIFT | u64::from(message.id.sequence).min((1 << RANK_ORIGIN_SHIFT) - 1);
+    let Some(position) = find_position(connection, message.id)? else { return Ok(()) };
+    raise_rank(connection, message.room, OrderKey { rank: 0, position }, rank, position)
 }
 
 /// Describes the rows of one origin in one room that have a rank of at least `start`.
@@ -101,6 +114,11 @@ impl OriginRanks {
     /// Returns the rank of the new timeline row for `message`. Messages that are shown in order need no [`SendOrder`] among them.
     pub fn assign_rank(&mut self, connection: &Connection, message: &Message, delivery: Delivery) -> Result<u64> {
         let own_rank = message.get_rank();
+        if lacks_clock(message) && delivery == Delivery::InOrder {
+            let sql = "SELECT coalesce(max(rank), 0) FROM timeline WHERE room = ? AND rank < 1 << ?";
+            let parameters = params![message.room.0 as i64, RANK_CLOCK_SHIFT];
+            return connection.prepare_cached(sql)?.query_row(parameters, |row| Ok(row.get::<_, i64>(0)? as u64));
+        }
         if own_rank == 0 || delivery == Delivery::Recovered {
             return Ok(own_rank);
         }
@@ -112,6 +130,9 @@ impl OriginRanks {
 
     /// Returns whether a row of fetched history from the origin of `message`, possibly its own, has at least its rank.
     pub fn needs_send_order(&mut self, connection: &Connection, message: &Message, delivery: Delivery) -> Result<bool> {
+        if lacks_clock(message) {
+            return Ok(delivery == Delivery::History);
+        }
         let start = get_clock_start(message);
         Ok(start > 0
             && delivery != Delivery::Recovered
@@ -120,6 +141,9 @@ impl OriginRanks {
 
     /// Raises the row of `message` above those of its origin's older messages, and those of newer ones above it.
     pub fn apply_send_order(&mut self, connection: &Connection, message: &Message, order: &SendOrder) -> Result<()> {
+        if lacks_clock(message) {
+            return rank_by_send_order(connection, message, order);
+        }
         let (clock_start, summary) = (get_clock_start(message), self.load_summary(connection, message, 0)?);
         // The clocks of one log rise, so only another log can cause a conflict.
         let conflicts = summary.log_ranks.iter().filter_map(|(&log, ranks)| match order.compare_log(log) {

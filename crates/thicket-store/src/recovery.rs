@@ -34,6 +34,9 @@ pub(crate) fn mark_rewritten(connection: &Connection) -> Result<()> {
 
 /// Unless the database `knows_lost_logs`, the return of any own log is expected until the server has caught up.
 pub(crate) fn begin_recovery(connection: &Connection, knows_lost_logs: bool) -> Result<()> {
+    if !knows_lost_logs {
+        connection.execute("DELETE FROM started_logs", [])?;
+    }
     let knows_lost_logs = knows_lost_logs && !expects_any_log(connection)?;
     connection.execute("UPDATE recovery SET expects_rollback = 1, knows_lost_logs = ?", [knows_lost_logs]).map(drop)
 }
@@ -63,27 +66,52 @@ pub fn finish_recovery(connection: &Connection) -> Result<()> {
     )
 }
 
+/// A database of an earlier release has not recorded `previous`. A restored one may have it from a state that is known to be lost.
+pub(crate) fn record_own_log(connection: &Connection, log: LogId, previous: Option<LogId>) -> Result<()> {
+    let sql = "INSERT OR IGNORE INTO started_logs SELECT ? UNION ALL SELECT ?2 FROM recovery
+               WHERE ?2 NOT NULL AND NOT expects_rollback AND NOT EXISTS (SELECT 1 FROM started_logs)";
+    connection.prepare_cached(sql)?.execute((encode_log(log), previous.map(encode_log))).map(drop)
+}
+
 /// See [`Storage::record_rollback`](thicket_core::Storage::record_rollback).
-pub(crate) fn record_rollback(connection: &Connection, log: LogId) -> Result<bool> {
-    if connection.prepare("SELECT 1 FROM expected_logs WHERE log = ?")?.exists([encode_log(log)])? {
-        return Ok(false);
-    }
-    if expects_any_log(connection)? {
-        connection
-            .execute("UPDATE recovery SET needs_loss_notice = needs_loss_notice OR NOT has_sent_loss_notice", [])?;
-    } else {
+pub(crate) fn record_rollback(
+    connection: &Connection,
+    log: LogId,
+    predecessor: LogId,
+    is_covered: bool,
+) -> Result<bool> {
+    let has_log = |table, log| {
+        connection.prepare_cached(&format!("SELECT 1 FROM {table} WHERE log = ?"))?.exists([encode_log(log)])
+    };
+    if has_log("expected_logs", log)? {
+        return Ok(is_covered);
+    } else if has_log("started_logs", predecessor)? {
         revoke_access(connection)?;
-        request_loss_notice(connection)?;
         begin_recovery(connection, false)?;
         connection.execute("UPDATE recovery SET has_unreported_rollback = 1", [])?;
+    } else if is_covered {
+        return Ok(true);
+    } else if !expects_any_log(connection)? {
+        // The log is of this database's lost future, whose lineage will prove that, or of an earlier disk, from a neighbour that
+        // was away. Users can replace their tokens themselves, but not their passwords.
+        revoke_all_tokens(connection)?;
+        connection.execute(
+            "UPDATE recovery SET expects_rollback = 1, knows_lost_logs = 0, has_unreported_rollback = 1",
+            [],
+        )?;
     }
+    connection.execute("UPDATE recovery SET needs_loss_notice = needs_loss_notice OR NOT has_sent_loss_notice", [])?;
     Ok(true)
+}
+
+fn revoke_all_tokens(connection: &Connection) -> Result<()> {
+    advance_access_version(connection)?;
+    connection.execute("DELETE FROM tokens", []).map(drop)
 }
 
 /// Revokes every token and locks every password, since its user may have changed it or been disabled in a lost commit.
 pub(crate) fn revoke_access(connection: &Connection) -> Result<()> {
-    advance_access_version(connection)?;
-    connection.execute("DELETE FROM tokens", [])?;
+    revoke_all_tokens(connection)?;
     lock_all_passwords(connection).map(drop)
 }
 
@@ -144,6 +172,8 @@ pub(crate) fn secure_repaired_database(connection: &Connection, report: &RepairR
     // A lost message that can be named becomes a gap.
     let has_unknown_losses = report.lost_message_count.is_none();
     if has_unknown_losses {
+        // Lineage records that return would otherwise prove a rollback.
+        connection.execute("DELETE FROM started_logs", [])?;
         request_loss_notice(connection)?;
     }
     // The protocol's state names every own log. The table `recovery` may have expected others.

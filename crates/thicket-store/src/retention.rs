@@ -7,8 +7,9 @@ use std::path::{Path, PathBuf};
 use rusqlite::{Connection, OptionalExtension};
 use thicket_core::LogId;
 
+use crate::repair::lost_messages::record_expiry;
 use crate::replacement::{DAMAGED_PREFIX, REPLACED_PREFIX, list_archive_directories};
-use crate::rows::decode_log;
+use crate::rows::{decode_log, encode_log};
 
 /// Advances the running time by `elapsed_s`, which is positive, and records which messages are stored by then.
 pub fn record_checkpoint(connection: &Connection, elapsed_s: u32) -> rusqlite::Result<()> {
@@ -72,6 +73,17 @@ pub fn find_text_batch(
         batch.last_row = Some(row_id);
     }
     Ok(batch)
+}
+
+/// See [`Storage::delete_text`](thicket_core::Storage::delete_text).
+pub(crate) fn delete_text(connection: &Connection, log: LogId, end: u32) -> rusqlite::Result<()> {
+    record_expiry(connection, log, end)?;
+    let statements = [
+        "DELETE FROM timeline WHERE position IN
+         (SELECT timeline_position FROM messages WHERE log = ? AND sequence < ? AND is_expiring)",
+        "DELETE FROM messages WHERE log = ? AND sequence < ? AND is_expiring",
+    ];
+    statements.iter().try_for_each(|sql| connection.prepare_cached(sql)?.execute((encode_log(log), end)).map(drop))
 }
 
 /// Returns the size of the database without its free pages, which new rows reuse.

@@ -427,16 +427,7 @@ impl Storage for SqliteStorage {
     }
 
     fn delete_text(&mut self, log: LogId, end: u32) -> Result<(), StorageError> {
-        let statements = [
-            "DELETE FROM timeline WHERE position IN
-             (SELECT timeline_position FROM messages WHERE log = ? AND sequence < ? AND is_expiring)",
-            "DELETE FROM messages WHERE log = ? AND sequence < ? AND is_expiring",
-        ];
-        self.write(|connection| {
-            lost_messages::record_expiry(connection, log, end)?;
-            let parameters = params![encode_log(log), end];
-            statements.iter().try_for_each(|sql| connection.prepare_cached(sql)?.execute(parameters).map(drop))
-        })
+        self.write(|connection| crate::retention::delete_text(connection, log, end))
     }
 
     fn replace_with_tombstone(&mut self, tombstone: &Arc<Message>) -> Result<(), StorageError> {
@@ -504,8 +495,12 @@ impl Storage for SqliteStorage {
         })
     }
 
-    fn record_rollback(&mut self, log: LogId) -> Result<bool, StorageError> {
-        self.write(|connection| crate::recovery::record_rollback(connection, log))
+    fn record_own_log(&mut self, log: LogId, previous: Option<LogId>) -> Result<(), StorageError> {
+        self.write(|connection| crate::recovery::record_own_log(connection, log, previous))
+    }
+
+    fn record_rollback(&mut self, log: LogId, predecessor: LogId, is_covered: bool) -> Result<bool, StorageError> {
+        self.write(|connection| crate::recovery::record_rollback(connection, log, predecessor, is_covered))
     }
 
     fn commit(&mut self) -> Result<(), StorageError> {

@@ -138,7 +138,9 @@ impl Engine {
     }
 
     pub(super) fn is_recovering_disk(&self) -> bool {
-        self.logs.is_rolled_back() && (self.is_catching_up() || !self.logs.are_earlier_logs_complete())
+        // Only the directory remembers a rollback across a restart.
+        (self.logs.is_rolled_back() || self.directory.is_recovering())
+            && (self.is_catching_up() || !self.logs.are_earlier_logs_complete())
     }
 
     fn build_draft(&self, order: Order, user: Arc<str>, body: &AcknowledgementBody) -> Draft {

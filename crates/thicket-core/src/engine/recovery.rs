@@ -1,5 +1,7 @@
 //! The protocol's part in the recovery from lost commits and from a repair of the database.
 
+use std::collections::BTreeSet;
+
 use super::Engine;
 use crate::message::MessageId;
 use crate::storage::Store;
@@ -8,9 +10,9 @@ use crate::time::Instant;
 impl Engine {
     /// Tells the store of the own logs that have turned out to be longer than it knew, in the same transaction.
     pub(super) fn record_rollback(&mut self, store: &mut Store) {
-        for log in self.logs.take_revealed_logs() {
+        for (log, predecessor) in self.logs.take_revealed_logs() {
             self.has_recorded_rollback =
-                self.has_recorded_rollback || store.run_operation(|storage| storage.record_rollback(log));
+                store.run_operation(|storage| storage.record_rollback(log, predecessor, self.has_recorded_rollback));
         }
     }
 
@@ -21,6 +23,25 @@ impl Engine {
             self.logs.release_again(message);
         }
         self.publish_written(now, store);
+    }
+
+    /// Returns whether the node has every record that can change one of its private rooms. A message that is missing from a
+    /// server outside all of them, which may never return, does not matter.
+    pub(super) fn has_private_room_records(&self) -> bool {
+        let is_complete = |origin| {
+            let mut states = self.logs.list_origin_logs(origin).iter().map(|&index| &self.logs[index].state);
+            states.all(|state| state.shown_end == state.known_end) && !self.logs.is_backfilling_origin(origin)
+        };
+        let are_rooms_complete = || {
+            let rooms = self.directory.get_table().list_rooms().filter(|room| room.is_private());
+            let servers = BTreeSet::from_iter(rooms.flat_map(|room| room.list_servers()));
+            servers.into_iter().filter(|&server| server != self.config.server).all(is_complete)
+        };
+        self.has_own_messages() && (!self.is_catching_up() || are_rooms_complete())
+    }
+
+    pub fn has_own_messages(&self) -> bool {
+        self.logs.are_earlier_logs_complete() && (!self.is_catching_up() || self.start_recovery.has_discovered_logs())
     }
 
     pub fn has_neighbor_reports(&self) -> bool {

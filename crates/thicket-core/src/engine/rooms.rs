@@ -211,7 +211,7 @@ impl Engine {
     /// Runs the directory's timers, and opens the private rooms once the server has its own records.
     pub(super) fn update_directory(&mut self, now: Instant, store: &mut Store) {
         self.publish_written(now, store);
-        if self.directory.is_recovering() && !self.is_catching_up() && self.logs.are_earlier_logs_complete() {
+        if self.directory.is_recovering() && self.has_private_room_records() {
             self.directory.finish_recovery(now, store);
         }
         if self.directory.get_timeout() <= now {

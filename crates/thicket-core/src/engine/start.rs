@@ -42,6 +42,8 @@ pub struct StartRecovery {
     pub has_reports: bool,
     has_reached_majority: bool,
     pub is_rolled_back: bool,
+    /// Whether no history has arrived for a while. Messages may still be missing.
+    is_quiet: bool,
     is_finished: bool,
     active_at: Instant,
     /// The number of new messages that arrived as catch-up, or that are older than their link.
@@ -59,6 +61,7 @@ impl StartRecovery {
             has_reports: false,
             has_reached_majority: false,
             is_rolled_back: false,
+            is_quiet: false,
             is_finished: false,
             active_at: now,
             history_count: 0,
@@ -70,6 +73,11 @@ impl StartRecovery {
         self.is_finished && self.has_reports
     }
 
+    /// Returns whether the node knows of all logs that its neighbours do.
+    pub fn has_discovered_logs(&self) -> bool {
+        self.is_quiet && self.has_reports
+    }
+
     /// Returns whether the node has just learned that its disk was rolled back.
     pub fn apply_changes(&mut self, view: &View, replicator: &Replicator) -> bool {
         self.has_reports = self.has_reports || self.are_reports_complete(view, replicator);
@@ -78,7 +86,7 @@ impl StartRecovery {
         let is_majority_new = !self.has_reached_majority && !view.forest.is_in_minority();
         self.has_reached_majority |= is_majority_new;
         if is_rollback_new || is_majority_new {
-            (self.is_finished, self.active_at) = (false, view.now);
+            (self.is_quiet, self.is_finished, self.active_at) = (false, false, view.now);
         }
         is_rollback_new
     }
@@ -128,10 +136,12 @@ impl StartRecovery {
             QUIET_TIMEOUT_S + QUIET_RESPONSE_COUNT * response_s
         } else if view.forest.is_majority(view.logs.count_origins().saturating_sub(view.logs.count_retired_servers())) {
             // Servers beyond the partition may hold history that no reachable one knows of.
+            self.is_quiet = false;
             return;
         } else {
             MINORITY_TIMEOUT_S
         };
-        self.is_finished = view.now.get_seconds_since(self.active_at) >= timeout_s && view.logs.count_missing() == 0;
+        self.is_quiet = view.now.get_seconds_since(self.active_at) >= timeout_s;
+        self.is_finished = self.is_quiet && view.logs.count_missing() == 0;
     }
 }

@@ -7,6 +7,7 @@
 mod archive;
 mod backfill;
 mod coverage;
+mod first_release;
 mod gaps;
 mod ordering;
 mod origin;
@@ -242,7 +243,9 @@ impl Logs {
     }
 
     pub fn find_or_add_log(&mut self, store: &mut Store, id: LogId, descriptor: LogDescriptor) -> LogIndex {
-        self.find_or_load_log(store, id).unwrap_or_else(|| self.add_log(id, descriptor))
+        let index = self.find_or_load_log(store, id).unwrap_or_else(|| self.add_log(id, descriptor));
+        self.correct_text_model(index, descriptor.text_model);
+        index
     }
 
     fn add_log(&mut self, id: LogId, descriptor: LogDescriptor) -> LogIndex {
@@ -292,7 +295,9 @@ impl Logs {
             self.edit_state(index).known_end = end;
             self.writer.is_rolled_back |= self[index].is_own;
             self.writer.has_new_rollback |= self[index].is_own;
-            self.writer.revealed_logs.extend(self.logs[index].is_own.then_some(self.logs[index].id));
+            self.writer
+                .revealed_logs
+                .extend(self.logs[index].is_own.then_some((self.logs[index].id, self.logs[index].id)));
             self.writer.is_current_outdated |= self.is_current(index);
         }
     }
@@ -321,6 +326,11 @@ impl Logs {
     }
 
     pub fn store_message(&mut self, store: &mut Store, index: LogIndex, message: &Arc<Message>) -> Insertion {
+        // After a repair, the timeline can pass sequence numbers again whose text it has deleted.
+        let state = &self[index].state;
+        if message.kind.expires() && (state.shown_end..state.expired_end).contains(&message.id.sequence) {
+            return Insertion::Duplicate;
+        }
         if !store.run_operation(|storage| storage.insert_message(message)) {
             return if conflicts_with_stored(store, message) { Insertion::Conflict } else { Insertion::Duplicate };
         }
@@ -330,6 +340,7 @@ impl Logs {
         self.release_if_late(store, index, message);
         if message.kind == MessageKind::Lineage {
             self.apply_lineage(store, index, message);
+            self.record_named_logs(index, message);
         }
         self.mark_ready(index);
         Insertion::New
@@ -368,7 +379,9 @@ impl Logs {
         let entries = decode_lineage(&message.payload).unwrap_or_default().entries.into_iter();
         let resolve_entry = |entry: LineageEntry| {
             let (incarnation, descriptor) = entry.get_log();
-            (self.find_or_add_log(store, LogId { incarnation, ..message.id.log }, descriptor), entry)
+            let index = self.find_or_add_log(store, LogId { incarnation, ..message.id.log }, descriptor);
+            self.correct_text_model(index, message.text_model);
+            (index, entry)
         };
         entries.map(resolve_entry).collect()
     }

@@ -14,7 +14,7 @@ use crate::message::{Draft, LogId, Message, MessageId, RoomId};
 use crate::range_set::RangeSet;
 use crate::storage::{StateKey, Store};
 use crate::wire::descriptor::{LogDescriptor, Placement};
-use crate::wire::lineage::{LineageEntry, LineageRecord, encode_lineage};
+use crate::wire::lineage::{LineageEntry, LineageRecord, decode_lineage, encode_lineage};
 use crate::wire::room_clock::is_clock_reference;
 
 /// This many entries fit in the largest payload. The rest go into a later record.
@@ -47,8 +47,8 @@ pub(super) struct Writer {
     stored_ranks: FxHashMap<RoomId, u64>,
     /// Set whenever it learns of another one, until [`Logs::take_new_rollback`].
     pub has_new_rollback: bool,
-    /// The logs of those messages, until [`Logs::take_revealed_logs`].
-    pub revealed_logs: Vec<LogId>,
+    /// Until [`Logs::take_revealed_logs`]: the log of each of those messages, with itself or with an earlier log that it names.
+    pub revealed_logs: Vec<(LogId, LogId)>,
     written: VecDeque<WrittenMessage>,
 }
 
@@ -112,7 +112,20 @@ impl Logs {
         std::mem::take(&mut self.writer.has_new_rollback)
     }
 
-    pub fn take_revealed_logs(&mut self) -> Vec<LogId> {
+    /// If this disk has lost the new lineage record `message`, it has also lost commits after each log which that record names.
+    pub(super) fn record_named_logs(&mut self, index: LogIndex, message: &Message) {
+        // A record that a repair has lost is in a gap.
+        if self[index].is_own && !self[index].state.gaps.iter().any(|gap| gap.contains(&message.id.sequence)) {
+            let entries = decode_lineage(&message.payload).unwrap_or_default().entries;
+            self.writer.revealed_logs.extend(
+                entries
+                    .iter()
+                    .map(|entry| (message.id.log, LogId { incarnation: entry.get_log().0, ..message.id.log })),
+            );
+        }
+    }
+
+    pub fn take_revealed_logs(&mut self) -> Vec<(LogId, LogId)> {
         std::mem::take(&mut self.writer.revealed_logs)
     }
 
@@ -136,6 +149,13 @@ impl Logs {
         let incarnation = std::iter::repeat_with(draw_incarnation).find(is_unused).expect("the iterator is endless");
         let first = self.find_or_add_log(store, LogId { origin, incarnation }, descriptor);
         self.logs[first].state.lacks_header = true;
+        let previous = self.writer.last_header_incarnation.map(|incarnation| LogId { origin, incarnation });
+        store.run_operation(|storage| storage.record_own_log(LogId { origin, incarnation }, previous));
+        // A disk's first header names its first log, even if that stays empty and is not saved. An image of the disk can then
+        // tell the logs of its own future from those of a lost disk.
+        if previous.is_none() {
+            store.put_value(StateKey::LastHeaderIncarnation, &Some(incarnation));
+        }
         self.writer.current = stripes.map(|stripe| self.find_stripe(store, first, stripe)).collect();
         self.writer.is_current_outdated = false;
     }
@@ -196,7 +216,13 @@ impl Logs {
         self.edit_state(index).lacks_header = false;
         let id = self[index].id;
         let is_final = self[index].state.known_end == 0 || self.is_current(index) && !self[index].is_saved;
-        let continued = self.writer.last_header_incarnation.replace(id.incarnation);
+        store.run_operation(|storage| storage.record_own_log(id, None));
+        let descriptor = LogDescriptor { text_model: self[index].state.text_model, ..LogDescriptor::default() };
+        let continued = self.writer.last_header_incarnation.replace(id.incarnation).filter(|&incarnation| {
+            let log = LogId { incarnation, ..id };
+            let other = self.find_or_load_log(store, log).unwrap_or_else(|| self.add_log(log, descriptor));
+            other != index && self[other].state.known_end > 0
+        });
         let checkpoints = self.writer.checkpoints.add_log(id.incarnation);
         store.put_value(StateKey::LastHeaderIncarnation, &self.writer.last_header_incarnation);
         store.put_value(StateKey::Checkpoints, &self.writer.checkpoints);
@@ -258,7 +284,9 @@ impl Logs {
         let mut message = draft.into_message(id, sent_minute, state.text_model);
         finish_message(&mut message);
         let message = Arc::new(message);
+        let revealed_count = self.writer.revealed_logs.len();
         self.store_message(store, index, &message);
+        self.writer.revealed_logs.truncate(revealed_count);
         self.writer.written.push_back(WrittenMessage { log: index, message, author });
         id
     }

@@ -14,10 +14,13 @@ use crate::wire::descriptor::LogDescriptor;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoredLog {
     pub id: LogId,
-    pub text_model: u32,
+    /// `None` if no message is stored.
+    pub text_model: Option<u32>,
     /// The sequence number after the last message.
     pub end: u32,
     pub expired_end: u32,
+    /// The messages below this are shown, stored or reported as lost. It is 0 if that is unknown.
+    pub shown_end: u32,
     /// In a log of this server, a neighbour has stored the messages below this.
     pub forwarded_end: u32,
     /// Whether the header is known never to have been stored.
@@ -74,9 +77,10 @@ impl Logs {
         let loaded = Vec::from_iter(logs.iter().filter_map(|log| Some((self.find_or_load_log(store, log.id)?, false))));
         self.repaired = RepairedLogs { pending: logs.iter().map(|log| (log.id, log.clone())).collect(), added: loaded };
         for log in &logs {
-            if let Some(extension) = stored.get_value::<LogExtension>(StateKey::LogExtension(log.id))? {
-                let index =
-                    self.add_log(log.id, LogDescriptor { text_model: log.text_model, placement: extension.placement });
+            if let Some((extension, text_model)) =
+                stored.get_value::<LogExtension>(StateKey::LogExtension(log.id))?.zip(log.text_model)
+            {
+                let index = self.add_log(log.id, LogDescriptor { text_model, placement: extension.placement });
                 self.logs[index].extension = extension;
             }
         }
@@ -89,8 +93,8 @@ impl Logs {
                 }
             }
         }
-        for log in own_logs {
-            self.add_log(log.id, LogDescriptor { text_model: log.text_model, ..LogDescriptor::default() });
+        for (id, text_model) in own_logs.into_iter().filter_map(|log| Some((log.id, log.text_model?))) {
+            self.add_log(id, LogDescriptor { text_model, ..LogDescriptor::default() });
         }
         self.reconcile_logs(store);
         self.save_repaired_logs(store);
@@ -145,7 +149,8 @@ impl Logs {
         state.expired_end = state.expired_end.max(log.expired_end);
         state.known_end = state.known_end.max(log.end).max(state.expired_end);
         if is_new && is_own {
-            (state.text_model, state.shown_end) = (log.text_model, state.expired_end);
+            (state.text_model, state.shown_end) =
+                (log.text_model.unwrap_or(state.text_model), state.expired_end.max(log.shown_end));
             state.forwarded_end = log.forwarded_end.clamp(state.expired_end, state.known_end);
         }
         self.cover_expired_range(index);

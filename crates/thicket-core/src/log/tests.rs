@@ -114,7 +114,8 @@ fn start_without_messages_leaves_no_log() {
         run = Run::start(ORIGIN, incarnation, run.copy_disk());
         assert!(!run.logs.needs_header() && !run.logs[run.logs.get_current()].needs_announcement());
     }
-    assert_eq!(run.logs.count_logs(), 2);
+    // The disk's first log, which its first header names, the log with the message, and the current one.
+    assert_eq!(run.logs.count_logs(), 3);
 }
 
 #[test]

@@ -133,9 +133,15 @@ pub trait Storage {
         Ok(Vec::new())
     }
 
-    /// Called in the transaction that learns of messages in this server's `log` that the disk has lost, so that the application
-    /// can store its own consequences. Returns whether those cover any further loss that this run of the node learns of.
-    fn record_rollback(&mut self, _log: LogId) -> Result<bool, StorageError> {
+    /// Called in a transaction that starts this server's `log` or writes its header. `previous` is the log that it follows.
+    fn record_own_log(&mut self, _log: LogId, _previous: Option<LogId>) -> Result<(), StorageError> {
+        Ok(())
+    }
+
+    /// Called in the transaction that learns that the disk has lost messages of this server's `log`, so that the application can
+    /// store its own consequences. They continue `predecessor`, which may be `log` itself. Returns whether the consequences cover
+    /// any further loss that this run of the node learns of. `is_covered` is the result of the previous call.
+    fn record_rollback(&mut self, _log: LogId, _predecessor: LogId, _is_covered: bool) -> Result<bool, StorageError> {
         Ok(true)
     }
 

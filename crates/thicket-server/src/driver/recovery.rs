@@ -2,9 +2,7 @@
 
 use anyhow::Result;
 use thicket_store::recovery::{count_locked_passwords, has_unreported_rollback, mark_rollback_reported};
-use thicket_store::repair::{
-    ChangedRows, list_unreported_losses, mark_losses_reported, needs_replay, take_replay_batch,
-};
+use thicket_store::repair::{ChangedRows, report_repair};
 
 use super::{Driver, NodeHandle};
 
@@ -15,26 +13,8 @@ impl Driver {
         self.has_unreported_losses || self.node.get_storage().has_found_damage()
     }
 
-    /// Makes the node stop vouching for the messages that a repair lost and fetch them again, and derive again what else it lost.
     pub(super) fn report_lost_messages(&mut self) {
-        let (node, now) = (&mut self.node, self.clock.get_now());
-        let mut report_losses = || {
-            // A stopped node would ignore the report. It starts again in a commit.
-            node.commit(now)?;
-            let losses = node.get_storage_mut().read(list_unreported_losses)?;
-            if !losses.is_empty() {
-                losses.into_iter().for_each(|(log, sequences)| node.report_damage(now, log, sequences));
-                node.commit(now)?;
-                node.get_storage_mut().write(mark_losses_reported)?;
-            }
-            while node.get_storage_mut().read(needs_replay)? {
-                let messages = node.get_storage_mut().write(take_replay_batch)?;
-                messages.into_iter().for_each(|(id, is_released)| node.replay_message(now, id, is_released));
-                node.commit(now)?;
-            }
-            node.commit(now)
-        };
-        self.has_unreported_losses = report_losses().is_err();
+        self.has_unreported_losses = report_repair(&mut self.node, self.clock.get_now()).is_err();
     }
 
     /// Warns the operator if a rollback has revoked all access, also before a crash.
@@ -42,7 +22,7 @@ impl Driver {
         let result = self.node.get_storage_mut().read(has_unreported_rollback);
         self.may_have_unreported_rollback = result.is_err();
         if result == Ok(true) {
-            tracing::warn!("the disk has gone back to an earlier state; revoked every token and locked every password");
+            tracing::warn!("the disk has gone back to an earlier state; revoked every token");
             self.was_rolled_back = true;
             // After a failure, the next start warns again.
             self.node.get_storage_mut().write(mark_rollback_reported).ok();

@@ -66,13 +66,14 @@ pub fn list_unreported_losses(connection: &Connection) -> Result<Vec<(LogId, Ran
     Ok(runs.map(|run| (decode_log(run[0].0), run[0].1..run[0].1 + run.len() as u32)).collect())
 }
 
-pub fn mark_losses_reported(connection: &Connection) -> Result<()> {
+pub(super) fn mark_losses_reported(connection: &Connection) -> Result<()> {
     connection.execute("UPDATE lost_messages SET is_reported = 1", []).map(drop)
 }
 
 /// Returns whether `gap` is the protocol's answer to the report of a loss. Those messages have a gap each, in their rooms.
 pub(crate) fn is_reported_gap(connection: &Connection, gap: Gap) -> Result<bool> {
-    let sql = "SELECT count(*) FROM lost_messages WHERE log = ? AND sequence >= ? AND sequence < ? AND NOT is_reported";
+    let sql = "SELECT count(*) FROM lost_messages WHERE log = ? AND sequence >= ? AND sequence < ?
+               AND (NOT is_reported OR position NOT NULL)";
     let count: u32 = connection
         .prepare_cached(sql)?
         .query_row(params![encode_log(gap.log), gap.start, gap.end], |row| row.get(0))?;

@@ -98,7 +98,7 @@ fn rebuild_timeline(connection: &Connection, losses: &Losses) -> Result<()> {
 }
 
 /// Tells the protocol, at its next start, what is stored of each log. If `needs_refetch`, its own state may claim more.
-fn request_state_repair(connection: &Connection, needs_refetch: bool) -> Result<()> {
+pub(crate) fn request_state_repair(connection: &Connection, needs_refetch: bool) -> Result<()> {
     connection.execute(
         "INSERT INTO log_ends (log, repaired_end)
          SELECT log, max(sequence) FROM messages WHERE timeline_position NOT NULL GROUP BY log
@@ -111,18 +111,22 @@ fn request_state_repair(connection: &Connection, needs_refetch: bool) -> Result<
              coalesce((SELECT expired_end FROM log_ends WHERE log = ids.log), 0),
              min(coalesce((SELECT min(sequence) FROM sent_messages WHERE log = ids.log AND NOT is_forwarded), 1 << 31),
                  coalesce((SELECT max(sequence) + 1 FROM sent_messages JOIN messages USING (log, sequence)
-                           WHERE log = ids.log AND is_forwarded AND NOT is_urgent), 0))
-         FROM (SELECT log, sequence, text_model FROM messages UNION ALL SELECT log, sequence, 0 FROM lost_messages) AS ids
+                           WHERE log = ids.log AND is_forwarded AND NOT is_urgent), 0)),
+             coalesce(max(sequence) FILTER (WHERE position NOT NULL) + 1, 0)
+         FROM (SELECT log, sequence, text_model, timeline_position AS position FROM messages
+               UNION ALL SELECT log, sequence, NULL, position FROM lost_messages
+               UNION ALL SELECT log, expired_end - 1, NULL, NULL FROM log_ends WHERE expired_end > 1) AS ids
          GROUP BY log",
     )?;
     let mut lineage =
         connection.prepare("SELECT sequence FROM messages WHERE log = ? AND kind = ? AND bit_count > 0")?;
     let build_log = |row: &rusqlite::Row<'_>| {
-        let (log, text_model, end, has_header, expired_end, forwarded_end): (i64, _, _, bool, _, _) = row.try_into()?;
+        let (log, text_model, end, has_header, expired_end, forwarded_end, shown_end): (i64, _, _, bool, _, _, u32) =
+            row.try_into()?;
         let sequences = lineage.query_map(params![log, encode_kind(MessageKind::Lineage)], |row| row.get(0))?;
         let (id, lineage_sequences) = (decode_log(log), sequences.collect::<Result<_>>()?);
-        let lacks_header = !has_header && !needs_refetch;
-        Ok(StoredLog { id, text_model, end, expired_end, forwarded_end, lacks_header, lineage_sequences })
+        let (lacks_header, shown_end) = (!has_header && !needs_refetch, if needs_refetch { 0 } else { shown_end });
+        Ok(StoredLog { id, text_model, end, expired_end, shown_end, forwarded_end, lacks_header, lineage_sequences })
     };
     let logs = statement.query_map([], build_log)?.collect::<Result<_>>()?;
     let sql = "SELECT value FROM state WHERE key = ?";

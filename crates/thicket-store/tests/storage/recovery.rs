@@ -33,7 +33,7 @@ impl Fixture {
 
     fn reveal_rollback(&self) {
         let mut storage = SqliteStorage::open(&self.data_directory).unwrap();
-        storage.record_rollback(LOG).and_then(|_| storage.commit()).unwrap();
+        storage.record_rollback(LOG, LOG, false).and_then(|_| storage.commit()).unwrap();
     }
 
     fn restore(&self, backup_path: &Path) -> (RestoreSummary, Connection) {

@@ -12,6 +12,10 @@ ALTER TABLE recovery ADD COLUMN needs_rewrite INTEGER NOT NULL DEFAULT 1;
 -- This server's logs in a database whose accounts a restore has kept. Their return reveals no lost change of an account.
 CREATE TABLE expected_logs (log INTEGER PRIMARY KEY) STRICT;
 
+-- The logs that this database has written since it was created, restored or rolled back. Only a later state of this very
+-- database can have extended or followed one.
+CREATE TABLE started_logs (log INTEGER PRIMARY KEY) STRICT;
+
 -- A random tag for each access version. A database is a later state of another one if it has that one's last tag. The
 -- first row stands for all versions up to its own.
 CREATE TABLE access_history (version INTEGER PRIMARY KEY, tag INTEGER NOT NULL) STRICT;

@@ -1,0 +1,205 @@
+//! No sequence of backups, images, restores, repairs and kills returns access that was taken away.
+
+use std::fs;
+use std::path::PathBuf;
+
+use thicket_store::client::accounts::{
+    Device, delete_tokens, find_token, find_user, insert_token, insert_user, set_disabled,
+};
+use thicket_store::{OpenError, SqliteStorage, UnsentPolicy, create_backup, restore_backup};
+
+use crate::check_in_parallel;
+use crate::network::*;
+
+const USER_COUNT: usize = 6;
+/// Long enough for a reconnection and a whole recovery.
+const SETTLING_S: u64 = 300;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    /// Takes a backup and an image, and then disables a user.
+    CopyAndRevoke,
+    StartFirstImage,
+    RestoreFirst,
+    RestoreLast,
+    /// The image is never started.
+    RestoreFirstOverLastImage,
+    RestoreFirstOnEmptyDisk,
+    /// Loses the transaction that has disabled a user.
+    DamageLog,
+}
+
+struct Scenario {
+    network: Network,
+    /// Each backup, and the image that was taken after it.
+    copies: Vec<(PathBuf, PathBuf)>,
+    revoked_count: usize,
+}
+
+impl Scenario {
+    fn new(is_cut: bool) -> Self {
+        let mut network = Network::new();
+        [HQ, FIELD].into_iter().for_each(|camp| network.start_node(camp));
+        for name in (0..USER_COUNT).map(|index| index.to_string()) {
+            network.run_sql(FIELD, |connection| {
+                insert_user(connection, &name, Some("hash"))?;
+                insert_token(connection, name.as_bytes(), &name, &Device::default())
+            });
+        }
+        network.is_cut = is_cut;
+        network.run_for(SETTLING_S);
+        network.is_cut = false;
+        Self { network, copies: Vec::new(), revoked_count: 0 }
+    }
+
+    /// A later message lets the neighbour reveal the loss of the revocation.
+    fn revoke_next_user(&mut self) {
+        let name = self.revoked_count.to_string();
+        self.revoked_count += 1;
+        self.network.run_sql(FIELD, |connection| {
+            set_disabled(connection, &name, true).and(delete_tokens(connection, &name, None))
+        });
+        self.network.send_text(FIELD, ROOM, "after the revocation");
+        self.network.run_for(SETTLING_S);
+    }
+
+    fn run_step(&mut self, step: Step, kill_countdown: Option<u32>) {
+        let directory = self.network.get_data_directory(FIELD);
+        let restore = |(backup, _): &(PathBuf, _)| {
+            restore_backup(backup, &directory, get_identity(FIELD), UnsentPolicy::Discard).map(drop).unwrap()
+        };
+        self.network.stop_node(FIELD);
+        match step {
+            Step::CopyAndRevoke => {
+                let [backup, image] = ["backup", "image"]
+                    .map(|name| self.network.directory.path().join(format!("{name}-{}", self.copies.len())));
+                create_backup(&directory, &backup).unwrap();
+                copy_files(&directory, &image);
+                self.copies.push((backup, image));
+                self.network.start_node(FIELD);
+                return self.revoke_next_user();
+            }
+            Step::StartFirstImage => copy_files(&self.copies[0].1, &directory),
+            Step::RestoreFirst => restore(&self.copies[0]),
+            Step::RestoreLast => restore(self.copies.last().unwrap()),
+            Step::RestoreFirstOverLastImage => {
+                copy_files(&self.copies.last().unwrap().1, &directory);
+                restore(&self.copies[0]);
+            }
+            Step::RestoreFirstOnEmptyDisk => {
+                self.network.erase_disk(FIELD);
+                restore(&self.copies[0]);
+            }
+            Step::DamageLog => {
+                self.network.start_node(FIELD);
+                self.revoke_next_user();
+                let crashed_directory = self.network.directory.path().join("crashed");
+                copy_files(&directory, &crashed_directory);
+                self.network.stop_node(FIELD);
+                copy_files(&crashed_directory, &directory);
+                let mut log = fs::read(directory.join("thicket.db-log")).unwrap();
+                log[100] ^= 1;
+                fs::write(directory.join("thicket.db-log"), log).unwrap();
+                assert!(matches!(SqliteStorage::open(&directory), Err(OpenError::Damaged { .. })));
+                self.network.repair_database(FIELD);
+            }
+        }
+        self.network.kill_countdown = kill_countdown;
+        self.network.start_node(FIELD);
+        self.network.run_for(SETTLING_S);
+    }
+
+    /// Returns whether the token or the password of user `index` works.
+    fn has_access(&mut self, index: usize) -> bool {
+        let name = index.to_string();
+        self.network.run_sql(FIELD, |connection| {
+            let user = find_user(connection, &name)?.unwrap();
+            Ok(find_token(connection, name.as_bytes())?.is_some()
+                || !user.is_disabled && user.password_hash.unwrap() == "hash")
+        })
+    }
+
+    fn has_revoked_access(&mut self) -> bool {
+        (0..self.revoked_count).any(|index| self.has_access(index))
+    }
+}
+
+#[test]
+fn revoked_access_survives_no_sequence_of_steps() {
+    use Step::*;
+    let steps = [
+        CopyAndRevoke,
+        StartFirstImage,
+        RestoreFirst,
+        RestoreLast,
+        RestoreFirstOverLastImage,
+        RestoreFirstOnEmptyDisk,
+        DamageLog,
+    ];
+    let pairs = steps.into_iter().flat_map(|first| steps.map(|second| [first, second]));
+    let sequences = pairs.flat_map(|[first, second]| {
+        [[CopyAndRevoke, CopyAndRevoke, first, second], [CopyAndRevoke, first, CopyAndRevoke, second]]
+    });
+    check_in_parallel(&Vec::from_iter(sequences.zip((0..5).cycle())), |&(sequence, kill_countdown)| {
+        let mut scenario = Scenario::new(false);
+        for (index, step) in sequence.into_iter().enumerate() {
+            scenario.run_step(step, Some(kill_countdown));
+            assert!(!scenario.has_revoked_access(), "step {index} of {sequence:?}, kill_countdown={kill_countdown}");
+        }
+        let keeps_access = sequence.iter().all(|step| [CopyAndRevoke, RestoreFirst].contains(step));
+        assert!(!keeps_access || scenario.has_access(USER_COUNT - 1), "{sequence:?} has locked out an innocent user");
+    });
+}
+
+#[test]
+fn kill_after_any_commit_drops_neither_revocation_nor_notice() {
+    check_in_parallel(&Vec::from_iter(0..12), |&kill_countdown| {
+        let mut scenario = Scenario::new(false);
+        scenario.run_step(Step::CopyAndRevoke, None);
+        scenario.run_step(Step::StartFirstImage, Some(kill_countdown));
+        assert!(!scenario.has_revoked_access(), "kill_countdown={kill_countdown}");
+        assert_eq!(scenario.network.count_loss_reports(HQ), 1, "kill_countdown={kill_countdown}");
+    });
+}
+
+#[test]
+fn image_from_before_first_catch_up_returns_no_access() {
+    let mut scenario = Scenario::new(true);
+    scenario.run_step(Step::CopyAndRevoke, None);
+    scenario.run_step(Step::StartFirstImage, None);
+    assert!(!scenario.has_revoked_access());
+}
+
+#[test]
+fn accounts_on_new_disk_keep_their_access_across_restarts() {
+    let mut scenario = Scenario::new(false);
+    scenario.network.send_text(FIELD, ROOM, "on the old disk");
+    scenario.network.run_for(SETTLING_S);
+    scenario.network.erase_disk(FIELD);
+    scenario.network.start_node(FIELD);
+    scenario.network.run_sql(FIELD, |connection| insert_user(connection, "0", Some("hash")));
+    for kill_countdown in 0..6 {
+        scenario.network.kill_countdown = Some(kill_countdown);
+        scenario.network.run_for(20);
+    }
+    scenario.network.run_for(SETTLING_S);
+    assert_eq!(scenario.network.list_texts(FIELD), ["on the old disk"]);
+    assert!(scenario.has_access(0));
+}
+
+#[test]
+fn discarded_messages_get_notice_although_no_neighbor_knows_of_them() {
+    let mut scenario = Scenario::new(false);
+    let (directory, backup) =
+        (scenario.network.get_data_directory(FIELD), scenario.network.directory.path().join("backup"));
+    create_backup(&directory, &backup).unwrap();
+    scenario.copies.push((backup, PathBuf::new()));
+    scenario.run_step(Step::RestoreFirst, None);
+    assert_eq!(scenario.network.count_loss_reports(HQ), 0);
+    scenario.network.is_cut = true;
+    scenario.network.send_text(FIELD, ROOM, "unsent");
+    scenario.run_step(Step::RestoreFirst, None);
+    scenario.network.is_cut = false;
+    scenario.network.run_for(SETTLING_S);
+    assert_eq!([HQ, FIELD].map(|camp| scenario.network.count_loss_reports(camp)), [1, 1]);
+}

@@ -1,0 +1,209 @@
+//! Whichever pages are damaged, a repair keeps every readable fact, and the server vouches for nothing that it lacks.
+
+use std::fs;
+use std::sync::LazyLock;
+
+use tempfile::TempDir;
+use thicket_core::directory::{Access, Description, UserId};
+use thicket_core::{MessageId, MessageKind, RoomId, Storage};
+use thicket_store::client::accounts::{insert_user, list_users};
+use thicket_store::rusqlite::Connection;
+use thicket_store::{DATABASE_FILE_NAME, create_backup};
+
+use crate::check_in_parallel;
+use crate::network::*;
+
+const PAGE_BYTES: usize = 4096;
+/// Their rows need more than one page.
+const USER_COUNT: usize = 60;
+/// Longer than any search for a lost message.
+const SETTLING_S: u64 = 900;
+
+/// `FIELD` has expired, corrected, withdrawn, private and unsent messages, from two starts.
+struct Fixture {
+    disks: (TempDir, u8),
+    private_room: RoomId,
+    corrected: MessageId,
+}
+
+static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
+    let mut network = Network::new();
+    [HQ, FIELD].into_iter().for_each(|camp| network.start_node(camp));
+    network.run_sql(FIELD, |connection| {
+        (0..USER_COUNT)
+            .try_for_each(|index| insert_user(connection, &format!("user-{index}"), Some(&"h".repeat(90))).map(drop))
+    });
+    network.run_for(120);
+    let (now, invitees) = (network.now, vec![UserId { server: get_identity(HQ).id, name: "amina".into() }]);
+    let description = Description { name: String::new(), access: Access::Direct, is_urgent: false };
+    let private_room = network.get_node(FIELD).create_room(now, &"amina".into(), description, invitees).unwrap();
+    let expired = [HQ, FIELD].map(|camp| network.send_text(camp, ROOM, &format!("expired {camp}")));
+    let mut ids = Vec::new();
+    for index in 0..120 {
+        if index == 60 {
+            network.restart_node(FIELD);
+            network.run_for(60);
+        }
+        let room = if index % 5 == 4 { private_room } else { ROOM };
+        ids.push(network.send_text(index % 2, room, &format!("report {index}: {}", "water ".repeat(index % 9))));
+    }
+    for (kind, target, text) in [(MessageKind::WITHDRAWAL, ids[1], ""), (MessageKind::CORRECTION, ids[3], "correction")]
+    {
+        let now = network.now;
+        network.get_node(FIELD).send_relation(now, build_draft(ROOM, kind, text), target).unwrap();
+    }
+    network.run_for(120);
+    expired.into_iter().for_each(|id| network.get_node(FIELD).expire_text(id.log, id.sequence + 1));
+    network.is_cut = true;
+    for (index, room) in [ROOM, private_room, ROOM].into_iter().enumerate() {
+        network.send_text(FIELD, room, &format!("unsent {index}"));
+    }
+    Fixture { disks: network.into_disks(), private_room, corrected: ids[3] }
+});
+
+fn copy_fixture() -> Network {
+    Network::copy_disks(FIXTURE.disks.0.path(), FIXTURE.disks.1)
+}
+
+/// Zeroes the pages with `indexes`, and returns what they held.
+fn zero_pages(network: &Network, indexes: &[usize]) -> String {
+    let path = network.get_data_directory(FIELD).join(DATABASE_FILE_NAME);
+    let (mut bytes, mut content) = (fs::read(&path).unwrap(), String::new());
+    for page in
+        bytes.chunks_mut(PAGE_BYTES).enumerate().filter_map(|(index, page)| indexes.contains(&index).then_some(page))
+    {
+        content += &String::from_utf8_lossy(page);
+        page.fill(0);
+    }
+    fs::write(path, bytes).unwrap();
+    content
+}
+
+/// The sorted texts of both nodes, and then of `HQ` once it has lost its disk and fetched everything from `FIELD`.
+fn list_final_texts(network: &mut Network) -> [Vec<String>; 3] {
+    network.is_cut = false;
+    network.run_for(SETTLING_S);
+    for (camp, room) in [(FIELD, ROOM), (FIELD, FIXTURE.private_room), (HQ, ROOM), (HQ, FIXTURE.private_room)] {
+        network.send_text(camp, room, "new");
+    }
+    network.run_for(120);
+    let now = network.now;
+    let status = network.get_node(FIELD).get_status(now);
+    assert_eq!((status.unsent_count, status.missing_count), (Some(0), 0));
+    let [field, hq] = [FIELD, HQ].map(|camp| network.list_texts(camp));
+    network.erase_disk(HQ);
+    network.start_node(HQ);
+    network.run_for(SETTLING_S);
+    // A search can make `FIELD` store expired text again, which it does not show but passes on.
+    let refilled = Vec::from_iter(network.list_texts(HQ).into_iter().filter(|text| !text.starts_with("expired")));
+    [field, hq, refilled].map(|mut texts| {
+        texts.sort();
+        texts
+    })
+}
+
+static CONTROL: LazyLock<[Vec<String>; 3]> = LazyLock::new(|| {
+    let mut network = copy_fixture();
+    [HQ, FIELD].into_iter().for_each(|camp| network.start_node(camp));
+    let texts = list_final_texts(&mut network);
+    assert_eq!(texts.each_ref().map(Vec::len), [128, 130, 128], "{texts:?}");
+    texts
+});
+
+/// Repairs `FIELD` after the loss of each set of pages, and compares the outcome with that of an undamaged database.
+fn assert_repairs_lose_nothing(page_sets: &[Vec<usize>], is_cut: bool) {
+    let (mut network, mut destroyed, mut reports) = (copy_fixture(), String::new(), Vec::new());
+    network.is_cut = is_cut;
+    network.start_node(HQ);
+    for pages in page_sets {
+        network.stop_node(FIELD);
+        destroyed += &zero_pages(&network, pages);
+        reports.push(network.repair_database(FIELD).to_string());
+        network.start_node(FIELD);
+        network.run_for(200);
+    }
+    let context = format!("pages {page_sets:?}, is_cut={is_cut}, {reports:?}");
+    let user_names = Vec::from_iter(network.run_sql(FIELD, list_users).into_iter().map(|user| user.name));
+    let mut lost_names = (0..USER_COUNT).map(|index| format!("user-{index}")).filter(|name| !user_names.contains(name));
+    assert!(lost_names.all(|name| destroyed.contains(&name)), "{context}: intact accounts are lost");
+    let is_destroyed = |text: &&String| text.starts_with("unsent") && destroyed.contains(*text);
+    for (index, (actual, expected)) in list_final_texts(&mut network).iter().zip(&*CONTROL).enumerate() {
+        let is_lost = |text: &&String| is_destroyed(text) && !actual.contains(text);
+        let lost_count = expected.iter().filter(is_lost).count();
+        let difference = Vec::from_iter(
+            actual.iter().chain(expected).filter(|text| actual.contains(text) != expected.contains(text)),
+        );
+        assert!(
+            actual.iter().eq(expected.iter().filter(|text| !is_lost(text))),
+            "{context}: timeline {index}: {difference:?}"
+        );
+        assert!(lost_count == 0 || network.count_loss_reports(FIELD) > 0, "{context}: a loss is not reported");
+    }
+    let relations = network.get_node(FIELD).get_storage_mut().list_relations(FIXTURE.corrected).unwrap();
+    assert_eq!(relations.len(), 1, "{context}");
+    create_backup(&network.get_data_directory(FIELD), &network.directory.path().join("backup.db")).unwrap();
+}
+
+#[test]
+fn every_page_is_repaired_twice_without_losing_readable_facts() {
+    let length = fs::metadata(copy_fixture().get_data_directory(FIELD).join(DATABASE_FILE_NAME)).unwrap().len();
+    let cases = Vec::from_iter((0..length as usize / PAGE_BYTES).flat_map(|index| [(index, false), (index, true)]));
+    check_in_parallel(&cases, |&(index, is_cut)| assert_repairs_lose_nothing(&[vec![index], vec![index]], is_cut));
+}
+
+#[test]
+fn every_pair_of_protocol_tables_is_repaired_without_losing_readable_facts() {
+    let network = copy_fixture();
+    let connection = Connection::open(network.get_data_directory(FIELD).join(DATABASE_FILE_NAME)).unwrap();
+    let find_last_leaf = |name| {
+        let sql = "SELECT pageno - 1 FROM dbstat WHERE name = ? AND pagetype = 'leaf' ORDER BY path DESC";
+        connection.query_row(sql, [name], |row| row.get::<_, u32>(0)).unwrap() as usize
+    };
+    let names =
+        ["messages", "messages_by_log", "timeline", "state", "directory", "relations", "sqlite_sequence", "recovery"];
+    let pages = names.map(find_last_leaf);
+    let cases = Vec::from_iter(
+        (0..pages.len()).flat_map(|second| (0..second).map(move |first| vec![pages[first], pages[second]])),
+    );
+    check_in_parallel(&cases, |pages| assert_repairs_lose_nothing(std::slice::from_ref(pages), true));
+}
+
+#[test]
+fn unsent_messages_stay_counted_after_loss_of_protocol_state() {
+    let mut network = copy_fixture();
+    network.start_node(FIELD);
+    network.run_sql(FIELD, |connection| {
+        connection.execute("INSERT INTO state VALUES (x'7f', CAST('marker' AS BLOB))", [])
+    });
+    network.stop_node(FIELD);
+    let bytes = fs::read(network.get_data_directory(FIELD).join(DATABASE_FILE_NAME)).unwrap();
+    let index = bytes.chunks(PAGE_BYTES).position(|page| String::from_utf8_lossy(page).contains("\x7fmarker")).unwrap();
+    zero_pages(&network, &[index]);
+    assert!(network.repair_database(FIELD).incomplete_tables.contains("state"));
+    network.start_node(FIELD);
+    let now = network.now;
+    let unsent_count = network.get_node(FIELD).get_status(now).unsent_count.unwrap();
+    assert!((3..10).contains(&unsent_count), "unsent_count={unsent_count}");
+}
+
+#[test]
+fn restore_keeps_choice_of_followed_messages_and_deletes_expired_text() {
+    let (mut network, server) = (copy_fixture(), get_identity(FIELD));
+    let (directory, backup_path) = (network.get_data_directory(FIELD), network.directory.path().join("backup.db"));
+    create_backup(&directory, &backup_path).unwrap();
+    [HQ, FIELD].into_iter().for_each(|camp| network.start_node(camp));
+    network.run_for(120);
+    network.send_text(FIELD, ROOM, "last");
+    let now = network.now;
+    network.get_node(FIELD).expire_text(FIXTURE.corrected.log, u32::MAX);
+    network.get_node(FIELD).set_urgent_only(now, ROOM, true).unwrap();
+    network.run_for(120);
+    let expected = network.list_texts(FIELD);
+    network.stop_node(FIELD);
+    thicket_store::restore_backup(&backup_path, &directory, server, thicket_store::UnsentPolicy::Discard).unwrap();
+    network.start_node(FIELD);
+    network.run_for(SETTLING_S);
+    assert_eq!(network.list_texts(FIELD), expected);
+    let now = network.now;
+    assert_eq!(network.get_node(FIELD).get_status(now).urgent_only_rooms, [0]);
+}
