@@ -6,7 +6,7 @@
 
 **Cause.** The history skipped a message that did not fit and went on with older ones. It had nothing for the messages from before an exit, and direct rooms had no history.
 
-**Fix.** The history is a suffix in the order of ranks, and its truncation sets `has_earlier`. A returning server is also sent the revisions that it has missed of what it may have. A direct room sends all that was missed.
+**Fix.** The history is a suffix in the order of ranks, and its truncation sets `has_earlier`. A request for more is refused, since a retest found that clients would repeat it for ever. A returning server is also sent the revisions that it has missed of what it may have. A direct room sends all that was missed.
 
 **Cost.** A returning server can get the correction of a message from before its first invitation, as a member that stays does.
 

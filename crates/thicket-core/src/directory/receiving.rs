@@ -145,7 +145,12 @@ impl Directory {
             && !room.local.has_skipped_messages
             && origin != self.server
             && !message.addressing.recipients.contains(&self.server);
-        if message.kind.is_chat() && (is_unrequested || room.precedes_entry(self.server, message)) {
+        // The tombstone may be from the inviter's history.
+        let is_deferred_tombstone = message.kind == MessageKind::TOMBSTONE && matches!(pass, Pass::Pending(_));
+        if message.kind.is_chat()
+            && !is_deferred_tombstone
+            && (is_unrequested || room.precedes_entry(self.server, message))
+        {
             return Ok(());
         } else if !is_record && self.has_unauthorized_exit(room.id, origin) {
             return Err(Obstacle::Authority(room.id));

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use thicket_store::client::accounts;
+use thicket_store::client::room_requests::{RoomAction, insert_request};
 use thicket_store::rusqlite::{Connection, TransactionBehavior};
 
 use super::password::generate_hashed_passwords;
@@ -35,6 +36,9 @@ pub struct ImportSummary {
 fn apply_row(connection: &Connection, rooms: &StoredRooms, row: &StaffRow, password_hash: Option<&str>) -> Result<()> {
     let is_added = accounts::insert_user(connection, &row.name, password_hash)?;
     ensure!(is_added || password_hash.is_none(), "user {:?} was added by another command meanwhile", row.name);
+    if is_added {
+        insert_request(connection, &row.name, RoomAction::Add)?;
+    }
     if row.display_name.is_some() {
         accounts::set_display_name(connection, &row.name, row.display_name.as_deref())?;
     }

@@ -119,6 +119,7 @@ impl Accounts {
         let stored_rooms = (!room_names.is_empty()).then(load_rooms).transpose()?;
         let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         ensure!(accounts::insert_user(&transaction, &name, password_hash.as_deref())?, "user {name:?} already exists");
+        insert_request(&transaction, &name, RoomAction::Add)?;
         for (room, stored_rooms) in room_names.iter().zip(stored_rooms.iter().cycle()) {
             stored_rooms.set_membership(&transaction, &name, room, true)?;
         }

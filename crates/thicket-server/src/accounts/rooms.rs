@@ -64,7 +64,7 @@ impl<'a> StoredRooms<'a> {
         })?;
         let room = self.table.get_room(id).expect("find_room returns a room of the table");
         ensure!(!is_member || !room.is_removed(&user), RoomError::Removed(user.name));
-        if room.is_private() && is_member && matches!(room.get_membership(&user), None | Some(Membership::Left)) {
+        if room.is_private() && is_member && !room.has_user(&user) {
             bail!("{}; one of the room's administrators must invite the user", RoomError::NotInvited(user.name));
         }
         Ok(room)

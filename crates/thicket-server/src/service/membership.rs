@@ -1,13 +1,15 @@
 //! Passes the room changes of clients and of the operator to the directory, and keeps the local users of open rooms.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 
 use thicket_core::directory::{
-    Access, AccountChange, Change, Description, Room, RoomError, UserId, normalize_room_name,
+    Access, AccountChange, Change, Description, RoomError, RoomTable, UserId, normalize_room_name,
 };
 use thicket_core::{Instant, RoomId, SendError};
 use thicket_store::client::room_requests::{self, RoomAction, RoomRequest};
 use thicket_store::client::rooms;
+use thicket_store::rusqlite::{self, Connection};
 
 use super::rooms::is_visible;
 use super::session::AccessVersion;
@@ -23,6 +25,8 @@ pub struct RoomChanges {
     authenticator: Arc<Authenticator>,
     feed: Arc<Feed>,
     known_users: Arc<KnownUsers>,
+    /// The ID of the last [`RoomAction::Add`] that has been applied. Such a request can stay queued for days.
+    last_added_id: Arc<AtomicI64>,
 }
 
 impl RoomChanges {
@@ -34,7 +38,7 @@ impl RoomChanges {
         feed: Arc<Feed>,
         known_users: Arc<KnownUsers>,
     ) -> Self {
-        Self { context, database, rooms, authenticator, feed, known_users }
+        Self { context, database, rooms, authenticator, feed, known_users, last_added_id: Arc::default() }
     }
 
     /// For a direct room, returns the existing room of the two users if there is one.
@@ -103,26 +107,29 @@ impl RoomChanges {
         Ok(value)
     }
 
-    /// Does what the operator's commands have queued, and joins each open room that has local users. A backup may list users
+    /// Does what the operator's commands have queued, and joins or leaves open rooms as their local users require. A backup may list users
     /// of a room that the server left afterwards. Returns `false` if something has to be tried again.
     pub(super) async fn reconcile_local_users(&self) -> Result<bool> {
-        let query =
-            |connection: &_| Ok((room_requests::list_requests(connection)?, rooms::list_member_rooms(connection)?));
-        let ((requests, mut absent_rooms), table) = (self.database.read(query).await?, self.rooms.get_table().0);
-        let is_absent = |room: &Arc<Room>| {
-            room.get_access() == Some(Access::Open) && !room.is_seeded() && !room.has_server(self.context.server_id)
+        let table = self.rooms.get_table().0;
+        let query = move |connection: &_| {
+            Ok((room_requests::list_requests(connection)?, plan_server_changes(connection, &table)?))
         };
-        absent_rooms.retain(|&room| table.get_room(room).is_some_and(is_absent));
-        if requests.is_empty() && absent_rooms.is_empty() {
+        let (requests, server_changes) = self.database.read(query).await?;
+        if requests.is_empty() && server_changes.is_empty() {
             return Ok(true);
         }
+        let last_added_id = self.last_added_id.clone();
         let operation = move |node: &mut SqliteNode, now| {
             let (mut deferred_users, mut is_finished) = (Vec::new(), true);
             for request in &requests {
+                let is_applied = request.action == RoomAction::Add
+                    && last_added_id.fetch_max(request.id, Ordering::Relaxed) >= request.id;
                 // One user's requests keep their order.
-                if deferred_users.contains(&&request.user) || is_temporary(apply_request(node, now, request)) {
+                if deferred_users.contains(&&request.user)
+                    || !is_applied && is_temporary(apply_request(node, now, request))
+                {
                     deferred_users.push(&request.user);
-                } else if request.action == RoomAction::Reclaim && node.is_catching_up() {
+                } else if [RoomAction::Reclaim, RoomAction::Add].contains(&request.action) && may_recover_rooms(node) {
                     // More of the user's rooms may return. A server with an empty disk closes them only at its first contact.
                     is_finished = false;
                 } else {
@@ -130,15 +137,45 @@ impl RoomChanges {
                 }
             }
             is_finished &= deferred_users.is_empty();
-            for room in absent_rooms {
-                for name in node.get_storage_mut().read(|connection| rooms::list_room_users(connection, room))? {
-                    is_finished &= !is_temporary(node.change_room(now, room, &name.into(), Change::Join));
-                }
+            // The requests, or a client, may have changed the rooms meanwhile.
+            let Some(table) = node.get_room_table().cloned() else { return Ok(false) };
+            for (room, name, change) in
+                node.get_storage_mut().read(|connection| plan_server_changes(connection, &table))?
+            {
+                is_finished &= !is_temporary(node.change_room(now, room, &name, change));
             }
             Ok(is_finished)
         };
         self.context.node.call(operation).await?
     }
+}
+
+/// Lists the joins and leaves after which this server is in just those open rooms that have a local user who is not removed.
+fn plan_server_changes(
+    connection: &Connection,
+    table: &RoomTable,
+) -> rusqlite::Result<Vec<(RoomId, Arc<str>, Change)>> {
+    let (server, mut changes) = (table.get_server(), Vec::new());
+    let member_rooms = rooms::list_member_rooms(connection)?.into_iter().filter_map(|id| table.get_room(id));
+    for room in member_rooms.filter(|room| room.get_access() == Some(Access::Open) && !room.is_seeded()) {
+        let is_present = room.has_server(server);
+        if is_present && !room.has_removed_user(server) {
+            continue;
+        }
+        let mut users = rooms::list_room_users(connection, room.get_id())?
+            .into_iter()
+            .map(|name| UserId { server, name: name.into() });
+        match (users.find(|user| !room.is_removed(user)), is_present) {
+            (Some(user), false) => changes.push((room.get_id(), user.name, Change::Join)),
+            (None, true) => changes.push((room.get_id(), Arc::default(), Change::Leave)),
+            _ => {}
+        }
+    }
+    Ok(changes)
+}
+
+fn may_recover_rooms(node: &SqliteNode) -> bool {
+    node.is_catching_up() || node.get_room_table().is_none_or(|table| table.are_private_rooms_closed())
 }
 
 /// Returns whether the request with `result` may succeed later.
@@ -167,7 +204,11 @@ fn apply_change(
         return node.change_room(now, room, user, change);
     }
     let local_users = node.get_storage_mut().read(|connection| rooms::list_room_users(connection, room))?;
-    if is_joining || local_users.iter().all(|name| **name == **user) {
+    let state = node.get_room_table().and_then(|table| Some((table.get_room(room)?.clone(), table.get_server())));
+    let is_removed = |name: &str| {
+        state.as_ref().is_some_and(|(room, server)| room.is_removed(&UserId { server: *server, name: name.into() }))
+    };
+    if is_joining || local_users.iter().all(|name| **name == **user || is_removed(name)) {
         node.change_room(now, room, user, change)?;
     }
     Ok(node.get_storage_mut().write(|connection| rooms::set_member(connection, user, room, is_joining))?)
@@ -182,6 +223,7 @@ fn apply_request(
     match *action {
         RoomAction::Reclaim if is_closed => return Err(RoomError::Closed.into()),
         RoomAction::Reclaim => node.update_account(now, user, AccountChange::Reclaimed(None)),
+        RoomAction::Add => node.update_account(now, user, AccountChange::Added),
         RoomAction::Disable => node.update_account(now, user, AccountChange::Disabled),
         RoomAction::Enable => node.update_account(now, user, AccountChange::Enabled),
         RoomAction::OpenPrivateRooms => node.open_private_rooms(now),

@@ -91,7 +91,14 @@ impl RoomHistory {
 
     /// Does nothing while the previous request is in progress, so that repeating one does not multiply its cost.
     pub async fn fetch_earlier_messages(&self, session: &Session, room: RoomId) -> Result<()> {
-        self.rooms.describe_joined_room(session, room)?;
+        let view = self.rooms.describe_joined_room(session, room)?;
+        if session.table.get_room(room).is_some_and(|state| state.is_private() && state.has_earlier_messages()) {
+            let message = format!(
+                "room {:?} is private, so its messages from before the invitation's history cannot be fetched",
+                view.name
+            );
+            return Err(Error::Forbidden(message));
+        }
         let request = self.node.call(move |node, now| {
             if !node.is_fetching_history(room) {
                 node.fetch_earlier_messages(now, room);

@@ -34,6 +34,7 @@ mod reading;
 mod relations;
 mod remote_messages;
 mod restored_rooms;
+mod room_accounts;
 mod room_authority;
 mod rooms;
 mod roster_changes;

@@ -12,6 +12,8 @@ pub enum RoomAction {
     Leave(RoomId),
     /// Give the user's account all private rooms of the earlier accounts with its name.
     Reclaim,
+    /// The user's account has been added. The request stays until the server has caught up.
+    Add,
     Disable,
     Enable,
     /// Open the private rooms after a rollback. The user is empty.
@@ -34,6 +36,7 @@ pub fn insert_request(connection: &Connection, user: &str, action: RoomAction) -
         RoomAction::Join(room) => ("join", Some(room)),
         RoomAction::Leave(room) => ("leave", Some(room)),
         RoomAction::Reclaim => ("reclaim", None),
+        RoomAction::Add => ("add", None),
         RoomAction::Disable => ("disable", None),
         RoomAction::Enable => ("enable", None),
         RoomAction::OpenPrivateRooms => ("open", None),
@@ -53,6 +56,7 @@ pub fn list_requests(connection: &Connection) -> Result<Vec<RoomRequest>> {
             ("join", Some(room)) => RoomAction::Join(room),
             ("leave", Some(room)) => RoomAction::Leave(room),
             ("reclaim", _) => RoomAction::Reclaim,
+            ("add", _) => RoomAction::Add,
             ("disable", _) => RoomAction::Disable,
             ("enable", _) => RoomAction::Enable,
             ("open", _) => RoomAction::OpenPrivateRooms,
