@@ -6,7 +6,7 @@
 
 **Cause.** A message without a key stayed pending, and nothing reported that.
 
-**Fix.** Such a text is shown as a gap after 10 minutes if its log has an earlier gap, and otherwise after 6 more hours. It is still shown if its key arrives.
+**Fix.** Such a text is shown as a gap after 2 minutes if its log has an earlier gap, and otherwise after 6 hours. It is still shown if its key arrives.
 
 **Cost.** The gap stays in that case.
 

@@ -1,14 +1,38 @@
 //! Keeps an account that is added after a disk loss from inheriting what an earlier account with its name was given.
 //!
 //! An answered invitation names its account. An unanswered one and a role in an open room have only the name, so those that
-//! arrive during the recovery wait for the operator unless the account is older than the loss.
+//! arrive during the recovery wait for the operator unless the account is older than the loss, or they are newer.
 
 use super::marks::MarkKind;
+use super::record::Attachment;
 use super::state::{Member, RoomState};
 use super::{Directory, Room};
 use crate::storage::Store;
 
+impl Member {
+    fn is_unanswered(&self) -> bool {
+        !self.is_server() && self.is_present() && !self.is_bound() && !self.marks.has_active(&[MarkKind::ACCOUNT_LOST])
+    }
+}
+
 impl Directory {
+    /// Returns whether the origin of a record with `attachments` knew of this start, so that no lost disk can have had it.
+    pub(super) fn follows_start(&self, attachments: &[Attachment]) -> bool {
+        self.current_log.is_some_and(|log| attachments.contains(&Attachment::KnownLog(log)))
+    }
+
+    /// Binds the local users whom `state` invites to their present accounts.
+    pub(super) fn bind_invitees(&self, store: &mut Store, room: &mut Room, state: &RoomState) {
+        let mut bound_state = room.state.clone();
+        for invitee in state.list_server_members(self.server).filter(|member| member.has_invitation_mark()) {
+            let member = bound_state.edit_member(&invitee.user);
+            if let Some(account) = self.find_account(store, &member.user.name).filter(|_| member.is_unanswered()) {
+                member.bind_account(account.id);
+            }
+        }
+        room.apply_own_state(bound_state);
+    }
+
     fn may_be_other_account(&self, store: &mut Store, member: &Member) -> bool {
         self.table.are_private_rooms_closed
             && self
@@ -18,13 +42,9 @@ impl Directory {
 
     /// Reports the accounts of the unanswered invitations to the closed `room` as lost, unless they are known not to be.
     pub(super) fn suspend_unanswered_invitations(&mut self, store: &mut Store, room: &mut Room) {
-        let is_unanswered = |member: &&Member| {
-            !member.is_server()
-                && member.is_present()
-                && !member.is_bound()
-                && !member.marks.has_active(&[MarkKind::ACCOUNT_LOST])
-        };
-        for member in Vec::from_iter(room.state.list_server_members(self.server).filter(is_unanswered).cloned()) {
+        for member in
+            Vec::from_iter(room.state.list_server_members(self.server).filter(|member| member.is_unanswered()).cloned())
+        {
             if self.may_be_other_account(store, &member) {
                 let mut state = room.state.clone();
                 state.edit_member(&member.user).marks.add(MarkKind::ACCOUNT_LOST, self.draw_tag());
@@ -33,10 +53,11 @@ impl Directory {
         }
     }
 
-    /// Decides whether the local users to whom the received `difference` gives a role in the open `room` may use it.
-    pub(super) fn review_new_roles(&self, store: &mut Store, room: &mut Room, difference: &RoomState) {
+    /// Decides whether the local users to whom `difference` gives a role in the open `room` may use it. `is_new` is whether
+    /// that change is certain to be from after this start.
+    pub(super) fn review_new_roles(&self, store: &mut Store, room: &mut Room, difference: &RoomState, is_new: bool) {
         for member in difference.list_server_members(self.server).filter(|member| member.has_role_grant()) {
-            match self.may_be_other_account(store, member) {
+            match !is_new && self.may_be_other_account(store, member) {
                 true => room.extension.lost_role_holders.insert(member.user.clone()),
                 false => room.extension.lost_role_holders.remove(&member.user),
             };

@@ -11,7 +11,7 @@ use super::state::{RoomState, derive_direct_room};
 use super::{
     Access, AccountId, Description, Directory, Membership, NameError, Role, Room, UserId, normalize_room_name,
 };
-use crate::message::{Draft, MessageId, MessageKind, Priority, RoomId, ServerId};
+use crate::message::{Draft, LogId, MessageId, MessageKind, Priority, RoomId, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
 
@@ -99,6 +99,8 @@ pub(crate) struct Plan {
     pub(super) priority: Priority,
     /// Whether the author has asked for a direct room, which may exist already.
     pub(super) opens_direct_room: bool,
+    /// The newest known log of [`Self::find_target_server`].
+    pub known_log: Option<LogId>,
 }
 
 impl Plan {
@@ -109,6 +111,7 @@ impl Plan {
             author: author.clone(),
             priority: Priority::Normal,
             opens_direct_room: false,
+            known_log: None,
         }
     }
 
@@ -127,6 +130,17 @@ impl Plan {
             user: self.author.clone(),
             payload: encode_value(&difference).into(),
         })
+    }
+
+    /// Returns the server whose users the plan invites or gives a role, if there is just one besides `own_server`.
+    pub fn find_target_server(&self, own_server: ServerId) -> Option<ServerId> {
+        let difference = self.state.get_difference(&self.room.state);
+        let targets = difference
+            .list_users()
+            .filter(|member| member.has_invitation_mark() || member.has_role_grant() && !self.room.is_private());
+        let servers =
+            BTreeSet::from_iter(targets.map(|member| member.user.server).filter(|&server| server != own_server));
+        servers.first().copied().filter(|_| servers.len() == 1)
     }
 
     /// Returns the servers in the room after the change.

@@ -63,7 +63,7 @@ pub use table::RoomTable;
 use crate::config::Key;
 pub use crate::config::{Access, Description, RoomSeed, Roster, RosterServer, UserId};
 use crate::federation::Federation;
-use crate::message::{Delivery, Message, MessageId, RoomId, ServerId};
+use crate::message::{Delivery, LogId, Message, MessageId, RoomId, ServerId};
 use crate::storage::Store;
 pub use crate::storage::{ACCOUNT_ID_BITS, Account, AccountId};
 use crate::time::Instant;
@@ -114,6 +114,8 @@ pub(crate) struct Directory {
     pending_messages: BTreeMap<(u8, MessageId), pending::PendingMessage>,
     /// The pending records that have an exit.
     unauthorized_exits: BTreeMap<(RoomId, MessageId), authority::UnauthorizedExit>,
+    /// The log to which this server appends.
+    pub current_log: Option<LogId>,
     /// The direct rooms that a local user has opened since this start, and not left since.
     opened_direct_rooms: BTreeSet<RoomId>,
     held_messages: held::HeldMessages,

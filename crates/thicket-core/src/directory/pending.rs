@@ -20,8 +20,10 @@ pub(super) const KEY_REQUEST_DELAY_S: f64 = 600.0;
 const GRANT_REQUEST_DELAY_S: f64 = 10.0;
 /// An answer may be as useless as the grant that it replaces, so the requests for one origin and hint are limited.
 const MAX_UNANSWERED_REQUESTS: usize = 4;
-/// A message is reported as a gap after this long without its key, or with the first request if its log has a gap.
+/// A message is reported as a gap after this long without its key.
 const UNREADABLE_TIMEOUT_S: f64 = 6.0 * 3600.0;
+/// The same if its log has an earlier gap, which has probably had the key.
+const DESTROYED_KEY_TIMEOUT_S: f64 = 120.0;
 /// The hints of keys are below this.
 const FIRST_ROOM_HINT: u8 = 0x80;
 const ROSTER_HINT: u8 = 0xfe;
@@ -71,6 +73,10 @@ impl Obstacle {
     }
 }
 
+fn follows_gap(store: &mut Store, id: MessageId) -> bool {
+    store.run_operation(|storage| storage.list_gaps(id.log)).iter().any(|gap| gap.start < id.sequence)
+}
+
 impl Directory {
     pub(super) fn add_pending_message(&mut self, now: Instant, store: &mut Store, id: MessageId, obstacle: Obstacle) {
         let request_at = match obstacle {
@@ -79,8 +85,12 @@ impl Directory {
             _ => Instant::NEVER,
         };
         let hint = obstacle.get_hint();
-        self.pending_messages.entry((hint, id)).or_insert(PendingMessage::new(request_at));
-        self.key_request_at = self.key_request_at.min(request_at);
+        let mut pending = PendingMessage::new(request_at);
+        if hint < FIRST_ROOM_HINT && follows_gap(store, id) {
+            pending.report_at = now.add_seconds(DESTROYED_KEY_TIMEOUT_S);
+        }
+        self.pending_messages.entry((hint, id)).or_insert(pending);
+        self.key_request_at = self.key_request_at.min(request_at).min(pending.report_at);
         put_entry(store, &EntryKey::PendingMessage(hint, id), Some(&()));
     }
 
@@ -131,13 +141,9 @@ impl Directory {
     /// Reports the messages for this server whose key is overdue. One whose key still arrives is shown then.
     fn report_unreadable_messages(&mut self, now: Instant, store: &mut Store) {
         for (&(hint, id), pending) in &mut self.pending_messages {
+            // After a restart, the first request has the earlier deadline.
             let is_due = pending.report_at <= now
-                || pending.request_at <= now
-                    && pending.report_at != Instant::NEVER
-                    && store
-                        .run_operation(|storage| storage.list_gaps(id.log))
-                        .iter()
-                        .any(|gap| gap.start < id.sequence);
+                || pending.request_at <= now && pending.report_at != Instant::NEVER && follows_gap(store, id);
             if !is_due {
                 continue;
             }

@@ -215,6 +215,7 @@ impl Directory {
                 .map(|&key| (key, PendingMessage::new(request_at)))
                 .collect(),
             unauthorized_exits: Default::default(),
+            current_log: None,
             opened_direct_rooms: Default::default(),
             held_messages: Default::default(),
             member_starts: std::mem::take(&mut stored.member_starts),

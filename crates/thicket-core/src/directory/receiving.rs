@@ -185,6 +185,9 @@ impl Directory {
             return Err(obstacle);
         } else if obstacle.is_none() && !matches!(pass, Pass::Replay(_)) {
             attachments.iter().for_each(|attachment| self.apply_attachment(&mut room, message, attachment));
+            if self.follows_start(&attachments) && self.table.are_private_rooms_closed {
+                self.bind_invitees(store, &mut room, &state);
+            }
         }
         // A former member has answered a key request, and knows nothing of what followed its own exit.
         let is_outdated =
@@ -332,7 +335,8 @@ impl Directory {
     ) -> Result<(), Obstacle> {
         let origin = message.id.log.origin;
         let (record, attachments) = Record::decode(&message.payload.bytes).unzip();
-        if pass == Pass::Held && attachments.is_none_or(|attachments| attachments.contains(&Attachment::Continuation)) {
+        let attachments = attachments.unwrap_or_default();
+        if pass == Pass::Held && (record.is_none() || attachments.contains(&Attachment::Continuation)) {
             return Ok(());
         }
         match record {
@@ -346,7 +350,7 @@ impl Directory {
                 {
                     self.handle_own_membership(now, store, id, message.id.log);
                 }
-                return self.apply_public_record(now, store, message, self.copy_room(id), &state);
+                return self.apply_public_record(now, store, message, self.copy_room(id), &state, &attachments);
             }
             Some(Record::Withdrawal(withdrawal)) if origin != self.server => {
                 return self.accept_withdrawal(origin, withdrawal);
@@ -403,6 +407,7 @@ impl Directory {
         message: &Message,
         mut room: Room,
         state: &RoomState,
+        attachments: &[Attachment],
     ) -> Result<(), Obstacle> {
         let is_public =
             !room.is_private() && !room.id.has_flag(RoomId::ENCRYPTED_FLAG) && message.room == RoomId::FEDERATION;
@@ -419,7 +424,7 @@ impl Directory {
             .remove_unauthorized_changes(self.server, origin, &mut difference)
             .then_some(Obstacle::Authority(room.id));
         room.state.merge(&difference);
-        self.review_new_roles(store, &mut room, &difference);
+        self.review_new_roles(store, &mut room, &difference, self.follows_start(attachments));
         if obstacle.is_none() && origin != self.server {
             room.confirm_appointments(state);
         }

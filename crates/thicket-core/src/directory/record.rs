@@ -12,7 +12,7 @@ use super::comparison::StateDigest;
 use super::frontier::Frontier;
 use super::keys::{Epoch, RoomKey};
 use super::state::RoomState;
-use crate::message::{MAX_USER_NAME_BYTES, Message, MessageId, RoomId, ServerId};
+use crate::message::{LogId, MAX_USER_NAME_BYTES, Message, MessageId, RoomId, ServerId};
 
 const FIRST_TYPE: u8 = 0x40;
 
@@ -69,6 +69,9 @@ pub(super) enum Attachment {
     Invitation(Invitation),
     /// The origin's user leaves a direct room, in which the peer's last shown message has this rank.
     DirectLeave(u64),
+    /// The newest log that the origin knew of the server whose user it invites or appoints. If that server has lost a disk, this
+    /// shows whether the change is from after the loss.
+    KnownLog(LogId),
 }
 
 impl Record {

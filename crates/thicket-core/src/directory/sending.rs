@@ -169,7 +169,8 @@ impl Directory {
 
     /// Makes the change of `plan`.
     pub fn commit_plan(&mut self, now: Instant, store: &mut Store, plan: Plan) {
-        let Plan { mut room, mut state, author, priority, opens_direct_room } = plan;
+        let Plan { mut room, mut state, author, priority, opens_direct_room, known_log } = plan;
+        let mut attachments = Vec::from_iter(known_log.map(Attachment::KnownLog));
         self.opened_direct_rooms.extend(opens_direct_room.then_some(room.id));
         if state.get_difference(&room.state).is_empty() {
             return;
@@ -177,9 +178,11 @@ impl Directory {
         let is_new = room.get_description().is_none();
         if room.is_seeded() || state.description.as_ref().is_some_and(|description| description.access == Access::Open)
         {
+            let difference = state.get_difference(&room.state);
+            self.review_new_roles(store, &mut room, &difference, true);
             room.apply_own_state(state);
             self.update_subscription(now, &mut room, true);
-            self.send_unsent_state(&mut room, &[], priority);
+            self.send_unsent_state(&mut room, &attachments, priority);
             return self.save_room(now, store, room);
         }
 
@@ -189,7 +192,7 @@ impl Directory {
         let previous_servers = room.state.list_servers();
         room.local.unsent.merge(&difference);
         let history = if is_new { None } else { self.plan_history(store, &room, &difference) };
-        let mut attachments = Vec::from_iter(history.iter().flat_map(|history| history.build_attachment()));
+        attachments.extend(history.iter().flat_map(|history| history.build_attachment()));
         let is_answer = !is_new && self.is_answer(&room, &room.local.unsent);
         if !is_new {
             attachments.extend(self.record_direct_leave(store, &mut room, &difference));

@@ -160,3 +160,26 @@ fn texts_that_return_after_a_restore_do_not_end_a_leave_of_an_earlier_release() 
         (vec!["hello"], Some(Membership::Left))
     );
 }
+
+#[test]
+fn new_account_gets_invitation_and_role_whose_sender_knew_of_the_new_start() {
+    let mut cluster = Cluster::new();
+    let rooms = [Access::Open, Access::InviteOnly].map(|access| cluster.create_room("amina@0", access, &[]));
+    let (jean, log) = (get_user("jean@1"), LogId { origin: ServerId(1), incarnation: 0 });
+    cluster.servers[1].store.storage.accounts.get_mut("jean").unwrap().is_new = true;
+    cluster.servers[1].directory.current_log = Some(log);
+    cluster.call_directory(1, |directory, _, store| directory.handle_rollback(store));
+    let appointment = Change::SetRole { user: jean.clone(), role: Role::Administrator, is_granted: true };
+    for (room, change) in rooms.into_iter().zip([appointment, Change::Invite(jean.clone())]) {
+        let result = cluster.commit_plan("amina@0", |directory, store, name| {
+            let plan = directory.plan_change(store, room, name, change)?;
+            assert_eq!(plan.find_target_server(ServerId(0)), Some(log.origin));
+            Ok(Plan { known_log: Some(log), ..plan })
+        });
+        result.unwrap();
+    }
+    cluster.synchronize_all();
+    cluster.call_directory(1, |directory, now, store| directory.finish_recovery(now, store));
+    assert!(cluster.get_room(1, rooms[0]).is_administrator(&jean));
+    assert_eq!(cluster.get_room(1, rooms[1]).get_account_membership(&jean, AccountId(1)), Some(Membership::Invited));
+}
