@@ -257,7 +257,9 @@ impl Directory {
             let is_later = message.get_rank() > rank
                 || message.get_rank() == 0
                 || last.is_some_and(|(last_index, last)| {
-                    message.id.log != last.id.log && (index < last_index || message.sent_minute > last.sent_minute)
+                    // The clock may have been ahead, so it counts only among the messages that were shown last.
+                    let is_sent_later = index < HISTORY_MESSAGE_COUNT && message.sent_minute > last.sent_minute;
+                    message.id.log != last.id.log && (index < last_index || is_sent_later)
                 });
             // The lost disk knew which of these the server's subscription has brought it, and nearly always it was all.
             let is_subscribed =
