@@ -82,11 +82,11 @@ def send_input_lines(room_id: str) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("room", help="the room's name or identifier")
-    room_id = json.load(open_request(f"rooms/{quote(parser.parse_args().room, safe='')}", {}))["room"]
+    room = json.load(open_request(f"rooms/{quote(parser.parse_args().room, safe='')}", {}))
     own_server = json.load(open_request("status", {}))["server"]
-    threading.Thread(target=send_input_lines, args=[room_id], daemon=True).start()
+    threading.Thread(target=send_input_lines, args=[room["path_id"]], daemon=True).start()
     for message, _cursor in receive_messages("0"):
-        if message["room"] == room_id and message["origin"] != own_server:
+        if message["room"] == room["room"] and message["origin"] != own_server:
             print(json.dumps({field: message[field] for field in ("origin", "user", "body")}), flush=True)
 
 

@@ -29,9 +29,9 @@ pub fn format_room(roster: &Roster, room: RoomId) -> String {
     }
 }
 
-/// Returns the identifier of the seeded room at `index` for those to whom its name is ambiguous.
-fn format_seed_index(index: usize) -> String {
-    format!("{SEEDED_PREFIX}{index}")
+/// Like [`format_room`], but `seeded-INDEX` for a seeded room, whose name may be ambiguous.
+pub fn format_path_id(roster: &Roster, room: RoomId) -> String {
+    room.get_seed_index().map_or_else(|| format_room(roster, room), |index| format!("{SEEDED_PREFIX}{index}"))
 }
 
 /// Parses an identifier that is not a name. The room need not exist.
@@ -86,12 +86,6 @@ impl Viewer<'_> {
         let mut others = self.table.list_rooms_by_name(name).into_iter().filter(|other| other.get_id() != room);
         others.any(|other| !other.is_seeded() && (was_member(other) || (self.has_joined)(other)))
     }
-
-    /// Returns what replaces the result of [`format_room`] if `room` is seeded and its name is ambiguous.
-    pub fn find_substitute_identifier(&self, room: RoomId) -> Option<String> {
-        let index = room.get_seed_index()?;
-        self.has_other_room(room, &self.roster.rooms.get(index)?.name).then(|| format_seed_index(index))
-    }
 }
 
 /// Finds the visible room that `text` identifies or names.
@@ -126,9 +120,7 @@ pub fn find_room(viewer: &Viewer, text: &str) -> Result<RoomId, LookupError> {
         ([], [room]) if !has_name(room) => Err(LookupError::Unknown(text.to_owned())),
         ([], [room]) if !hides_other_room(room) => Ok(room.get_id()),
         _ => {
-            let identify_room =
-                |id: RoomId| id.get_seed_index().map_or_else(|| format_room(roster, id), format_seed_index);
-            let identifiers = direct_rooms.iter().chain(&named_rooms).map(|room| identify_room(room.get_id()));
+            let identifiers = direct_rooms.iter().chain(&named_rooms).map(|room| format_path_id(roster, room.get_id()));
             Err(LookupError::Ambiguous(text.to_owned(), identifiers.collect()))
         }
     }

@@ -54,7 +54,7 @@ async fn stream_events(
         let mut batch: Vec<_> = entries.iter().map(|(cursor, entry)| format_entry(*cursor, entry)).collect();
         if has_notices {
             batch.extend(updates.has_room_changes.then(|| Ok(Event::default().event("rooms").data("{}"))));
-            batch.extend(updates.notices.iter().filter_map(|notice| format_notice(&service, &events.session, notice)));
+            batch.extend(updates.notices.iter().filter_map(|notice| format_notice(&service, notice)));
         }
         Some((stream::iter(batch), (service, events)))
     });
@@ -73,8 +73,8 @@ fn format_entry(cursor: StreamCursor, entry: &Entry) -> EventResult {
     }
 }
 
-fn format_notice(service: &Service, session: &Session, notice: &Notice) -> Option<EventResult> {
-    let format_room = |room: &RoomId| service.rooms.identify_room(session, *room);
+fn format_notice(service: &Service, notice: &Notice) -> Option<EventResult> {
+    let format_room = |room: &RoomId| service.rooms.format_room(*room);
     let (name, data) = match notice {
         Notice::Typing(room) => {
             ("typing", json!({"room": format_room(room), "users": service.hints.list_typing_users(*room)}))

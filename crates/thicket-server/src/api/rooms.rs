@@ -125,7 +125,10 @@ async fn apply_change(
     path: RoomPath,
     change: Change,
 ) -> Result<StatusCode> {
-    let room = service.rooms.resolve_room(&session, &path.room)?;
+    let room = match change {
+        Change::Join => service.rooms.resolve_room_to_join(&session, &path.room)?,
+        _ => service.rooms.resolve_room(&session, &path.room)?,
+    };
     service.room_changes.change_room(&mut session, room, change).await.map(|()| StatusCode::NO_CONTENT)
 }
 

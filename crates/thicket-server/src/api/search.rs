@@ -1,14 +1,15 @@
 //! Search and export.
 
 use axum::Json;
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::{Version, header};
 use axum::response::IntoResponse;
-use futures_util::{Stream, TryStreamExt};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::fs::File;
 use tokio::io::{AsyncSeekExt, AsyncWriteExt};
+use tokio::sync::Semaphore;
 use tokio_util::io::ReaderStream;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
@@ -20,6 +21,9 @@ use crate::spreadsheet::Delimiter;
 
 const DEFAULT_LIMIT: usize = 50;
 const MAX_LIMIT: usize = 1000;
+const MAX_SPOOL_MEMORY_BYTES: u64 = 16 << 20;
+/// More exports over HTTP/1.0 wait.
+const MAX_SPOOL_COUNT: usize = 4;
 
 pub(super) fn list_routes() -> Routes {
     Routes::new().routes(routes!(search_messages)).routes(routes!(export_messages))
@@ -125,20 +129,46 @@ async fn export_messages(
         return Ok((headers, Body::from_stream(chunks)).into_response());
     }
     // Without a length, the end of the connection would look like that of the file. Some proxies use this version.
-    let (file, byte_count) = spool_chunks(chunks).await?;
-    Ok((headers, [(header::CONTENT_LENGTH, byte_count)], Body::from_stream(ReaderStream::new(file))).into_response())
+    let (body, byte_count) = spool_chunks(chunks).await?;
+    Ok((headers, [(header::CONTENT_LENGTH, byte_count)], body).into_response())
 }
 
-/// Returns a file without a name that has `chunks`, and its length.
-async fn spool_chunks(chunks: impl Stream<Item = Result<String>>) -> Result<(File, u64)> {
+/// Reads all of `chunks`, and returns them with their length. Only what exceeds [`MAX_SPOOL_MEMORY_BYTES`] goes into a file
+/// without a name, so that most exports work on a full disk.
+async fn spool_chunks(chunks: impl Stream<Item = Result<String>>) -> Result<(Body, u64)> {
+    static PERMITS: Semaphore = Semaphore::const_new(MAX_SPOOL_COUNT);
+    let permit = PERMITS.acquire().await.expect("the semaphore is never closed");
     let describe_error = |error: std::io::Error| Error::Unavailable(format!("cannot write a temporary file: {error}"));
-    let (mut file, mut chunks) =
-        (File::from_std(tempfile::tempfile().map_err(describe_error)?), std::pin::pin!(chunks));
+    let (mut chunks, mut first_chunks, mut file, mut byte_count) = (std::pin::pin!(chunks), Vec::new(), None, 0);
     while let Some(chunk) = chunks.try_next().await? {
+        byte_count += chunk.len() as u64;
+        if byte_count <= MAX_SPOOL_MEMORY_BYTES {
+            first_chunks.push(Ok(Bytes::from(chunk)));
+            continue;
+        }
+        let file = match &mut file {
+            Some(file) => file,
+            None => file.insert(File::from_std(tempfile::tempfile().map_err(describe_error)?)),
+        };
         file.write_all(chunk.as_bytes()).await.map_err(describe_error)?;
     }
-    file.flush().await.map_err(describe_error)?;
-    let byte_count = file.stream_position().await.map_err(describe_error)?;
-    file.rewind().await.map_err(describe_error)?;
-    Ok((file, byte_count))
+    if let Some(file) = &mut file {
+        file.flush().await.map_err(describe_error)?;
+        file.rewind().await.map_err(describe_error)?;
+    }
+    let chunks = stream::iter(first_chunks).chain(stream::iter(file).flat_map(ReaderStream::new));
+    Ok((Body::from_stream(chunks.map(move |chunk| (chunk, &permit).0)), byte_count))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn spooled_chunks_keep_their_order_across_the_limit_of_memory() {
+        let chunks = ["a", "b", "c", "d"].map(|text| text.repeat(MAX_SPOOL_MEMORY_BYTES as usize / 3 + 1));
+        let (body, byte_count) = spool_chunks(stream::iter(chunks.clone().map(Ok))).await.unwrap();
+        let bytes = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+        assert!(bytes == chunks.concat() && byte_count == bytes.len() as u64);
+    }
 }

@@ -11,7 +11,9 @@ use thicket_core::{Presence, Priority, RoomId};
 use thicket_store::client::messages::SentMessage;
 
 use super::ids::{format_address, format_room_id, format_user_id};
-use super::relations::{add_relations, format_reaction_redactions, format_reactions, format_redactions};
+use super::relations::{
+    add_relations, format_reaction_redactions, format_reactions, format_redactions, format_restored_reactions,
+};
 use super::responses::{Content, Event};
 use crate::service::{
     Entry, Item, MemberView, MessageView, RoomView, Service, Session, UserAddress, refine_timestamp_ms,
@@ -42,7 +44,9 @@ pub fn format_entry(session: &Session, room: RoomId, entry: &Entry, known_positi
         outdated_acknowledgements = &message.outdated_acknowledgements;
     }
     let event = match &entry.item {
-        Item::Withdrawal(withdrawal) => return format_redactions(session, withdrawal).collect(),
+        Item::Withdrawal(withdrawal) => {
+            return format_redactions(session, withdrawal).chain(format_restored_reactions(withdrawal)).collect();
+        }
         Item::Acknowledgements(batch) => return format_reactions(session, batch),
         Item::Message(message) => format_message(
             session,

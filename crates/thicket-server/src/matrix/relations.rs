@@ -1,15 +1,15 @@
 //! Maps Matrix's replies, edits, redactions and reactions to replies, corrections, withdrawals and acknowledgements.
 
 use serde_json::{Map, Value, json};
-use thicket_core::{MessageKind, Priority};
+use thicket_core::{MessageKind, Priority, RoomId};
 
 use super::events::{PREVIEW_ID_PREFIX, SYSTEM_USER_ID, format_transaction, get_message_id};
 use super::ids::{format_address, format_room_id, format_user_id};
 use super::refuse_feature;
 use super::responses::{Content, Event};
 use crate::service::{
-    self, AcknowledgementBatch, AcknowledgementId, Error, MessageView, Result, Session, WithdrawalView,
-    refine_timestamp_ms,
+    self, AcknowledgementBatch, AcknowledgementId, AcknowledgementView, Error, MessageView, Result, Session,
+    WithdrawalView, refine_timestamp_ms,
 };
 
 /// The reactions that acknowledge a message. Every acknowledgement is shown as the first.
@@ -145,8 +145,45 @@ pub fn format_redactions<'a>(session: &'a Session, view: &'a WithdrawalView) -> 
     event_ids.enumerate().map(format_redaction)
 }
 
-fn format_reaction_id(&(carrier, index): &AcknowledgementId) -> String {
-    if index == 0 { format!("${carrier}") } else { format!("${carrier}.{index}") }
+fn format_reaction_id(&AcknowledgementId { carrier, index, restored_by }: &AcknowledgementId) -> String {
+    match restored_by {
+        Some(correction) => format!("${carrier}.{index}.{correction}"),
+        None if index == 0 => format!("${carrier}"),
+        None => format!("${carrier}.{index}"),
+    }
+}
+
+fn format_reaction(
+    room: RoomId,
+    id: &AcknowledgementId,
+    view: &AcknowledgementView,
+    (target, key): (&str, &str),
+    shown_at_ms: u64,
+) -> Event {
+    let relation = json!({"rel_type": "m.annotation", "event_id": format!("${target}"), "key": key});
+    Event {
+        event_type: "m.reaction",
+        event_id: format_reaction_id(id),
+        room_id: format_room_id(room),
+        sender: format_address(&view.address),
+        timestamp_ms: refine_timestamp_ms(view.sent_at_ms, Some(shown_at_ms)),
+        content: Content::Other(json!({"m.relates_to": relation})),
+        redacts: None,
+        state_key: None,
+        unsigned: None,
+    }
+}
+
+/// Returns the reactions that the withdrawn edit had redacted. A held withdrawal leaves them to its second entry.
+pub fn format_restored_reactions(view: &WithdrawalView) -> Vec<Event> {
+    let Some((original, acknowledgements)) = view.restored_acknowledgements.as_ref().filter(|_| !view.is_held) else {
+        return Vec::new();
+    };
+    let relation = (&*original.to_string(), ACKNOWLEDGEMENT_KEYS[0]);
+    acknowledgements
+        .iter()
+        .map(|(id, user)| format_reaction(view.room_id, id, user, relation, view.shown_at_ms))
+        .collect()
 }
 
 /// Returns the redactions of the reactions to the text that `edit` replaces.
@@ -168,19 +205,12 @@ pub fn format_reaction_redactions(edit: &Event, acknowledgements: &[Acknowledgem
 pub fn format_reactions(session: &Session, batch: &AcknowledgementBatch) -> Vec<Event> {
     let target = batch.original_id.map_or_else(|| batch.acknowledges.clone(), |id| id.to_string());
     let key = if batch.is_outdated { OUTDATED_ACKNOWLEDGEMENT_KEY } else { ACKNOWLEDGEMENT_KEYS[0] };
-    let relation = json!({"rel_type": "m.annotation", "event_id": format!("${target}"), "key": key});
-    let format_reaction = |(index, view): (usize, &service::AcknowledgementView)| Event {
-        event_type: "m.reaction",
-        event_id: format_reaction_id(&(batch.carrier, index)),
-        room_id: format_room_id(batch.room_id),
-        sender: format_address(&view.address),
-        timestamp_ms: refine_timestamp_ms(view.sent_at_ms, Some(batch.shown_at_ms)),
-        content: Content::Other(json!({"m.relates_to": relation})),
-        redacts: None,
-        state_key: None,
-        unsigned: format_transaction(session, batch.room_id, batch.sent_message.as_ref()),
+    let format_user = |(index, view)| {
+        let id = AcknowledgementId { carrier: batch.carrier, index, restored_by: None };
+        let unsigned = format_transaction(session, batch.room_id, batch.sent_message.as_ref());
+        Event { unsigned, ..format_reaction(batch.room_id, &id, view, (&target, key), batch.shown_at_ms) }
     };
-    batch.users.iter().enumerate().map(format_reaction).collect()
+    batch.users.iter().enumerate().map(format_user).collect()
 }
 
 #[cfg(test)]

@@ -36,7 +36,7 @@ impl FromStr for StreamCursor {
 
 pub struct EventStream {
     feed: Arc<Feed>,
-    pub session: Session,
+    session: Session,
     position: FeedPosition,
     private_cursor: Option<Cursor>,
 }

@@ -1,6 +1,5 @@
 //! Reads the timeline in order of arrival.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,10 +14,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::view_cache::ViewQuery;
-use super::{
-    AcknowledgementBatch, Coder, Database, Entry, Error, Item, MessageView, Result, Rooms, Session, ViewCache,
-    WithdrawalView,
-};
+use super::{Coder, Database, Entry, Error, Item, MessageView, Result, Rooms, Session, ViewCache};
 use crate::ServerContext;
 
 /// A page ends early once its bodies exceed this size, which bounds a request's memory and decoding time.
@@ -216,10 +212,6 @@ impl History {
         if !self.is_preview_for_user(&message, session) {
             (message.previewed, message.preview_position) = (false, None);
         }
-        if let Some(identifier) = self.rooms.find_substitute_identifier(session, message.room_id) {
-            message.withdrawal.iter_mut().for_each(|withdrawal| withdrawal.room = identifier.clone());
-            message.room = identifier;
-        }
         message
     }
 
@@ -228,27 +220,13 @@ impl History {
         entries.retain(
             |entry| !matches!(&entry.item, Item::Preview(message) if !self.is_preview_for_user(message, session)),
         );
-        let mut identifiers = BTreeMap::new();
         for entry in entries {
-            let Some(room) = entry.item.get_room() else { continue };
-            let identifier =
-                identifiers.entry(room).or_insert_with(|| self.rooms.find_substitute_identifier(session, room));
-            let item = match (&entry.item, identifier.clone()) {
-                (Item::Message(message), room) if message.previewed || room.is_some() => {
-                    Item::Message(self.adapt_message(session, *message.clone()).into())
-                }
-                (Item::Preview(message), Some(_)) => {
-                    Item::Preview(self.adapt_message(session, *message.clone()).into())
-                }
-                (Item::Withdrawal(view), Some(room)) => {
-                    Item::Withdrawal(WithdrawalView { room, ..*view.clone() }.into())
-                }
-                (Item::Acknowledgements(batch), Some(room)) => {
-                    Item::Acknowledgements(AcknowledgementBatch { room, ..*batch.clone() }.into())
-                }
-                _ => continue,
-            };
-            *entry = Arc::new(Entry { item, ..**entry });
+            if let Item::Message(message) = &entry.item
+                && message.previewed
+            {
+                let item = Item::Message(self.adapt_message(session, *message.clone()).into());
+                *entry = Arc::new(Entry { item, ..**entry });
+            }
         }
     }
 

@@ -47,7 +47,8 @@ impl KnownUsers {
 
     /// Fails if `user` is certain not to exist. Asks the user's server unless this one knows the user.
     pub(super) async fn check_user(&self, room: RoomId, user: &UserId) -> Result<()> {
-        if self.is_known(room, user.clone()).await? {
+        let has_service_token = self.context.config.client.service_token_file.is_some();
+        if self.is_known(room, user.clone()).await? || user.server == self.context.server_id && has_service_token {
             return Ok(());
         }
         if user.server != self.context.server_id {
@@ -64,8 +65,9 @@ impl KnownUsers {
 
     /// Sets [`MemberView::unverified`].
     pub async fn mark_unverified(&self, room: &RoomView, members: &mut [MemberView]) -> Result<()> {
-        let is_checked =
-            |member: &&mut MemberView| room.access == Access::Open && member.membership == Membership::Removed;
+        let is_checked = |member: &&mut MemberView| {
+            room.access == Access::Open && (member.membership == Membership::Removed || member.poster)
+        };
         for member in members.iter_mut().filter(is_checked) {
             if let Ok(user) = self.rooms.resolve_user(&member.address.user, &member.address.server) {
                 member.unverified = !self.is_known(room.id, user).await?;

@@ -84,7 +84,7 @@ impl RoomChanges {
             Change::Join | Change::Leave => self.rooms.describe_room(session, room)?,
             _ => self.rooms.describe_joined_room(session, room)?,
         };
-        if let Change::Remove(user) | Change::SetRole { user, is_granted: true, .. } = &change
+        if let Change::Remove(user) = &change
             && view.access == Access::Open
             && view.administrator
             && !session.table.get_room(room).is_some_and(|room| room.is_administrator(user))

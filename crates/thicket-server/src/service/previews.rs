@@ -116,6 +116,6 @@ impl Previews {
                 views.sort_by_key(|view| view.priority != Priority::Urgent);
                 Ok(views)
             });
-        Ok(views.await?.into_iter().map(|view| self.history.adapt_message(session, view)).collect())
+        views.await
     }
 }

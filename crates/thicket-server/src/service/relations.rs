@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use thicket_core::{Acknowledgement, Message, MessageId, MessageKind, Order, Relation, RoomId};
+use thicket_core::{Acknowledgement, Message, MessageId, MessageKind, Order, Relation, RoomId, StoredAcknowledgement};
 use thicket_store::client::messages;
 use thicket_store::relations::{
     find_target, list_acknowledgements, list_carried_acknowledgements, list_relations, summarize_acknowledgements,
@@ -81,13 +81,32 @@ fn find_original(connection: &Connection, id: MessageId) -> rusqlite::Result<Opt
     Ok(find_target(connection, id)?.filter(|target| target.log.origin == id.log.origin))
 }
 
-fn list_acknowledgement_ids(connection: &Connection, order: Order) -> rusqlite::Result<Vec<AcknowledgementId>> {
+/// Returns the acknowledgements of `order`, each with the ID of its first showing.
+fn identify_acknowledgements(
+    connection: &Connection,
+    order: Order,
+) -> rusqlite::Result<Vec<(AcknowledgementId, Acknowledgement)>> {
     let mut counts = HashMap::<MessageId, usize>::new();
-    let identify = |stored: thicket_core::StoredAcknowledgement| {
-        let count = counts.entry(stored.carrier).or_default();
-        (stored.carrier, std::mem::replace(count, *count + 1))
+    let identify = |StoredAcknowledgement { carrier, entry, .. }| {
+        let count = counts.entry(carrier).or_default();
+        (AcknowledgementId { carrier, index: std::mem::replace(count, *count + 1), restored_by: None }, entry)
     };
     Ok(list_acknowledgements(connection, order)?.into_iter().map(identify).collect())
+}
+
+/// Returns every showing of the acknowledgements of `order`. The withdrawal of each of `corrections` that follows it may have
+/// shown them again.
+fn list_acknowledgement_ids(
+    connection: &Connection,
+    order: Order,
+    corrections: &[Correction],
+) -> rusqlite::Result<Vec<AcknowledgementId>> {
+    let later_ids = corrections.iter().rev().map(|correction| correction.message.id).take_while(|&id| id != order.id);
+    let restorers = [None].into_iter().chain(later_ids.take(MAX_LISTED_CORRECTIONS).map(Some));
+    let ids = identify_acknowledgements(connection, order)?.into_iter();
+    Ok(ids
+        .flat_map(|(id, _)| restorers.clone().map(move |restored_by| AcknowledgementId { restored_by, ..id }))
+        .collect())
 }
 
 /// Returns the timeline rows of the `relations` that are of `kind` and in `room`, in the order of the room's history.
@@ -139,8 +158,8 @@ impl History {
             view.edit_time_ms = rest.first().map(|correction| correction.edit_time_ms);
             view.lacks_original = find_row(connection, room, original)?.is_none();
             let replaced = Order { id: find_current_text(original, earlier), room };
-            if !view.withdrawn {
-                view.outdated_acknowledgements = list_acknowledgement_ids(connection, replaced)?;
+            if revisions.withdrawal.is_none() {
+                view.outdated_acknowledgements = list_acknowledgement_ids(connection, replaced, earlier)?;
             }
             later_corrections = rest.get(1..).unwrap_or_default();
         }
@@ -209,10 +228,25 @@ impl History {
             };
             previewed_ids.extend(may_have_preview.then(|| id.to_string()));
         }
-        let outdated_acknowledgements = match find_original(connection, target)? {
-            Some(_) => list_acknowledgement_ids(connection, Order { id: target, room: message.room })?,
-            None => Vec::new(),
-        };
+        let (room, mut outdated_acknowledgements, mut restored_acknowledgements) = (message.room, Vec::new(), None);
+        if let Some(original) = find_original(connection, target)? {
+            let revisions = cache.relations.load_revisions(connection, Order { id: original, room })?;
+            let corrections = &revisions.corrections[..];
+            outdated_acknowledgements = list_acknowledgement_ids(connection, Order { id: target, room }, corrections)?;
+            let mut last_withdrawn =
+                corrections.iter().rev().take_while(|correction| !correction.message.kind.has_text());
+            if revisions.withdrawal.is_none() && last_withdrawn.any(|correction| correction.message.id == target) {
+                let current = Order { id: find_current_text(original, corrections), room };
+                let restore = |(id, entry)| {
+                    Ok((
+                        AcknowledgementId { restored_by: Some(target), ..id },
+                        self.build_acknowledgement_view(connection, &entry)?,
+                    ))
+                };
+                let views = identify_acknowledgements(connection, current)?.into_iter().map(restore);
+                restored_acknowledgements = Some((original, views.collect::<rusqlite::Result<_>>()?));
+            }
+        }
         let view = WithdrawalView {
             message_id: message.id.to_string(),
             room: self.rooms.format_room(message.room),
@@ -224,6 +258,7 @@ impl History {
             shown_at_ms,
             previewed_ids: previewed_ids.into(),
             outdated_acknowledgements,
+            restored_acknowledgements,
             is_held: false,
             room_id: message.room,
             sent_message: self.find_sent_message(connection, message.id)?,

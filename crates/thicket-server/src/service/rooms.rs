@@ -47,16 +47,6 @@ impl Rooms {
         room_names::format_room(&self.context.node.get_roster(), room)
     }
 
-    /// Returns the identifier of `room` for `session`. It differs from [`Self::format_room`] for a seeded room whose name is
-    /// ambiguous to that user.
-    pub fn identify_room(&self, session: &Session, room: RoomId) -> String {
-        self.find_substitute_identifier(session, room).unwrap_or_else(|| self.format_room(room))
-    }
-
-    pub(super) fn find_substitute_identifier(&self, session: &Session, room: RoomId) -> Option<String> {
-        self.call_with_viewer(session, |viewer| viewer.find_substitute_identifier(room))
-    }
-
     fn call_with_viewer<T>(&self, session: &Session, operation: impl FnOnce(Viewer) -> T) -> T {
         operation(Viewer {
             table: &session.table,
@@ -75,6 +65,20 @@ impl Rooms {
             LookupError::Unknown(_) => Error::NotFound(error.to_string()),
             LookupError::Ambiguous(..) => Error::Conflict(error.to_string()),
         })
+    }
+
+    /// Like [`Self::resolve_room`], but a seeded room's name selects it unless the user is invited to a room of that name. The
+    /// user cannot mean to join one that they are in or have left.
+    pub fn resolve_room_to_join(&self, session: &Session, text: &str) -> Result<RoomId> {
+        let is_invited = |room: &&Arc<Room>| session.get_membership(room) == Membership::Invited;
+        match self.context.node.get_roster().find_room(text).and_then(|room| session.table.get_room(room)) {
+            Some(room)
+                if is_visible(session, room) && !session.table.list_rooms_by_name(text).iter().any(is_invited) =>
+            {
+                Ok(room.get_id())
+            }
+            _ => self.resolve_room(session, text),
+        }
     }
 
     /// Returns whether `text` identifies or names `room`, even if `session` cannot see it any more.
@@ -153,7 +157,8 @@ impl Rooms {
             (self.context.node.get_roster(), room.get_description()?, session.get_user_id());
         let peer = room.find_peer(session.server, session.user.as_deref());
         Some(RoomView {
-            room: self.identify_room(session, id),
+            room: room_names::format_room(&roster, id),
+            path_id: room_names::format_path_id(&roster, id),
             name: room_names::get_room_name(&roster, room, session.server, session.user.as_deref())?,
             access: description.access,
             urgent: description.is_urgent,

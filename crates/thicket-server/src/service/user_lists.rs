@@ -240,8 +240,18 @@ impl UserLists {
         let Ok(search) = normalize_search(&String::from_utf8_lossy(&request.payload.bytes)) else { return Ok(()) };
         let (requester, own_server, codec) =
             (request.id.log.origin, self.context.server_id, self.context.codec.clone());
-        let users = self.database.read(move |connection| list_local_users(connection, own_server)).await?;
-        let encode_list = move || codec.encode_text(&UserList::from_search(&users, &search).format_text());
+        let build_list = self.database.read(move |connection| {
+            let mut list = UserList::from_search(&list_local_users(connection, own_server)?, &search);
+            // The requester must not conclude that no such user exists, since it would refuse to remove that user.
+            if accounts::list_users(connection)?.iter().any(|user| user.is_disabled && fold_text(&user.name) == search)
+            {
+                list.users.retain(|user| matches_search(user, &search));
+                (list.search, list.is_complete) = (search, false);
+            }
+            Ok(list)
+        });
+        let list = build_list.await?;
+        let encode_list = move || codec.encode_text(&list.format_text());
         let payload = tokio::task::spawn_blocking(encode_list).await?.expect("a list is below the limit of a text");
         let result = self
             .context

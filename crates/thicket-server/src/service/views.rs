@@ -144,8 +144,15 @@ pub struct CorrectionView {
     pub position: Option<u64>,
 }
 
-/// The message in which an acknowledgement arrived, and its index in [`AcknowledgementBatch::users`].
-pub type AcknowledgementId = (MessageId, usize);
+/// Identifies one showing of an acknowledgement.
+#[derive(Clone, Copy, Debug)]
+pub struct AcknowledgementId {
+    /// The message in which it arrived, and its index in [`AcknowledgementBatch::users`].
+    pub carrier: MessageId,
+    pub index: usize,
+    /// The correction whose withdrawal has made its text current again.
+    pub restored_by: Option<MessageId>,
+}
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
 #[schema(as = Withdrawal)]
@@ -169,6 +176,9 @@ pub struct WithdrawalView {
     /// If the target is a correction, its acknowledgements.
     #[serde(skip)]
     pub outdated_acknowledgements: Vec<AcknowledgementId>,
+    /// If the target is a correction, its original and the acknowledgements of the text that is current again.
+    #[serde(skip)]
+    pub restored_acknowledgements: Option<(MessageId, Vec<(AcknowledgementId, AcknowledgementView)>)>,
     /// Whether this is the earlier of the two entries of a held withdrawal.
     #[serde(skip)]
     pub is_held: bool,
@@ -277,7 +287,7 @@ pub struct MemberView {
     pub poster: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub inviter: Option<UserAddress>,
-    /// For a user who is removed from an open room: this server knows of no such user, so the name may be misspelt.
+    /// For a removed user or a poster of an open room: this server knows of no such user, so the name may be misspelt.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub unverified: bool,
     /// Differs after each change to the other fields.
@@ -303,8 +313,10 @@ impl MemberView {
 #[derive(Clone, Debug, Serialize, ToSchema)]
 #[schema(as = Room)]
 pub struct RoomView {
-    /// The identifier to use in paths.
+    /// The identifier that messages and events have. For a seeded room it is the name, which in a path may be ambiguous.
     pub room: String,
+    /// The identifier to use in paths.
+    pub path_id: String,
     /// For a direct room, the other user as `USER@SERVER`.
     pub name: String,
     #[schema(value_type = String, pattern = "^(open|invite_only|direct)$")]

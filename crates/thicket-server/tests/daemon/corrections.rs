@@ -95,3 +95,26 @@ async fn acknowledgement_belongs_to_the_text_that_its_user_had() {
     assert_eq!(keys, ["✅ before the correction", "✅", "✅ before the correction"]);
     assert_eq!(list_reactions(sync.pointer(&events_pointer).unwrap()), json!([[event_id, "✅"]]));
 }
+
+#[tokio::test]
+async fn withdrawal_of_a_correction_restores_the_reactions_until_the_next_correction() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let (amina, jean) = (Client::add_user(&server, "amina"), add_matrix_user(&server, "jean"));
+    let order = amina.send_urgent_text("evacuate north").await;
+    let (mut response, mut events) = (jean.fetch_json("/sync").await, Vec::new());
+    let mut sync_reactions = async || {
+        let pointer = format!("/rooms/join/{OPERATIONS}/timeline/events");
+        events.extend(sync_until(&jean, &mut response, &pointer).await.as_array().unwrap().clone());
+        list_reactions(&json!(events))
+    };
+    let acknowledged = json!([[format!("${order}"), "✅"]]);
+    amina.call_api(&format!("POST {MESSAGES_PATH}/{order}/acknowledgements"), json!({})).await;
+    assert_eq!(sync_reactions().await, acknowledged);
+    for _ in 0..2 {
+        let correction = correct_message(&amina, &order, "evacuate south").await;
+        assert_eq!(sync_reactions().await, json!([]));
+        amina.call_api(&format!("POST {MESSAGES_PATH}/{correction}/withdrawal"), json!({})).await;
+        assert_eq!(sync_reactions().await, acknowledged);
+    }
+}

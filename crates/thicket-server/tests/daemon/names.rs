@@ -21,23 +21,20 @@ async fn seeded_room_does_not_capture_the_name_of_a_private_room() {
     deployment.provision_text(&SINGLE_CAMP.replace("'operations' }", "'operations' }, { name = 'medical' }")).unwrap();
     apply_updates(&deployment, &server).await;
     let join_seeded_room = async |client: &Client| {
-        let is_seeded = |room: &&Value| room["name"] == "medical" && room["seeded"] == true;
-        let find_room = |list: &Value| list["rooms"].as_array()?.iter().find(is_seeded).cloned();
-        let room = get_string(
-            &find_room(&client.wait_for_reply("/v1/rooms", |list| find_room(list).is_some()).await).unwrap(),
-            "room",
-        );
-        client.call_api(&format!("POST /v1/rooms/{room}/join"), json!({})).await;
-        room
+        let find_room = |list: &Value| list["rooms"].as_array()?.iter().find(|room| room["room"] == "medical").cloned();
+        let list = client.wait_for_reply("/v1/rooms", |list| find_room(list).is_some()).await;
+        client.call_api("POST /v1/rooms/medical/join", json!({})).await;
+        get_string(&find_room(&list).unwrap(), "path_id")
     };
     let seeded_room = join_seeded_room(&amina).await;
-    assert_eq!(join_seeded_room(&jean).await, "medical");
+    join_seeded_room(&jean).await;
     assert_eq!(post_text(&amina, "medical").await, 409);
 
+    // A program that selects events by the room's name must keep getting them.
     let mut streams = [amina.open_stream("", "").await, jean.open_stream("", "").await];
     amina.send_text(&seeded_room, "public").await;
-    for (stream, expected) in streams.iter_mut().zip([&seeded_room, "medical"]) {
-        assert_eq!(stream.read_event("message").await.unwrap().1["room"], expected);
+    for stream in &mut streams {
+        assert_eq!(stream.read_event("message").await.unwrap().1["room"], "medical");
     }
     amina.call_api(&format!("POST /v1/rooms/{private_room}/leave"), json!({})).await;
     assert_eq!((post_text(&amina, "medical").await, post_text(&jean, "medical").await), (409, 201));
@@ -74,7 +71,7 @@ async fn alias_keeps_the_colons_of_a_name_and_a_name_cannot_be_an_identifier() {
 }
 
 #[tokio::test]
-async fn removal_and_role_need_an_existing_user_of_an_open_room() {
+async fn removal_from_an_open_room_needs_an_existing_user() {
     let deployment = Deployment::new(&build_chain(""));
     let ([hq, relay, field], [amina, _, jean]) = start_camps(&deployment).await;
     let room = create_room(&amina, json!({"name": "water", "access": "open"})).await;
@@ -85,9 +82,7 @@ async fn removal_and_role_need_an_existing_user_of_an_open_room() {
         json!([status, reply["reason"]])
     };
     let refusal = json!([404, "unknown_user"]);
-    for action in ["remove", "roles"] {
-        assert_eq!(change_user(action, "nosuch").await, refusal);
-    }
+    assert_eq!(change_user("remove", "nosuch").await, refusal);
     // A slow answer leaves a removal in place, which the list of members then reports as unverified.
     let is_unverified = async |user: &str| {
         let details = amina.fetch_json("/v1/rooms/water").await;
@@ -100,8 +95,14 @@ async fn removal_and_role_need_an_existing_user_of_an_open_room() {
     assert!(change_user("remove", "jea@field").await == refusal || is_unverified("jea").await);
 
     Client::add_user(&hq, "omar");
-    Client::add_user(&field, "lucia");
-    for user in ["omar", "jean@field", "lucia@field"] {
+    // The user of a service token has no account, and in a restricted room needs the role before the first message.
+    assert_eq!(change_user("roles", "weather@field").await, json!([204, null]));
+    assert!(is_unverified("weather").await);
+    for name in ["lucia", "yusuf"] {
+        Client::add_user(&field, name);
+    }
+    open_accounts(&field).set_disabled("yusuf", true).unwrap();
+    for user in ["omar", "jean@field", "lucia@field", "yusuf@field"] {
         assert_eq!(change_user("remove", user).await, json!([204, null]), "{user}");
     }
     relay.stop().await.unwrap();

@@ -1,6 +1,7 @@
 // The client of the HTTP API.
 
 import { createParser } from "./libraries.js";
+import { store } from "./model/store.js";
 import { checkSession, endSession, isSessionCurrent, token } from "./session.js";
 import { getText, hasString } from "./strings.js";
 
@@ -88,9 +89,14 @@ export async function downloadFile(path, fileName) {
   setTimeout(() => URL.revokeObjectURL(link.href), TIMEOUT_MS);
 }
 
+/** @param {string} roomId That of a seeded room is its name, which the server refuses if the user has another such room. */
+export function getPathId(roomId) {
+  return store.rooms.get(roomId)?.path_id ?? roomId;
+}
+
 /** @param {string} roomId */
 export function getRoomPath(roomId) {
-  return `rooms/${encodeURIComponent(roomId)}`;
+  return `rooms/${encodeURIComponent(getPathId(roomId))}`;
 }
 
 /** @param {Pick<Message, "room" | "message_id">} message */

@@ -34,6 +34,7 @@ interface UserList {
 
 interface Room {
   room: string;
+  path_id: string;
   name: string;
   access: "open" | "invite_only" | "direct";
   urgent: boolean;

@@ -4,11 +4,11 @@ import { ApiError, callApi, getRoomPath } from "../api.js";
 import { DRAFT_KEY_PREFIX, isSessionCurrent } from "../session.js";
 import { getText } from "../strings.js";
 import { createIdempotencyKey } from "./relations.js";
-import { formatAddress, getStableRoomId, store } from "./store.js";
+import { formatAddress, store } from "./store.js";
 
 /** @param {Room} room */
 function getDraftKey(room) {
-  return `${DRAFT_KEY_PREFIX}${formatAddress(store.identity)}.${getStableRoomId(room)}`;
+  return `${DRAFT_KEY_PREFIX}${formatAddress(store.identity)}.${room.room}`;
 }
 
 /**

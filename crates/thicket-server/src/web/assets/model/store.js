@@ -65,22 +65,13 @@ export function isActionRunning(name) {
   return store.actions.get(name)?.isRunning ?? false;
 }
 
-/**
- * A seeded room's `room` is its name only while the user has no other room of that name.
- * @param {Room} room
- */
-export function getStableRoomId(room) {
-  return room.seeded ? room.name : room.room;
-}
-
 export function getSelectedRoom() {
-  const id = new URLSearchParams(location.hash.slice(1)).get("room") ?? "";
-  return store.rooms.get(id) ?? [...store.rooms.values()].find((room) => getStableRoomId(room) === id);
+  return store.rooms.get(new URLSearchParams(location.hash.slice(1)).get("room") ?? "");
 }
 
 /** @param {Room} room */
 export function getRoomLink(room) {
-  return `#${new URLSearchParams({ room: getStableRoomId(room) })}`;
+  return `#${new URLSearchParams({ room: room.room })}`;
 }
 
 /** @param {UserAddress} address */

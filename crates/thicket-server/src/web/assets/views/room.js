@@ -2,7 +2,7 @@
 
 import { html, nothing } from "../libraries.js";
 import { changeMembership } from "../model/rooms.js";
-import { getStableRoomId, runAction, store } from "../model/store.js";
+import { runAction, store } from "../model/store.js";
 import { getText } from "../strings.js";
 import { renderError } from "./common.js";
 import { renderComposer } from "./composer.js";
@@ -41,7 +41,7 @@ function renderPeerWarning({ peer_membership: membership, name }) {
 /** @param {Room} room */
 function renderUrgentOnlyNotice(room) {
   const { status } = store;
-  if (typeof status !== "object" || !status.urgent_only_rooms.includes(getStableRoomId(room))) return nothing;
+  if (typeof status !== "object" || !status.urgent_only_rooms.includes(room.room)) return nothing;
   return html`<p id="urgent-only" role="status">${getText("room.urgent_only")}</p>`;
 }
 

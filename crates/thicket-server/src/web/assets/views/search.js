@@ -1,6 +1,6 @@
 // Searching and exporting messages.
 
-import { callApi, downloadFile } from "../api.js";
+import { callApi, downloadFile, getPathId } from "../api.js";
 import { html, nothing } from "../libraries.js";
 import { isMessage, MessageCache } from "../model/message_cache.js";
 import { getRoomLink, getSelectedRoom, getSender, isActionRunning, requestRender, store } from "../model/store.js";
@@ -34,7 +34,7 @@ function renderSelectionFields(roomId) {
  * @param {Record<string, string>} fields
  */
 function buildSelection({ room, since, until }) {
-  const parameters = new URLSearchParams(room ? { room } : {});
+  const parameters = new URLSearchParams(room ? { room: getPathId(room) } : {});
   if (since) parameters.set("since_ms", `${Date.parse(`${since}T00:00`)}`);
   if (until) parameters.set("until_ms", `${Date.parse(`${until}T24:00`)}`);
   return parameters;
