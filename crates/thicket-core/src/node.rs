@@ -212,6 +212,12 @@ impl<S: Storage + 'static> Node<S> {
         self.engine.as_ref().is_ok_and(|engine| engine.has_neighbor_reports())
     }
 
+    /// Returns whether each of this server's earlier messages that a neighbour knows of is stored or declared lost. Messages of
+    /// other servers may still be missing.
+    pub fn has_own_messages(&self) -> bool {
+        self.engine.as_ref().is_ok_and(|engine| engine.has_own_messages())
+    }
+
     /// Makes all inputs so far durable. If it fails, none of them has happened.
     pub fn commit(&mut self, now: Instant) -> Result<(), StorageError> {
         (self.committed_at, self.has_uncommitted_input) = (now, false);

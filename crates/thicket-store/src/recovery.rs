@@ -155,7 +155,17 @@ pub(crate) fn secure_repaired_database(connection: &Connection, report: &RepairR
     let is_incomplete = |table| report.incomplete_tables.contains(table);
     if is_incomplete("users") {
         // A new account must not inherit from a lost one with its name.
-        for table in ["tokens", "room_members", "account_data", "read_ranges"] {
+        // Its memberships have not ended, so a restore returns them.
+        let memberships: Vec<(String, i64, i64)> = connection
+            .prepare(
+                "DELETE FROM room_members WHERE user NOT IN (SELECT name FROM users) RETURNING user, room, revision",
+            )?
+            .query_map([], |row| row.try_into())?
+            .collect::<Result<_>>()?;
+        for membership in memberships {
+            connection.execute("DELETE FROM ended_memberships WHERE (user, room, revision) = (?, ?, ?)", membership)?;
+        }
+        for table in ["tokens", "account_data", "read_ranges"] {
             connection.execute(&format!("DELETE FROM {table} WHERE user NOT IN (SELECT name FROM users)"), [])?;
         }
         restart_access_history(connection)?;

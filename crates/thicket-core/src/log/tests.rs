@@ -536,3 +536,21 @@ fn logs_age_with_running_time_across_starts() {
         assert_eq!(reader.logs[reader.find_origin_log(1)].aged_end, expected_end);
     }
 }
+
+#[test]
+fn logs_of_first_release_keep_its_text_model() {
+    // That release gave its model the code of the present one, which these records therefore have.
+    let succession = crate::wire::lineage::Succession { incarnation: 3, end: 2, is_final: true };
+    let payload = succession.build_header(2, LogDescriptor::default());
+    let header = &Message { payload, ..Message::clone(&run_starts(3).1[4]) };
+    for (header_model, named_model, expected) in [(0, 1, 0), (7, 0, 0), (1, 1, 1)] {
+        let mut reader = Run::start_reader();
+        reader.receive_messages(&[Arc::new(Message { text_model: header_model, ..header.clone() })]);
+        let (id, descriptor) = (
+            LogId { incarnation: 2, ..header.id.log },
+            LogDescriptor { text_model: named_model, ..Default::default() },
+        );
+        let index = reader.logs.find_or_add_log(&mut reader.store, id, descriptor);
+        assert_eq!(reader.logs[index].state.text_model, expected, "header_model={header_model}");
+    }
+}

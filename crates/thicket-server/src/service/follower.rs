@@ -132,7 +132,9 @@ impl Follower {
     async fn run_tick(&mut self) -> Result<()> {
         self.service.hints.expire_hints();
         let is_catching_up = self.service.status.fetch_status().await?.catching_up;
-        if self.service.feed.is_catching_up() && !is_catching_up && self.service.database.read(is_recovering).await? {
+        if self.service.database.read(is_recovering).await?
+            && self.service.context.node.inspect(|node, _| node.has_own_messages()).await?
+        {
             self.service.database.write(finish_recovery).await?;
             // A restore keeps the flags of messages that have only now returned from a neighbour.
             self.scan_start = Some(MessageId::MIN);

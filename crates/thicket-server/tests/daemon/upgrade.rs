@@ -1,6 +1,7 @@
-//! Two camps continue from the files that release 0.1.0 left: `tests/fixtures/release-0.1.0`, whose keys are for this test alone.
+//! Two camps continue from the files that each release left in `tests/fixtures`, whose keys are for this test alone.
 //!
-//! `hq` had four starts, and sent its last three messages while `east` was down. Its last log has no header.
+//! `hq` had several starts, and sent its last three messages while `east` was down. Its last log has no header. The camps of
+//! schema version 3 were killed, so their write-ahead logs have commits.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -14,24 +15,35 @@ use thicket_store::DATABASE_FILE_NAME;
 use crate::client::Client;
 use crate::support::*;
 
-const PRIVATE_ROOM: &str = "0-e49aab96";
+/// The name of each fixture, and the ID of its private room.
+const RELEASES: [(&str, &str); 2] = [("release-0.1.0", "0-e49aab96"), ("release-schema-3", "direct-4001977651938800")];
 const OPEN_TEXTS: [&str; 5] = ["first start", "reply from east", "third start", "unsent", "unsent, without a header"];
 const PRIVATE_TEXTS: [&str; 3] = ["private, delivered", "private reply", "private, unsent"];
 
 async fn start_upgraded_server(
     deployment: &Deployment,
-    camp: &str,
+    (release, camp, is_restored): (&str, &str, bool),
     [bind, remote]: [SocketAddr; 2],
 ) -> (Server, Client) {
-    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/release-0.1.0").join(camp);
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(release).join(camp);
     let target = deployment.get_path(&format!("camps/{camp}"));
     fs::create_dir_all(target.join("data")).unwrap();
     for name in ["thicket.toml", "roster.toml", "server.key"] {
         fs::copy(source.join(name), target.join(name)).unwrap();
     }
     fs::set_permissions(target.join("server.key"), fs::Permissions::from_mode(0o600)).unwrap();
-    fs::copy(source.join(DATABASE_FILE_NAME), target.join("data").join(DATABASE_FILE_NAME)).unwrap();
+    for name in [DATABASE_FILE_NAME, "thicket.db-log"].into_iter().filter(|name| source.join(name).exists()) {
+        fs::copy(source.join(name), target.join("data").join(name)).unwrap();
+    }
     let mut config = deployment.load_config(camp);
+    if is_restored {
+        // A backup of the first release is a copy of its stopped server's database.
+        let backup =
+            ["backup.db", DATABASE_FILE_NAME].map(|name| source.join(name)).into_iter().find(|path| path.exists());
+        fs::copy(backup.unwrap(), target.join("backup.db")).unwrap();
+        let (identity, policy) = (deployment.load_identity(camp), thicket_store::UnsentPolicy::Protect);
+        thicket_store::restore_backup(&target.join("backup.db"), &config.data_directory, &identity, policy).unwrap();
+    }
     config.links[0].udp = Some(UdpConfig::new(bind, remote));
     let server = Server::start(config).await.unwrap();
     let client = Client::new(&server, &fs::read_to_string(source.join("token")).unwrap());
@@ -39,15 +51,26 @@ async fn start_upgraded_server(
 }
 
 #[tokio::test]
-async fn unsent_messages_and_private_rooms_of_first_release_survive_upgrade() {
+async fn unsent_messages_and_private_rooms_of_each_release_survive_upgrade_and_restore() {
+    for (release, private_room) in RELEASES {
+        for is_restored in [false, true] {
+            assert_upgrade_keeps_messages(release, private_room, is_restored).await;
+        }
+    }
+}
+
+async fn assert_upgrade_keeps_messages(release: &str, private_room: &str, is_restored: bool) {
     let (deployment, [hq_address, east_address]) = (Deployment::new_empty(), [(); 2].map(|()| allocate_udp_address()));
-    let (hq, lena) = start_upgraded_server(&deployment, "hq", [hq_address, east_address]).await;
+    let (hq, lena) = start_upgraded_server(&deployment, (release, "hq", is_restored), [hq_address, east_address]).await;
     lena.wait_for_bodies("ops", &OPEN_TEXTS).await;
-    lena.wait_for_bodies(PRIVATE_ROOM, &PRIVATE_TEXTS).await;
+    // A restore over a database that this release has never run closes the private rooms until a neighbour answers.
+    if !is_restored {
+        lena.wait_for_bodies(private_room, &PRIVATE_TEXTS).await;
+    }
     assert_eq!(get_report(&hq).await.node.unsent_count.map(|count| count >= 3), Some(true));
 
-    let (_east, omar) = start_upgraded_server(&deployment, "east", [east_address, hq_address]).await;
-    for (room, old_texts) in [("ops", &OPEN_TEXTS[..]), (PRIVATE_ROOM, &PRIVATE_TEXTS)] {
+    let (_east, omar) = start_upgraded_server(&deployment, (release, "east", false), [east_address, hq_address]).await;
+    for (room, old_texts) in [("ops", &OPEN_TEXTS[..]), (private_room, &PRIVATE_TEXTS)] {
         omar.wait_for_bodies(room, old_texts).await;
         omar.send_text(room, "new from east").await;
         lena.wait_for_bodies(room, &[old_texts, &["new from east"]].concat()).await;

@@ -183,7 +183,7 @@ impl Network {
             node.send_message(now, build_draft(RoomId::FEDERATION, MessageKind::DISK_LOSS, "")).unwrap();
             node.get_storage_mut().write(mark_loss_notice_sent).unwrap();
         }
-        if !node.is_catching_up() && node.get_storage_mut().read(is_recovering).unwrap() {
+        if node.has_own_messages() && node.get_storage_mut().read(is_recovering).unwrap() {
             node.get_storage_mut().write(finish_recovery).unwrap();
         }
         node.commit(now).unwrap();

@@ -250,6 +250,11 @@ unsafe extern "C" fn read_file(file: *mut sqlite3_file, buffer: *mut c_void, len
         // The default VFS gives `EIO` a code that SQLite turns into `SQLITE_CORRUPT`, although the next read may succeed.
         if matches!(code, ffi::SQLITE_IOERR_CORRUPTFS | ffi::SQLITE_IOERR_READ) {
             READ_ERROR_COUNT.fetch_add(1, Ordering::Relaxed);
+            // Opening reads the header only to guess the page size. The error returns with the read of the whole page.
+            if get_kind(file) == FileKind::Database && (offset, length) == (0, DATABASE_HEADER_BYTES as c_int) {
+                buffer.cast::<u8>().write_bytes(0, DATABASE_HEADER_BYTES);
+                return ffi::SQLITE_IOERR_SHORT_READ;
+            }
             return ffi::SQLITE_IOERR_READ;
         }
         let length = length as usize;

@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -115,6 +117,61 @@ fn flipped_bit_before_last_transaction_is_reported() {
         let error = SqliteStorage::open(copy_with_log(&directory, &log).path()).err();
         assert!(matches!(error, Some(OpenError::Damaged { .. })), "offset {offset}: {error:?}");
     }
+}
+
+#[test]
+fn log_that_has_lost_its_end_is_reported() {
+    let damages: [fn(&Path, usize); 3] = [
+        |path, _| fs::remove_file(path).unwrap(),
+        |path, length| fs::File::options().write(true).open(path).unwrap().set_len(length as u64 / 2).unwrap(),
+        |path, length| {
+            let mut log = fs::read(path).unwrap();
+            log[length - 1] ^= 1;
+            fs::write(path, log).unwrap()
+        },
+    ];
+    for (index, damage_log) in damages.into_iter().enumerate() {
+        let (directory, mut storage) = create_compact_storage();
+        (0..10).for_each(|sequence| commit_messages(&mut storage, sequence..sequence + 1));
+        damage_log(&directory.path().join(LOG_FILE_NAME), measure_log(&directory));
+        let result = thicket_store::create_backup(directory.path(), &directory.path().join("backup.db"));
+        assert!(matches!(result, Err(OpenError::Damaged { .. })), "damage {index}: {result:?}");
+    }
+}
+
+#[test]
+fn leftover_compact_log_does_not_hide_standard_log() {
+    let (source, mut storage) = create_storage();
+    commit_messages(&mut storage, 0..10);
+    let directory = copy_with_log(&source, &[]);
+    fs::copy(source.path().join("thicket.db-wal"), directory.path().join("thicket.db-wal")).unwrap();
+    assert!(set_log_format(directory.path(), LogFormat::Compact).unwrap());
+    assert_eq!(count_verified_messages(&directory).unwrap(), 10);
+}
+
+#[test]
+fn overlapping_readers_do_not_postpone_truncation_for_ever() {
+    let (directory, mut storage) = create_compact_storage();
+    commit_messages(&mut storage, 0..1);
+    let (readers, is_done) = (storage.get_reader_pool(), AtomicBool::new(false));
+    let read_slowly =
+        |connection: &Connection| list_users(connection).map(|_| std::thread::sleep(Duration::from_millis(30)));
+    std::thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| {
+                std::iter::repeat_with(|| readers.read(read_slowly)).find(|_| is_done.load(Ordering::Relaxed))
+            });
+            std::thread::sleep(Duration::from_millis(7));
+        }
+        storage.request_log_truncation();
+        let is_truncated = (1..3000).any(|sequence| {
+            std::thread::sleep(Duration::from_millis(20));
+            commit_messages(&mut storage, sequence..sequence + 1);
+            measure_log(&directory) == 0
+        });
+        is_done.store(true, Ordering::Relaxed);
+        assert!(is_truncated);
+    });
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod conformance;
 mod failures;
 mod identity;
 mod integrity;
+mod reconciliation;
 mod recovery;
 mod repair;
 mod search;

@@ -9,6 +9,7 @@ use thicket_store::client::rooms::{list_user_rooms, set_member};
 use thicket_store::recovery::finish_recovery;
 use thicket_store::{DATABASE_FILE_NAME, RestoreSummary, create_backup, list_roster_payloads, restore_backup};
 
+use super::reconciliation::{damage_leaves, repair_database};
 use super::*;
 
 struct Fixture {
@@ -145,4 +146,44 @@ fn start_completes_restore_that_was_interrupted_between_its_renames() {
         let [installed, kept] = [&fixture.data_directory, &archive_directory].map(|path| open_writer(path));
         assert!(has_token(&installed, "amina") && !has_token(&installed, "lena") && has_token(&kept, "lena"));
     }
+}
+
+#[test]
+fn later_backup_after_earlier_one_has_its_own_accounts_and_the_restrictions_of_both() {
+    let fixture = Fixture::new();
+    let later_path = fixture.directory.path().join("later.db");
+    accounts::set_disabled(&open_writer(&fixture.data_directory), "omar", true).unwrap();
+    create_backup(&fixture.data_directory, &later_path).unwrap();
+    fs::remove_dir_all(&fixture.data_directory).unwrap();
+    set_member(&fixture.restore(&fixture.backup_path).1, "amina", RoomId(1), false).unwrap();
+    let (summary, connection) = fixture.restore(&later_path);
+    assert!(!summary.has_current_accounts && find_user(&connection, "omar").unwrap().unwrap().is_disabled);
+    assert_eq!(list_user_rooms(&connection, "amina").unwrap(), []);
+}
+
+#[test]
+fn restore_keeps_accounts_beside_damaged_table() {
+    for table in ["state", "sent_messages", "log_ends", "directory"] {
+        let fixture = Fixture::new();
+        add_user(&open_writer(&fixture.data_directory), "lena");
+        damage_leaves(&fixture.data_directory, &[(table, 0)]);
+        assert!(has_token(&fixture.restore(&fixture.backup_path).1, "lena"), "table {table}");
+    }
+}
+
+#[test]
+fn restore_returns_memberships_of_accounts_that_repair_has_lost() {
+    let fixture = Fixture::new();
+    damage_leaves(&fixture.data_directory, &[("users", 0)]);
+    repair_database(&fixture.data_directory);
+    assert_eq!(list_user_rooms(&fixture.restore(&fixture.backup_path).1, "amina").unwrap(), [RoomId(1)]);
+}
+
+#[test]
+fn unproven_rollback_leaves_passwords_usable() {
+    let fixture = Fixture::new();
+    let connection = open_writer(&fixture.data_directory);
+    accounts::set_password_hash(&connection, "amina", "hash").unwrap();
+    fixture.reveal_rollback();
+    assert_eq!(find_user(&connection, "amina").unwrap().unwrap().password_hash.unwrap(), "hash");
 }

@@ -124,3 +124,26 @@ fn history_keeps_send_order_across_disk_losses_in_every_order_of_arrival() {
         storage.roll_back();
     }
 }
+
+/// Shows messages as history, each with its incarnation, sequence number and clock. Returns their keys in history order.
+fn sort_history(messages: &[(u32, u32, u32)]) -> Vec<OrderKey> {
+    let (_directory, mut storage) = create_storage();
+    for &(incarnation, sequence, room_clock) in messages {
+        let id = MessageId { log: LogId { incarnation, ..LOG }, sequence };
+        let message = Arc::new(Message { id, room_clock, ..Message::clone(&create_message(2)) });
+        show_in_send_order(&mut storage, &message, Delivery::History);
+    }
+    page_history(&mut storage, create_message(2).room, u64::MAX)
+}
+
+#[test]
+fn history_of_first_release_is_in_send_order() {
+    let keys = sort_history(&[(2, 1, 0), (0, 1, 0), (1, 1, 0), (0, 2, 0)]);
+    assert_eq!(Vec::from_iter(keys.iter().map(|key| key.position)), [2, 4, 3, 1]);
+}
+
+#[test]
+fn rank_above_that_of_long_log_keeps_its_origin() {
+    let keys = sort_history(&[(1, 1, 1), (0, 1 << 20, 5), (0, (1 << 20) + 1, 9)]);
+    assert_eq!(Vec::from_iter(keys.iter().map(|key| key.position)), [2, 3, 1]);
+}

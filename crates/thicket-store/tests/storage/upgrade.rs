@@ -81,3 +81,38 @@ fn command_does_not_upgrade_database_of_running_server() {
     open_shared_connection(directory.path(), &read_identity()).unwrap();
     assert_upgraded(directory.path());
 }
+
+/// Returns whether the file has the text of a message after all have expired.
+fn has_expired_text(data_directory: &Path) -> bool {
+    let mut storage = SqliteStorage::open(data_directory).unwrap();
+    storage.delete_text(LOG, u32::MAX).and_then(|()| storage.commit()).unwrap();
+    storage.close().unwrap();
+    String::from_utf8_lossy(&fs::read(data_directory.join(DATABASE_FILE_NAME)).unwrap()).contains("payload 1")
+}
+
+#[test]
+fn deleted_text_leaves_file_after_upgrade_and_after_restore() {
+    let (directory, target) = (create_version_2_directory(), tempfile::tempdir().unwrap());
+    let mut storage = SqliteStorage::open(directory.path()).unwrap();
+    // The first release wrote without this.
+    storage.read(|connection| connection.pragma_update(None, "secure_delete", false)).unwrap();
+    commit_messages(&mut storage, 0..2000);
+    storage.close().unwrap();
+    let backup_path = target.path().join("backup.db");
+    create_backup(directory.path(), &backup_path).unwrap();
+    restore_backup(&backup_path, target.path(), &read_identity(), UnsentPolicy::Protect).unwrap();
+    thicket_store::rewrite_upgraded_database(directory.path()).unwrap();
+    assert_eq!([directory.path(), target.path()].map(has_expired_text), [false, false]);
+}
+
+#[test]
+fn database_of_first_release_from_after_lost_disk_is_no_later_state_of_its_backup() {
+    let (source, target) = (create_version_2_directory(), create_version_2_directory());
+    let backup_path = source.path().join("backup.db");
+    create_backup(source.path(), &backup_path).unwrap();
+    let connection = open_shared_connection(target.path(), &read_identity()).unwrap();
+    connection.execute_batch("UPDATE timeline_epochs SET tag = random()").unwrap();
+    drop(connection);
+    let summary = restore_backup(&backup_path, target.path(), &read_identity(), UnsentPolicy::Protect).unwrap();
+    assert!(!summary.has_current_accounts);
+}

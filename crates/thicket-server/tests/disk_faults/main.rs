@@ -1,0 +1,99 @@
+//! A disk that fails reads or an fsync. The faults are those of the process, so the tests take turns.
+
+#![cfg(all(target_os = "linux", target_env = "gnu"))]
+
+#[expect(dead_code)]
+#[path = "../daemon/support.rs"]
+mod support;
+mod system_calls;
+
+use std::fs;
+use std::path::PathBuf;
+
+use support::*;
+use system_calls::*;
+use thicket_server::Server;
+use thicket_store::repair::{Repair, list_reports};
+use thicket_store::rusqlite::Connection;
+use thicket_store::{DATABASE_FILE_NAME, OpenError, UnsentPolicy, count_read_errors, create_backup, restore_backup};
+
+const PAGE_BYTES: i64 = 4096;
+static TURN: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+
+/// Returns a stopped server with one message that its backup lacks, and the path of its database.
+async fn create_stopped_server() -> (Deployment, PathBuf) {
+    restore_reads();
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let (server, directory) = (deployment.start_server("hq").await, deployment.load_config("hq").data_directory);
+    create_backup(&directory, &deployment.get_path("backup.db")).unwrap();
+    send_text(&server, "saved").await.unwrap();
+    wait_for_texts(&server, &["saved"]).await;
+    server.stop().await.unwrap();
+    (deployment, directory.join(DATABASE_FILE_NAME))
+}
+
+#[tokio::test]
+async fn failing_disk_is_not_taken_for_damage() {
+    let (_turn, (deployment, path)) = (TURN.lock().await, create_stopped_server().await);
+    let (directory, identity) = (path.parent().unwrap(), deployment.load_identity("hq"));
+    fail_reads(&path, PAGE_BYTES..i64::MAX);
+    let result = restore_backup(&deployment.get_path("backup.db"), directory, &identity, UnsentPolicy::Protect);
+    assert!(matches!(result, Err(OpenError::ComparisonFailed { .. })), "{result:?}");
+    let result = Repair::begin(directory).and_then(|repair| repair.finish(Default::default()));
+    assert!(matches!(result, Err(OpenError::Sqlite { .. })), "{result:?}");
+    restore_reads();
+
+    let server = deployment.start_server("hq").await;
+    let (context, error_count) = (server.get_context().clone(), count_read_errors());
+    fail_reads(&path, PAGE_BYTES..i64::MAX);
+    let check_server = async {
+        wait_until("a failed read", async || count_read_errors() > error_count).await;
+        restore_reads();
+        let deadline_s = context.node.get_status_report().await.unwrap().uptime_s + 60.0;
+        wait_until("the uptime", async || context.node.get_status_report().await.unwrap().uptime_s > deadline_s).await;
+    };
+    server.run_until(check_server).await.unwrap();
+    assert_eq!(list_reports(directory), []);
+    wait_for_texts(&deployment.start_server("hq").await, &["saved"]).await;
+}
+
+#[tokio::test]
+async fn bad_sector_is_repaired_once_it_has_lasted() {
+    let _turn = TURN.lock().await;
+    for name in ["sqlite_schema", "timeline_by_rank"] {
+        let (deployment, path) = create_stopped_server().await;
+        let sql = "SELECT pageno - 1 FROM dbstat WHERE name = ?";
+        let index: i64 = Connection::open(&path).unwrap().query_row(sql, [name], |row| row.get(0)).unwrap();
+        let mut config = deployment.load_config("hq");
+        config.testing.time_scale = 1000.0;
+        fail_reads(&path, index * PAGE_BYTES..(index + 1) * PAGE_BYTES);
+        let has_report = async || !list_reports(path.parent().unwrap()).is_empty();
+        Server::start(config).await.unwrap().run_until(wait_until("the repair", has_report)).await.unwrap();
+        wait_for_texts(&deployment.start_server("hq").await, &["saved"]).await;
+    }
+}
+
+#[tokio::test]
+async fn sends_after_failed_fsync_survive_crash() {
+    let (_turn, (deployment, path)) = (TURN.lock().await, create_stopped_server().await);
+    let server = deployment.start_server("hq").await;
+    send_text(&server, "before").await.unwrap();
+    let fail_send = server.get_context().node.call({
+        let log_path = path.with_extension("db-log");
+        move |node, _| {
+            fail_next_sync(&log_path);
+            thicket_core::Storage::put_archived_log(node.get_storage_mut(), thicket_core::MessageId::MIN.log, b"lost")
+        }
+    });
+    assert!(fail_send.await.is_err());
+    wait_until("a send", async || send_text(&server, "after").await.is_ok()).await;
+    wait_for_texts(&server, &["saved", "before", "after"]).await;
+
+    let mut config = deployment.load_config("hq");
+    config.data_directory = deployment.get_path("crashed");
+    fs::create_dir(&config.data_directory).unwrap();
+    for name in [DATABASE_FILE_NAME, "thicket.db-log"] {
+        fs::copy(path.with_file_name(name), config.data_directory.join(name)).unwrap();
+    }
+    assert_eq!(read_texts(&Server::start(config).await.unwrap()), ["saved", "before", "after"]);
+}

@@ -1,0 +1,67 @@
+//! Replaces two functions of the C library in this test binary, so that they can fail for one file.
+
+use std::ffi::{c_int, c_void};
+use std::fs;
+use std::io::IoSliceMut;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+const EIO: c_int = 5;
+
+unsafe extern "C" {
+    fn preadv64(descriptor: c_int, buffers: *const IoSliceMut<'_>, count: c_int, offset: i64) -> isize;
+    fn fsync(descriptor: c_int) -> c_int;
+    fn __errno_location() -> *mut c_int;
+}
+
+/// An inode, and the offsets at which reads fail.
+static FAILING_READS: Mutex<Option<(u64, Range<i64>)>> = Mutex::new(None);
+/// A file whose next fsync fails, and its content on the disk.
+static FAILING_SYNC: Mutex<Option<(PathBuf, Vec<u8>)>> = Mutex::new(None);
+
+pub fn fail_reads(path: &Path, offsets: Range<i64>) {
+    *FAILING_READS.lock().unwrap() = Some((fs::metadata(path).unwrap().ino(), offsets));
+}
+
+pub fn restore_reads() {
+    *FAILING_READS.lock().unwrap() = None;
+}
+
+/// The next fsync of `path` fails. As Linux may, it then drops what has been written since this call.
+pub fn fail_next_sync(path: &Path) {
+    let content = fs::read(path).unwrap();
+    *FAILING_SYNC.lock().unwrap() = Some((path.to_owned(), content));
+}
+
+fn find_inode(descriptor: c_int) -> Option<u64> {
+    fs::metadata(format!("/proc/self/fd/{descriptor}")).ok().map(|file| file.ino())
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pread64(descriptor: c_int, buffer: *mut c_void, length: usize, offset: i64) -> isize {
+    let fault = FAILING_READS.lock().unwrap().clone();
+    // SAFETY: The caller passes a buffer of `length` bytes, and `IoSliceMut` has the layout of `iovec`.
+    unsafe {
+        if fault.is_some_and(|(inode, offsets)| offsets.contains(&offset) && find_inode(descriptor) == Some(inode)) {
+            *__errno_location() = EIO;
+            return -1;
+        }
+        preadv64(descriptor, &IoSliceMut::new(std::slice::from_raw_parts_mut(buffer.cast(), length)), 1, offset)
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn fdatasync(descriptor: c_int) -> c_int {
+    let fault = FAILING_SYNC
+        .lock()
+        .unwrap()
+        .take_if(|(path, _)| find_inode(descriptor) == fs::metadata(path).ok().map(|file| file.ino()));
+    // SAFETY: Neither function takes a pointer.
+    let Some((path, content)) = fault else { return unsafe { fsync(descriptor) } };
+    fs::File::options().write(true).open(path).unwrap().write_all_at(&content, 0).unwrap();
+    // SAFETY: As above.
+    unsafe { *__errno_location() = EIO };
+    -1
+}

@@ -1,0 +1,162 @@
+//! After a repair, every readable fact survives, and no table claims more than is stored.
+
+use std::fs;
+use std::path::Path;
+
+use thicket_core::Gap;
+use thicket_store::DATABASE_FILE_NAME;
+use thicket_store::client::accounts::{find_user, insert_user};
+use thicket_store::client::messages::{SentMessage, find_by_id, insert_sent_message, mark_forwarded};
+use thicket_store::repair::{PageScan, Repair, RepairReport, list_unreported_losses};
+use thicket_store::retention::{find_last_old_row, record_checkpoint};
+use thicket_store::timeline::{TimelineItem, get_cursor, is_cursor_valid};
+
+use super::*;
+
+const PAGE_BYTES: usize = 4096;
+
+/// Returns the offsets of the leaves of the table or index `name`, in key order.
+fn list_leaf_offsets(directory: &Path, name: &str) -> Vec<usize> {
+    let connection = Connection::open(directory.join(DATABASE_FILE_NAME)).unwrap();
+    let mut statement = connection.prepare("SELECT pgoffset FROM dbstat WHERE name = ? AND pagetype = 'leaf'").unwrap();
+    statement.query_map([name], |row| row.get::<_, u32>(0)).unwrap().map(|offset| offset.unwrap() as usize).collect()
+}
+
+fn edit_database(directory: &Path, edit: impl FnOnce(&mut [u8])) {
+    let mut bytes = fs::read(directory.join(DATABASE_FILE_NAME)).unwrap();
+    edit(&mut bytes);
+    fs::write(directory.join(DATABASE_FILE_NAME), bytes).unwrap();
+}
+
+/// Damages the leaf with each index of each table or index.
+pub fn damage_leaves(directory: &Path, leaves: &[(&str, usize)]) {
+    let offsets = Vec::from_iter(leaves.iter().map(|&(name, index)| list_leaf_offsets(directory, name)[index]));
+    edit_database(directory, |bytes| offsets.into_iter().for_each(|offset| bytes[offset + 3000] ^= 1));
+}
+
+pub fn repair_database(directory: &Path) -> RepairReport {
+    Repair::begin(directory).unwrap().finish(Default::default()).unwrap()
+}
+
+fn repair_leaves(directory: &Path, storage: SqliteStorage, leaves: &[(&str, usize)]) -> SqliteStorage {
+    storage.close().unwrap();
+    damage_leaves(directory, leaves);
+    repair_database(directory);
+    SqliteStorage::open(directory).unwrap()
+}
+
+#[test]
+fn second_repair_reports_its_losses_beside_those_of_the_first() {
+    let (directory, mut storage) = create_storage();
+    commit_messages(&mut storage, 0..500);
+    for leaf in [0, 3] {
+        storage.write(|connection| connection.execute("UPDATE lost_messages SET is_reported = 1", [])).unwrap();
+        storage.commit().unwrap();
+        storage = repair_leaves(directory.path(), storage, &[("messages", leaf)]);
+        let losses = storage.read(list_unreported_losses).unwrap();
+        assert!(matches!(&losses[..], [(LOG, sequences)] if (sequences.start == 0) == (leaf == 0)), "{losses:?}");
+    }
+}
+
+#[test]
+fn timeline_keeps_its_gaps_notices_marks_and_ranks() {
+    let (directory, mut storage) = create_storage();
+    let rows = [(9, Delivery::InOrder), (2, Delivery::InOrder), (3, Delivery::History), (4, Delivery::Recovered)];
+    for (sequence, (room_clock, delivery)) in (0..).step_by(2).zip(rows) {
+        let message = Arc::new(Message { room_clock, ..Message::clone(&create_message(sequence)) });
+        storage.insert_message(&message).and_then(|_| storage.show_message(&message, delivery)).unwrap();
+    }
+    storage.show_gap(Gap { log: LOG, start: 7, end: 9 }).unwrap();
+    let notice = Arc::new(Message { kind: MessageKind::DISK_LOSS, ..Message::clone(&create_message(9)) });
+    storage.insert_message(&notice).and_then(|_| storage.show_message(&notice, Delivery::InOrder)).unwrap();
+    storage.commit().unwrap();
+    let describe_timeline = |storage: &mut SqliteStorage| {
+        let sql = "SELECT group_concat(room) FROM timeline";
+        let rooms: String = storage.read(|connection| connection.query_row(sql, [], |row| row.get(0))).unwrap();
+        (
+            rooms,
+            Vec::from_iter(read_committed_timeline(storage).into_iter().map(|row| (row.position, row.rank, row.item))),
+        )
+    };
+    let expected = describe_timeline(&mut storage);
+    assert_eq!(describe_timeline(&mut repair_leaves(directory.path(), storage, &[("timeline", 0)])), expected);
+}
+
+#[test]
+fn lost_counters_assign_no_row_id_or_position_again() {
+    let (directory, mut storage) = create_storage();
+    commit_messages(&mut storage, 0..10);
+    storage.write(|connection| record_checkpoint(connection, 600).and(record_checkpoint(connection, 600))).unwrap();
+    storage.delete_text(LOG, 10).and_then(|()| storage.commit()).unwrap();
+    let mut storage = repair_leaves(directory.path(), storage, &[("sqlite_sequence", 0)]);
+    commit_messages(&mut storage, 10..11);
+    let sql = "SELECT id FROM messages";
+    let row_id: i64 = storage.read(|connection| connection.query_row(sql, [], |row| row.get(0))).unwrap();
+    assert!(row_id > storage.read(|connection| find_last_old_row(connection, 600)).unwrap());
+}
+
+#[test]
+fn messages_whose_ids_were_lost_invalidate_cursors_and_return_as_recovered() {
+    let (directory, mut storage) = create_storage();
+    commit_messages(&mut storage, 0..200);
+    let cursor = storage.read(|connection| get_cursor(connection, 200)).unwrap();
+    let mut storage = repair_leaves(directory.path(), storage, &[("messages", 0), ("messages_by_log", 0)]);
+    assert!(!storage.read(|connection| is_cursor_valid(connection, cursor)).unwrap());
+    commit_messages(&mut storage, 0..1);
+    let last_item = read_committed_timeline(&storage).pop().unwrap().item;
+    assert!(matches!(last_item, TimelineItem::Message(_, Delivery::Recovered)), "{last_item:?}");
+}
+
+#[test]
+fn destroyed_message_is_not_marked_as_forwarded() {
+    let (directory, mut storage) = create_storage();
+    commit_messages(&mut storage, 0..1);
+    let (id, user, key_scope) = (create_message(0).id, "amina".to_owned(), String::new());
+    let sent = SentMessage { id, user, key_scope, idempotency_key: None, request_hash: 1, is_forwarded: false };
+    storage.write(|connection| insert_sent_message(connection, &sent)).and_then(|()| storage.commit()).unwrap();
+    let mut storage = repair_leaves(directory.path(), storage, &[("messages", 0)]);
+    assert_eq!(
+        storage.write(|connection| mark_forwarded(connection, id).and(find_by_id(connection, id))),
+        Ok(Some(sent))
+    );
+}
+
+#[test]
+fn outdated_or_misplaced_page_is_found_and_repaired() {
+    for is_misplaced in [false, true] {
+        let (directory, mut storage) = create_storage();
+        commit_messages(&mut storage, 0..400);
+        storage.close().unwrap();
+        let old_bytes = fs::read(directory.path().join(DATABASE_FILE_NAME)).unwrap();
+        let mut storage = SqliteStorage::open(directory.path()).unwrap();
+        commit_messages(&mut storage, 400..402);
+        let list_items =
+            |storage: &SqliteStorage| Vec::from_iter(read_committed_timeline(storage).into_iter().map(|row| row.item));
+        let expected = list_items(&storage);
+        storage.close().unwrap();
+        let [.., previous, last] = list_leaf_offsets(directory.path(), "timeline")[..] else {
+            panic!("too few leaves")
+        };
+        let page = &old_bytes[if is_misplaced { previous } else { last }..][..PAGE_BYTES];
+        edit_database(directory.path(), |bytes| bytes[last..][..PAGE_BYTES].copy_from_slice(page));
+
+        let storage = SqliteStorage::open(directory.path()).unwrap();
+        storage.get_reader_pool().read(|connection| PageScan::default().scan_pages(connection, u32::MAX)).unwrap_err();
+        drop(storage);
+        assert!(repair_database(directory.path()).incomplete_tables.contains("timeline"));
+        assert_eq!(list_items(&SqliteStorage::open(directory.path()).unwrap()), expected);
+    }
+}
+
+#[test]
+fn repair_waits_for_command_that_has_database_open() {
+    let directory = tempfile::tempdir().unwrap();
+    let (connection, repair) = (open_writer(directory.path()), Repair::begin(directory.path()).unwrap());
+    let repair = std::thread::spawn(|| repair.finish(Default::default()).unwrap());
+    // A repair that does not wait finishes within this time.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    insert_user(&connection, "amina", None).unwrap();
+    drop(connection);
+    repair.join().unwrap();
+    assert!(find_user(&open_writer(directory.path()), "amina").unwrap().is_some());
+}
