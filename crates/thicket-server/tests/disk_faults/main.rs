@@ -97,3 +97,11 @@ async fn sends_after_failed_fsync_survive_crash() {
     }
     assert_eq!(read_texts(&Server::start(config).await.unwrap()), ["saved", "before", "after"]);
 }
+
+#[tokio::test]
+async fn full_destination_is_named() {
+    let (_turn, (deployment, path)) = (TURN.lock().await, create_stopped_server().await);
+    fs::create_dir(deployment.get_path("medium")).unwrap();
+    let medium = FULL_DIRECTORY.get_or_init(|| deployment.get_path("medium").canonicalize().unwrap());
+    assert_contains(create_backup(path.parent().unwrap(), &medium.join("backup.db")).unwrap_err(), &["medium", "full"]);
+}

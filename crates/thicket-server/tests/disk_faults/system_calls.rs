@@ -1,17 +1,19 @@
-//! Replaces two functions of the C library in this test binary, so that they can fail for one file.
+//! Replaces functions of the C library in this test binary, so that they can fail for one file.
 
 use std::ffi::{c_int, c_void};
 use std::fs;
-use std::io::IoSliceMut;
+use std::io::{IoSlice, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 
 const EIO: c_int = 5;
+const ENOSPC: c_int = 28;
 
 unsafe extern "C" {
     fn preadv64(descriptor: c_int, buffers: *const IoSliceMut<'_>, count: c_int, offset: i64) -> isize;
+    fn pwritev64(descriptor: c_int, buffers: *const IoSlice<'_>, count: c_int, offset: i64) -> isize;
     fn fsync(descriptor: c_int) -> c_int;
     fn __errno_location() -> *mut c_int;
 }
@@ -20,6 +22,9 @@ unsafe extern "C" {
 static FAILING_READS: Mutex<Option<(u64, Range<i64>)>> = Mutex::new(None);
 /// A file whose next fsync fails, and its content on the disk.
 static FAILING_SYNC: Mutex<Option<(PathBuf, Vec<u8>)>> = Mutex::new(None);
+
+/// No file in this directory can be written.
+pub static FULL_DIRECTORY: OnceLock<PathBuf> = OnceLock::new();
 
 pub fn fail_reads(path: &Path, offsets: Range<i64>) {
     *FAILING_READS.lock().unwrap() = Some((fs::metadata(path).unwrap().ino(), offsets));
@@ -64,4 +69,18 @@ extern "C" fn fdatasync(descriptor: c_int) -> c_int {
     // SAFETY: As above.
     unsafe { *__errno_location() = EIO };
     -1
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwrite64(descriptor: c_int, buffer: *const c_void, length: usize, offset: i64) -> isize {
+    let is_inside =
+        |directory| fs::read_link(format!("/proc/self/fd/{descriptor}")).is_ok_and(|path| path.starts_with(directory));
+    // SAFETY: The caller passes a buffer of `length` bytes, and `IoSlice` has the layout of `iovec`.
+    unsafe {
+        if FULL_DIRECTORY.get().is_some_and(is_inside) {
+            *__errno_location() = ENOSPC;
+            return -1;
+        }
+        pwritev64(descriptor, &IoSlice::new(std::slice::from_raw_parts(buffer.cast(), length)), 1, offset)
+    }
 }

@@ -3,9 +3,11 @@
 use std::fs;
 use std::path::PathBuf;
 
+use thicket_core::{StateEntry, StateRepair, Storage, StoredLog, parse_log_state_key};
 use thicket_store::client::accounts::{
     Device, delete_tokens, find_token, find_user, insert_token, insert_user, set_disabled,
 };
+use thicket_store::recovery::is_recovering;
 use thicket_store::{OpenError, SqliteStorage, UnsentPolicy, create_backup, restore_backup};
 
 use crate::check_in_parallel;
@@ -202,4 +204,37 @@ fn discarded_messages_get_notice_although_no_neighbor_knows_of_them() {
     scenario.network.is_cut = false;
     scenario.network.run_for(SETTLING_S);
     assert_eq!([HQ, FIELD].map(|camp| scenario.network.count_loss_reports(camp)), [1, 1]);
+}
+
+#[test]
+fn dead_camp_outside_private_rooms_does_not_prolong_recovery() {
+    let mut scenario = Scenario::new(false);
+    // A third camp has a log like that of `HQ`, which is known to be longer.
+    let storage = scenario.network.get_node(FIELD).get_storage_mut();
+    let is_of_hq =
+        |(key, _): &StateEntry| parse_log_state_key(key).is_some_and(|log| log.origin == get_identity(HQ).id);
+    let (mut key, value) = storage.load_state().unwrap().into_iter().find(is_of_hq).unwrap();
+    key[1] = 2;
+    let (id, lineage_sequences) = (parse_log_state_key(&key).unwrap(), Vec::new());
+    let log = StoredLog {
+        id,
+        text_model: None,
+        end: 9,
+        expired_end: 0,
+        shown_end: 0,
+        forwarded_end: 0,
+        lacks_header: false,
+        lineage_sequences,
+    };
+    storage.put_state(&key, &value).unwrap();
+    storage
+        .put_state(&StateRepair::get_key(), &StateRepair { logs: vec![log], needs_refetch: false }.encode())
+        .unwrap();
+    scenario.network.run_for(1);
+    scenario.run_step(Step::CopyAndRevoke, None);
+    scenario.run_step(Step::RestoreFirstOnEmptyDisk, None);
+
+    assert!(!scenario.network.run_sql(FIELD, is_recovering));
+    let node = scenario.network.get_node(FIELD);
+    assert!(node.is_catching_up() && !node.get_room_table().unwrap().are_private_rooms_closed());
 }

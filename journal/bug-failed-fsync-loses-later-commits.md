@@ -1,0 +1,13 @@
+# Commits after a failed fsync were not durable
+
+**Found by** a model that tested storage independently.
+
+**How it showed.** On XFS a kill lost 10 sends that were acknowledged after the disk had recovered. On ext4 the server never resumed.
+
+**Cause.** The failed record stayed in the chain, and was written again from the page cache, which the kernel may drop after a failed fsync.
+
+**Fix.** A failed commit truncates the log to where its handle's unsynced records start. Other processes notice by comparing the last record's header. Reading SQLite's use of the VFS showed two more faults. A checkpoint's fsync, which has no write lock, could append the frames of a rolled-back transaction. A writer whose index ended at damage could overwrite committed records. Both are now refused, and neither has a test.
+
+**Cost.** None, so the compact log stays the default.
+
+**Tests.** `sends_after_failed_fsync_survive_crash` in the server's `tests/disk_faults`.
