@@ -8,6 +8,8 @@
 
 **Fix.** A private message that only another room's backfill has released is not shown. Nor is one from before the frontier of the server's first invitation, unless it comes in the inviter's history.
 
+**Failed attempts.** A retest found that the first version also dropped the inviter's history while the invitee was behind on its author's log, and that a restore forgot the frontier.
+
 **Cost.** None. A server that was invited by an earlier release has no frontier, and gets the whole history after a disk loss.
 
-**Tests.** `invitee_of_large_room_gets_no_more_history_by_joining_an_open_room` in the simulator's `relations/history.rs`.
+**Tests.** `restored_invitee_of_large_room_gets_no_more_history` in `directory/tests/recovery.rs`, and `invitee_of_large_room_gets_no_more_history_by_joining_an_open_room` and `invitee_of_large_room_gets_its_history_while_it_is_behind_on_the_authors_log` in the simulator's `relations/history.rs`.

@@ -1,12 +1,14 @@
 //! Keeps an account that is added after a disk loss from inheriting what an earlier account with its name was given.
 //!
 //! An answered invitation names its account. An unanswered one and a role in an open room have only the name, so those that
-//! arrive during the recovery wait for the operator unless the account is older than the loss, or they are newer.
+//! arrive before the server has caught up wait for the operator unless the account is older than the loss, or they are newer.
 
 use super::marks::MarkKind;
+use super::persistence::{EntryKey, put_entry};
 use super::record::Attachment;
 use super::state::{Member, RoomState};
-use super::{Directory, Room};
+use super::{Directory, Role, Room};
+use crate::message::LogId;
 use crate::storage::Store;
 
 impl Member {
@@ -16,9 +18,26 @@ impl Member {
 }
 
 impl Directory {
-    /// Returns whether the origin of a record with `attachments` knew of this start, so that no lost disk can have had it.
-    pub(super) fn follows_start(&self, attachments: &[Attachment]) -> bool {
-        self.current_log.is_some_and(|log| attachments.contains(&Attachment::KnownLog(log)))
+    /// Returns whether to call [`Self::update_refill`].
+    pub fn is_refilling(&self) -> bool {
+        self.refill_logs.is_some()
+    }
+
+    /// Records that this server appends to `current_log`, or for `None` that it has caught up after its disk loss.
+    pub fn update_refill(&mut self, store: &mut Store, current_log: Option<LogId>) {
+        let is_changed = match current_log {
+            Some(log) => self.refill_logs.get_or_insert_default().insert(log),
+            None => self.refill_logs.take().is_some(),
+        };
+        if is_changed {
+            put_entry(store, &EntryKey::RefillLogs, self.refill_logs.as_ref());
+        }
+    }
+
+    /// Returns whether the origin of a record with `attachments` knew of a start after this server's disk loss, so that the
+    /// lost disk cannot have had that record.
+    pub(super) fn follows_disk_loss(&self, attachments: &[Attachment]) -> bool {
+        self.refill_logs.iter().flatten().any(|&log| attachments.contains(&Attachment::KnownLog(log)))
     }
 
     /// Binds the local users whom `state` invites to their present accounts.
@@ -34,13 +53,13 @@ impl Directory {
     }
 
     fn may_be_other_account(&self, store: &mut Store, member: &Member) -> bool {
-        self.table.are_private_rooms_closed
+        self.is_refilling()
             && self
                 .find_account(store, &member.user.name)
                 .is_none_or(|account| account.is_new && !account.is_reclaiming)
     }
 
-    /// Reports the accounts of the unanswered invitations to the closed `room` as lost, unless they are known not to be.
+    /// Reports the accounts of the unanswered invitations to the private `room` as lost, unless they are known not to be.
     pub(super) fn suspend_unanswered_invitations(&mut self, store: &mut Store, room: &mut Room) {
         for member in
             Vec::from_iter(room.state.list_server_members(self.server).filter(|member| member.is_unanswered()).cloned())
@@ -54,13 +73,15 @@ impl Directory {
     }
 
     /// Decides whether the local users to whom `difference` gives a role in the open `room` may use it. `is_new` is whether
-    /// that change is certain to be from after this start.
+    /// that change is certain to be from after the disk loss.
     pub(super) fn review_new_roles(&self, store: &mut Store, room: &mut Room, difference: &RoomState, is_new: bool) {
-        for member in difference.list_server_members(self.server).filter(|member| member.has_role_grant()) {
-            match !is_new && self.may_be_other_account(store, member) {
-                true => room.extension.lost_role_holders.insert(member.user.clone()),
-                false => room.extension.lost_role_holders.remove(&member.user),
-            };
+        for member in difference.list_server_members(self.server).filter(|member| !member.is_server()) {
+            for role in Role::ALL.into_iter().filter(|&role| member.has_grant(role)) {
+                match !is_new && self.may_be_other_account(store, member) {
+                    true => room.extension.lost_roles.insert((member.user.clone(), role)),
+                    false => room.extension.lost_roles.remove(&(member.user.clone(), role)),
+                };
+            }
         }
     }
 

@@ -5,7 +5,7 @@
 
 use super::marks::{Mark, MarkKind};
 use super::state::{Member, RoomState};
-use super::{Directory, Room, UserId};
+use super::{Directory, Role, Room, UserId};
 use crate::message::{LogId, MessageId, RoomId, ServerId};
 use crate::time::Instant;
 
@@ -86,11 +86,12 @@ impl Room {
         difference.list_server_members(server).filter_map(find_exit).collect()
     }
 
-    /// Accepts the appointments in `state`, which a server with authority has sent, as proof of themselves.
-    pub(super) fn confirm_appointments(&mut self, state: &RoomState) {
-        self.extension
-            .unproven_administrators
-            .retain(|user| !state.find_member(user).is_some_and(Member::has_role_grant));
+    /// Accepts an appointment at `own_server` in `state`, which another server with authority has sent, as the proof for all of
+    /// its administrators. Authority belongs to a server.
+    pub(super) fn confirm_appointments(&mut self, own_server: ServerId, state: &RoomState) {
+        if state.list_server_members(own_server).any(|member| member.has_grant(Role::Administrator)) {
+            self.extension.unproven_administrators.clear();
+        }
     }
 
     /// Without a named administrator every member is one. If that holds before or after the change to `state`, this marks

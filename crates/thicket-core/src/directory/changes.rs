@@ -135,9 +135,10 @@ impl Plan {
     /// Returns the server whose users the plan invites or gives a role, if there is just one besides `own_server`.
     pub fn find_target_server(&self, own_server: ServerId) -> Option<ServerId> {
         let difference = self.state.get_difference(&self.room.state);
-        let targets = difference
-            .list_users()
-            .filter(|member| member.has_invitation_mark() || member.has_role_grant() && !self.room.is_private());
+        let targets = difference.list_users().filter(|member| {
+            member.has_invitation_mark()
+                || Role::ALL.into_iter().any(|role| member.has_grant(role)) && !self.room.is_private()
+        });
         let servers =
             BTreeSet::from_iter(targets.map(|member| member.user.server).filter(|&server| server != own_server));
         servers.first().copied().filter(|_| servers.len() == 1)
@@ -472,10 +473,14 @@ impl Directory {
             self.review_room(now, store, room);
         }
         if change == AccountChange::Reclaimed(None) {
-            for room in self.table.clone().list_rooms().filter(|room| room.extension.lost_role_holders.contains(&user))
+            for room in self
+                .table
+                .clone()
+                .list_rooms()
+                .filter(|room| room.extension.lost_roles.iter().any(|(other, _)| *other == user))
             {
                 let mut room = Room::clone(room);
-                room.extension.lost_role_holders.remove(&user);
+                room.extension.lost_roles.retain(|(other, _)| *other != user);
                 self.save_room(now, store, room);
             }
         }

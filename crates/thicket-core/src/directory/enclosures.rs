@@ -166,7 +166,9 @@ impl Directory {
             };
             match opened {
                 Some((plaintext, verdict)) if verdict.is_authentic() && plaintext.room == history.room => {
-                    self.actions.push_back(Action::Store { message, plaintext })
+                    let room = self.table.get_room(history.room);
+                    let precedes_entry = room.is_some_and(|room| room.precedes_entry(self.server, &message));
+                    self.actions.push_back(Action::Store { message, plaintext, precedes_entry })
                 }
                 Some((plaintext, verdict)) if verdict == Verdict::Unsigned || plaintext.room != history.room => {}
                 _ => is_complete = false,

@@ -86,7 +86,7 @@ fn count_latest_messages(room: &Room, server: ServerId, history: &mut [Arc<Messa
 }
 
 /// Returns whether an enclosure that this server has sent or received has brought `message` to `server`.
-fn is_enclosed(store: &mut Store, server: ServerId, message: &Message) -> bool {
+pub(super) fn is_enclosed(store: &mut Store, server: ServerId, message: &Message) -> bool {
     let relations = store.run_operation(|storage| storage.list_relations(message.id));
     relations.into_iter().filter(|relation| relation.kind == MessageKind::ROOM_HISTORY).any(|relation| {
         let enclosure = store.read_message(relation.message);

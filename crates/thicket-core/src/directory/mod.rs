@@ -77,8 +77,8 @@ pub(crate) enum Action {
     /// Report this decrypted [server message](crate::MessageKind::is_server_message) to the application.
     Report(Arc<Message>),
     /// Store `message` of another origin as if a neighbour had sent it. Show `plaintext` as history, unless its log has yet to
-    /// release it.
-    Store { message: Arc<Message>, plaintext: Arc<Message> },
+    /// release it and it is from after this server's first invitation.
+    Store { message: Arc<Message>, plaintext: Arc<Message>, precedes_entry: bool },
     /// Show a gap in place of this stored message, whose key may be destroyed.
     ReportUnreadable(MessageId),
     /// Store and apply this withdrawal of another origin. Show it only if its target is shown.
@@ -114,8 +114,8 @@ pub(crate) struct Directory {
     pending_messages: BTreeMap<(u8, MessageId), pending::PendingMessage>,
     /// The pending records that have an exit.
     unauthorized_exits: BTreeMap<(RoomId, MessageId), authority::UnauthorizedExit>,
-    /// The log to which this server appends.
-    pub current_log: Option<LogId>,
+    /// Set from a disk loss until the server has caught up: the logs to which it has appended meanwhile.
+    refill_logs: Option<BTreeSet<LogId>>,
     /// The direct rooms that a local user has opened since this start, and not left since.
     opened_direct_rooms: BTreeSet<RoomId>,
     held_messages: held::HeldMessages,

@@ -1,6 +1,6 @@
 //! Loads and saves the directory's entries, and carries them over a restore.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand_chacha::ChaCha12Rng;
@@ -15,7 +15,7 @@ use super::state::Member;
 use super::{Access, Action, Directory, Role, Room, RoomTable, Roster, UserId, legacy};
 use crate::config::{Config, Key};
 use crate::derive_public_key;
-use crate::message::{MessageId, RoomId, ServerId};
+use crate::message::{LogId, MessageId, RoomId, ServerId};
 use crate::storage::{StateEntry, StorageError, Store};
 use crate::time::Instant;
 
@@ -33,6 +33,7 @@ pub(super) enum EntryKey {
     RoomExtension(RoomId),
     /// Present once the oversized records and the direct rooms' leaves of an earlier release are converted.
     Converted,
+    RefillLogs,
     AnnouncedSeed(RoomId),
     EarlyStart(RoomId, ServerId),
     /// A private key that the server had before, by its public key. Servers without the update go on encrypting for it.
@@ -48,6 +49,7 @@ pub(super) fn put_entry<T: Serialize>(store: &mut Store, key: &EntryKey, value: 
 struct StoredDirectory {
     own_public_key: Option<Key>,
     is_closed: bool,
+    refill_logs: Option<BTreeSet<LogId>>,
     is_converted: bool,
     is_carried_over: bool,
     rooms: BTreeMap<RoomId, Room>,
@@ -67,6 +69,7 @@ impl StoredDirectory {
                     stored.own_public_key = Some(decode_value(&value).ok_or_else(describe_error)?)
                 }
                 EntryKey::Converted => stored.is_converted = true,
+                EntryKey::RefillLogs => stored.refill_logs = Some(decode_value(&value).ok_or_else(describe_error)?),
                 EntryKey::Closed => stored.is_closed = true,
                 EntryKey::CarriedOver => stored.is_carried_over = true,
                 EntryKey::Room(id) => drop(stored.rooms.insert(id, decode_value(&value).ok_or_else(describe_error)?)),
@@ -130,17 +133,21 @@ pub fn carry_over_entries(
         let mut room = restored.rooms.remove(&id).unwrap_or_else(|| Room::new(id));
         // The records of these marks may not have left the server, so they are sent again.
         let mut unsent = later.state.get_difference(&room.state);
-        // If the record of an appointment is destroyed, no other server accepts what that administrator does.
+        // If the record of an appointment is destroyed, no other server accepts what that administrator does, except as a
+        // member of a private room.
         let is_unproven = |member: &&Member| {
             id.has_flag(RoomId::SIGNED_FLAG)
                 && member.has_role(Role::Administrator)
                 && !room.is_administering_server(member.user.server)
+                && !(room.is_private() && room.has_server(member.user.server))
         };
         let unproven_users =
             Vec::from_iter(later.state.list_users().filter(is_unproven).map(|member| member.user.clone()));
         room.extension.unproven_administrators.extend(unproven_users);
         room.extension.verified_withdrawals.extend(&later.extension.verified_withdrawals);
-        room.extension.lost_role_holders.extend(later.extension.lost_role_holders.iter().cloned());
+        room.extension.lost_roles.extend(later.extension.lost_roles.iter().cloned());
+        room.extension.inherited_frontier.merge(&later.extension.inherited_frontier);
+        room.extension.entry = later.extension.entry.clone().or(room.extension.entry.take());
         // A comparison spreads the other changes of a private room. Open rooms are never compared.
         if later.get_access() != Some(Access::Open) {
             unsent.members.retain(is_restriction);
@@ -215,7 +222,7 @@ impl Directory {
                 .map(|&key| (key, PendingMessage::new(request_at)))
                 .collect(),
             unauthorized_exits: Default::default(),
-            current_log: None,
+            refill_logs: stored.refill_logs.take().or(stored.is_closed.then(BTreeSet::new)),
             opened_direct_rooms: Default::default(),
             held_messages: Default::default(),
             member_starts: std::mem::take(&mut stored.member_starts),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::history::is_enclosed;
 use super::keys::{Envelope, PeerKeys, RoomKey, Secret, UNAUTHORIZED_EPOCH, UNUSABLE_EPOCH, get_fingerprint};
 use super::marks::MarkKind;
 use super::pending::Obstacle;
@@ -150,8 +151,11 @@ impl Directory {
         if message.kind.is_chat()
             && !is_deferred_tombstone
             && (is_unrequested || room.precedes_entry(self.server, message))
+            && !is_enclosed(store, self.server, message)
         {
-            return Ok(());
+            // A relay has stored the text of a deferred tombstone, and a withdrawal may yet replace it.
+            let may_be_erased = room.is_signed() && matches!(pass, Pass::Pending(_)) && message.kind.has_text();
+            return if may_be_erased { Err(Obstacle::Authority(room.id)) } else { Ok(()) };
         } else if !is_record && self.has_unauthorized_exit(room.id, origin) {
             return Err(Obstacle::Authority(room.id));
         }
@@ -185,7 +189,7 @@ impl Directory {
             return Err(obstacle);
         } else if obstacle.is_none() && !matches!(pass, Pass::Replay(_)) {
             attachments.iter().for_each(|attachment| self.apply_attachment(&mut room, message, attachment));
-            if self.follows_start(&attachments) && self.table.are_private_rooms_closed {
+            if self.follows_disk_loss(&attachments) {
                 self.bind_invitees(store, &mut room, &state);
             }
         }
@@ -240,7 +244,7 @@ impl Directory {
             self.cancel_recovered_leave(room);
         }
         if obstacle.is_none() && origin != self.server {
-            room.confirm_appointments(state);
+            room.confirm_appointments(self.server, state);
         }
         if pass == Pass::Held {
             return obstacle;
@@ -424,9 +428,9 @@ impl Directory {
             .remove_unauthorized_changes(self.server, origin, &mut difference)
             .then_some(Obstacle::Authority(room.id));
         room.state.merge(&difference);
-        self.review_new_roles(store, &mut room, &difference, self.follows_start(attachments));
+        self.review_new_roles(store, &mut room, &difference, self.follows_disk_loss(attachments));
         if obstacle.is_none() && origin != self.server {
-            room.confirm_appointments(state);
+            room.confirm_appointments(self.server, state);
         }
         room.local.has_skipped_messages |= self.has_lost_subscription(&difference);
         self.save_room(now, store, room);

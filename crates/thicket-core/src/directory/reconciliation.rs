@@ -93,11 +93,12 @@ impl Directory {
             }
         }
         let is_closed = room.is_private() && self.table.are_private_rooms_closed;
+        if room.is_private() && self.is_refilling() {
+            self.suspend_unanswered_invitations(store, room);
+        }
         if room.is_private() && !is_closed {
             self.review_direct_leave(room);
             self.review_local_members(store, room);
-        } else if is_closed {
-            self.suspend_unanswered_invitations(store, room);
         }
         self.update_subscription(now, room, false);
         let has_outdated_server = room.local.outdated_servers.iter().any(|&server| room.has_server(server));
@@ -273,6 +274,7 @@ impl Directory {
         if !self.is_carried_over && !std::mem::replace(&mut self.table.are_private_rooms_closed, true) {
             self.table.revision += 1;
             put_entry(store, &EntryKey::Closed, Some(&()));
+            put_entry(store, &EntryKey::RefillLogs, Some(self.refill_logs.insert(Default::default())));
         }
     }
 

@@ -82,8 +82,8 @@ pub(super) struct RoomExtension {
     pub peer_text_rank: u64,
     /// The history of this server's first invitation ended with these messages, in this minute.
     pub entry: Option<(Frontier, u32)>,
-    /// In an open room, the local users whose roles may be those of an earlier account with their name.
-    pub lost_role_holders: BTreeSet<UserId>,
+    /// In an open room, the roles of local users that may be those of an earlier account with their name.
+    pub lost_roles: BTreeSet<(UserId, Role)>,
     /// In a signed room, the local administrators whose appointment a restore has carried over without its record.
     pub unproven_administrators: BTreeSet<UserId>,
     /// In a signed room, each withdrawal that this server has verified, with its target.
@@ -233,7 +233,7 @@ impl Room {
         let is_named = |member: &Member| member.has_role(Role::Administrator);
         match self.get_access() {
             _ if self.is_seeded() => self.is_seeded_administrator(user),
-            _ if self.extension.lost_role_holders.contains(user)
+            _ if self.extension.lost_roles.contains(&(user.clone(), Role::Administrator))
                 || self.extension.unproven_administrators.contains(user) =>
             {
                 false
@@ -268,7 +268,7 @@ impl Room {
 
     fn is_poster(&self, user: &UserId) -> bool {
         self.find_user(user).is_some_and(|member| member.has_role(Role::Poster))
-            && !self.extension.lost_role_holders.contains(user)
+            && !self.extension.lost_roles.contains(&(user.clone(), Role::Poster))
     }
 
     /// Does not check that `user` has joined.

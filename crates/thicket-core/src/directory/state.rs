@@ -98,12 +98,10 @@ impl Member {
         marks.any(|mark| mark.kind == MarkKind::INVITED || mark.is_cancelled && MarkKind::EXITS.contains(&mark.kind))
     }
 
-    /// For a member of a difference between two states: returns whether that gives the user a role.
-    pub fn has_role_grant(&self) -> bool {
-        [Role::Administrator, Role::Poster].into_iter().any(|role| {
-            let [grant, revocation] = role.get_mark_kinds();
-            self.marks.iter().any(|mark| mark.kind == grant || mark.kind == revocation && mark.is_cancelled)
-        })
+    /// For a member of a difference between two states: returns whether that gives the user `role`.
+    pub fn has_grant(&self, role: Role) -> bool {
+        let [grant, revocation] = role.get_mark_kinds();
+        self.marks.iter().any(|mark| mark.kind == grant || mark.kind == revocation && mark.is_cancelled)
     }
 
     /// For a server in a difference between two states: returns whether that only declares a subscription.
@@ -146,7 +144,7 @@ impl Member {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Role {
     /// Invites, removes, assigns roles and may always post.
     Administrator,
@@ -155,6 +153,8 @@ pub enum Role {
 }
 
 impl Role {
+    pub(super) const ALL: [Self; 2] = [Self::Administrator, Self::Poster];
+
     /// Returns the kinds that grant and revoke the role.
     pub(super) fn get_mark_kinds(self) -> [MarkKind; 2] {
         match self {

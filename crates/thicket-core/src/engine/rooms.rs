@@ -145,9 +145,11 @@ impl Engine {
                 Action::Show(message, delivery) => self.show_message(now, store, message, delivery),
                 Action::Report(message) => self.events.push(Event::ServerMessage(message)),
                 Action::Store { message, .. } if self.is_expired(store, &message) => {}
-                Action::Store { message, plaintext } => {
+                Action::Store { message, plaintext, precedes_entry } => {
                     self.store_forwarded_message(now, store, &message);
-                    if !self.logs.find_log(message.id.log).is_some_and(|log| self.logs.is_held(log, &message)) {
+                    if precedes_entry
+                        || !self.logs.find_log(message.id.log).is_some_and(|log| self.logs.is_held(log, &message))
+                    {
                         self.show_message(now, store, plaintext, Delivery::History);
                     }
                 }
@@ -218,6 +220,9 @@ impl Engine {
         self.publish_written(now, store);
         if self.directory.is_recovering() && self.has_private_room_records() {
             self.directory.finish_recovery(now, store);
+        }
+        if self.directory.is_refilling() && !self.directory.is_recovering() && !self.is_catching_up() {
+            self.directory.update_refill(store, None);
         }
         if self.directory.get_timeout() <= now {
             self.directory.handle_timeout(now, store, || self.logs.is_backfilling());

@@ -14,9 +14,11 @@ use crate::time::Instant;
 impl Engine {
     /// The records with which the directory responds are appended, and wait for [`Self::publish_written`].
     pub(super) fn write_timeline(&mut self, now: Instant, store: &mut Store) {
-        self.directory.current_log = Some(self.logs[self.logs.get_current()].id);
         if self.logs.take_new_rollback() {
             self.directory.handle_rollback(store);
+        }
+        if self.directory.is_refilling() {
+            self.directory.update_refill(store, Some(self.logs[self.logs.get_current()].id));
         }
         self.run_directory_actions(now, store);
         while let Some(release) = self.logs.poll_release(store) {

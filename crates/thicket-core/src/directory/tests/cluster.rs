@@ -154,7 +154,7 @@ impl Cluster {
                     let relation = Relation { message: enclosure, kind: MessageKind::ROOM_HISTORY, room };
                     message_ids.into_iter().for_each(|id| server.store.storage.put_relation(id, relation).unwrap());
                 }
-                Action::Store { message, plaintext } => {
+                Action::Store { message, plaintext, .. } => {
                     server.store.storage.insert_message(&message).unwrap();
                     server.directory.actions.push_front(Action::Show(plaintext, Delivery::History));
                 }

@@ -12,8 +12,12 @@ fn new_account_gets_unanswered_invitation_and_role_only_from_the_operator() {
             [Access::Direct, Access::InviteOnly].map(|access| cluster.create_room("amina@0", access, &["jean@1"]));
         cluster.servers[1].store.storage.accounts.get_mut("jean").unwrap().is_new = is_new;
         cluster.call_directory(1, |directory, _, store| directory.handle_rollback(store));
-        cluster.synchronize_all();
+        // The private rooms open once the server's own records are back, which may be before the invitations arrive.
         cluster.call_directory(1, |directory, now, store| directory.finish_recovery(now, store));
+        let poster_grant = Change::SetRole { user: get_user("jean@1"), role: Role::Poster, is_granted: true };
+        cluster.synchronize_all();
+        cluster.call_directory(1, |directory, _, store| directory.update_refill(store, None));
+        cluster.change_room("amina@0", open_room, poster_grant).unwrap();
         let list_rights = |cluster: &mut Cluster| {
             cluster.synchronize_all();
             let jean = get_user("jean@1");
@@ -61,17 +65,27 @@ fn carried_over_appointment_gives_no_power_until_its_record_returns() {
         [(Access::Open, true), (Access::InviteOnly, true), (Access::Open, false), (Access::InviteOnly, false)]
     {
         let mut cluster = Cluster::new();
-        let room = cluster.create_signed_room(access, &["jean@1", "jean@2"]);
+        let room = cluster.create_signed_room(access, &["jean@2"]);
         let (backup, message_count) = (cluster.servers[1].store.storage.clone(), cluster.messages.len());
+        if access == Access::InviteOnly {
+            cluster.invite_user("amina@0", room, "jean@1");
+        }
         cluster.appoint_administrator("amina@0", room, "jean@1");
         cluster.pass_whole_log(1, 0);
+        cluster.change_room("jean@1", room, Change::Join).unwrap();
+        if access == Access::InviteOnly {
+            cluster.invite_user("jean@1", room, "amina@1");
+            cluster.change_room("amina@1", room, Change::Join).unwrap();
+        }
+        cluster.appoint_administrator("jean@1", room, "amina@1");
         if is_destroyed {
             cluster.messages.truncate(message_count);
             cluster.wipe_server(0);
         }
         cluster.restore_server(1, backup);
-        let result = cluster.change_room("jean@1", room, Change::Remove(get_user("jean@2")));
-        assert_eq!(result.err(), is_destroyed.then(|| RoomError::NotAdministrator("jean".into())), "{access:?}");
+        let administrators =
+            ["jean@1", "amina@1"].map(|user| cluster.get_room(1, room).is_administrator(&get_user(user)));
+        assert_eq!(administrators, [!is_destroyed; 2], "{access:?}");
     }
 }
 
@@ -167,8 +181,10 @@ fn new_account_gets_invitation_and_role_whose_sender_knew_of_the_new_start() {
     let rooms = [Access::Open, Access::InviteOnly].map(|access| cluster.create_room("amina@0", access, &[]));
     let (jean, log) = (get_user("jean@1"), LogId { origin: ServerId(1), incarnation: 0 });
     cluster.servers[1].store.storage.accounts.get_mut("jean").unwrap().is_new = true;
-    cluster.servers[1].directory.current_log = Some(log);
-    cluster.call_directory(1, |directory, _, store| directory.handle_rollback(store));
+    cluster.call_directory(1, |directory, _, store| {
+        directory.handle_rollback(store);
+        directory.update_refill(store, Some(log));
+    });
     let appointment = Change::SetRole { user: jean.clone(), role: Role::Administrator, is_granted: true };
     for (room, change) in rooms.into_iter().zip([appointment, Change::Invite(jean.clone())]) {
         let result = cluster.commit_plan("amina@0", |directory, store, name| {
@@ -182,4 +198,18 @@ fn new_account_gets_invitation_and_role_whose_sender_knew_of_the_new_start() {
     cluster.call_directory(1, |directory, now, store| directory.finish_recovery(now, store));
     assert!(cluster.get_room(1, rooms[0]).is_administrator(&jean));
     assert_eq!(cluster.get_room(1, rooms[1]).get_account_membership(&jean, AccountId(1)), Some(Membership::Invited));
+}
+
+#[test]
+fn restored_invitee_of_large_room_gets_no_more_history() {
+    let mut cluster = Cluster::new();
+    let members = Vec::from_iter((1..14).map(|index| format!("jean@{index}")));
+    let room = cluster.create_joined_room(&Vec::from_iter(members.iter().map(String::as_str)));
+    (0..150).for_each(|_| drop(cluster.send_text("jean@1", room, "report")));
+    cluster.synchronize_all();
+    let backup = cluster.servers[15].store.storage.clone();
+    cluster.invite_user("amina@0", room, "jean@15");
+    cluster.synchronize_all();
+    cluster.restore_server(15, backup);
+    assert_eq!(cluster.list_texts(15).len(), 100);
 }

@@ -238,3 +238,18 @@ fn invited_relay_lists_a_message_that_was_withdrawn_after_it_had_relayed_it() {
         assert_eq!((clients.is_listed(1, id), clients.find_stored_kind(1, id)), (true, Some(MessageKind::TOMBSTONE)));
     }
 }
+
+#[test]
+fn invitee_of_large_room_gets_its_history_while_it_is_behind_on_the_authors_log() {
+    let mut scenario = build_network(20_000, (1..15).map(|node| (0, node)));
+    scenario.links[13].bps = 600;
+    scenario.add_cut(START_S, 600.0, 13);
+    (0..150).for_each(|index| scenario.add_message(START_S + 10.0 + f64::from(index), 1, &format!("{index:0150}")));
+    let mut clients = Clients::start(&scenario, (Access::InviteOnly, false), &Vec::from_iter(1..14));
+    clients.advance_time(200.0);
+    let ids = clients.send_texts(1, clients.room, 20, "report");
+    clients.advance_time(60.0);
+    clients.change_room(0, Change::Invite(get_user(14)));
+    clients.advance_time(3000.0);
+    assert!(ids.iter().all(|&id| clients.is_listed(14, id)));
+}
