@@ -8,8 +8,9 @@
 
 **Fix.** Only the numbers from `shown_end` on become a gap in the timeline. The backfill passes the others silently, and still shows a copy that turns up. A gap that the origin has declared is shown as before.
 
-**Failed attempt.** Doing so for every origin hid a destroyed message of a retired one, whose gaps nobody declares. A `Gap` record does not say why a message is unavailable, so the expired history of a retired origin still shows as a gap after a join.
+**Failed attempt.** Doing so for every origin hid a destroyed message of a retired one, whose gaps nobody declares. Exempting retired origins brought the false gap back for them, as a model that retested
+rooms showed. A `Gap` of a retired origin now follows an optional `Expired` record, which says which part has expired. A supplier of an earlier release sends none, and nets do not carry it.
 
 **Cost.** None.
 
-**Test.** `history_that_expired_before_join_is_no_gap` in `log/tests.rs`.
+**Test.** `history_that_expired_before_join_is_no_gap` in `log/tests.rs`, and `expired_history_of_retired_origin_is_no_gap_after_join`.

@@ -10,6 +10,7 @@ use crate::wire::WIRE_VERSION;
 use crate::wire::batch::BatchCoder;
 use crate::wire::bits::{BitReader, DecodeResult};
 use crate::wire::control::{Record, TreeRecord};
+use crate::wire::expiry::{EXPIRY_KIND, decode_expiry};
 
 impl Engine {
     pub fn handle_datagram(
@@ -113,6 +114,10 @@ impl Engine {
                 self.forest.resume_link(now, link, is_resuming);
             }
             (Record::Hello { .. }, true) | (_, false) => {}
+            (Record::Optional { kind: EXPIRY_KIND, body }, _) => {
+                let (log, end) = decode_expiry(&body)?;
+                self.logs.record_remote_expiry(log, end);
+            }
             (Record::Optional { kind, body }, _) => self.handle_health_record(now, link, kind, &body)?,
             (Record::LateFrame, _) => self.links[link].path.record_late_frame(),
             (Record::Congestion(changes), _) => self.admission.handle_changes(link, &changes),

@@ -15,6 +15,7 @@ use crate::trace::trace_link_event;
 use crate::wire::bits::DecodeResult;
 use crate::wire::control::{LogRecord, Record};
 use crate::wire::descriptor::LogDescriptor;
+use crate::wire::expiry::encode_expiry;
 
 impl Engine {
     /// Calls `operation`, and then carries out the actions that it has produced.
@@ -33,6 +34,9 @@ impl Engine {
         for action in self.replicator.take_actions() {
             match action {
                 Action::Send(link, record) => _ = self.links.enqueue_record(link, Record::Log(record)),
+                Action::SendExpiry(link, log, end) => {
+                    _ = self.links.enqueue_record(link, encode_expiry(self.logs[log].id, end))
+                }
                 Action::DivideModem(link, supplier_count) => {
                     self.links[link].path.set_supplier_count(now, supplier_count)
                 }
@@ -123,6 +127,11 @@ impl Engine {
         let new_message = message.filter(|message| self.store_message(now, store, log, message, is_live));
         self.logs.add_coverage(log, sequences, &rooms);
         if let Some(message) = new_message {
+            if self.logs[log].extension.placement.last_stripe > 0
+                && self.links.get_active().iter().any(|&link| self.links[link].path.has_allowance_at_either_end())
+            {
+                self.logs.raise_stripe_ends(store, log, &message);
+            }
             let is_history = !is_live || build_view!(self, now, store).predates_link(link, &message);
             self.start_recovery.history_count += u64::from(is_history);
             self.publish_message(now, store, log, &message, is_live);

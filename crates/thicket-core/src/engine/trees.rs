@@ -27,6 +27,7 @@ impl Engine {
             frame_overhead_bits: path.get_frame_overhead_bits(),
             preamble_s: path.get_preamble_s(),
             is_half_duplex: path.is_half_duplex(),
+            is_paced: path.paced_bps.is_finite(),
             modem: path.get_config().modem.and_then(build_modem_profile),
             peer_modem: path.peer_modem,
             outage_share: path.outages.get_share(now),

@@ -19,6 +19,11 @@ fn add_ranges(ranges: &mut Vec<Range<u32>>, added: &RangeSet) {
 }
 
 impl Log {
+    /// Returns the end of the text that has expired here or at a neighbour.
+    pub fn get_known_expired_end(&self) -> u32 {
+        self.state.expired_end.max(self.remote_expired_end)
+    }
+
     pub fn get_gaps(&self) -> RangeSet {
         RangeSet::from_ranges(&self.state.gaps)
     }
@@ -37,14 +42,18 @@ impl Logs {
     /// Returns the numbers of log `index` at which a missing message has expired before this server joined its room, and is no loss.
     /// `history_end` is where the server had reached at its last join.
     ///
-    /// An origin declares its destroyed messages, so the other unavailable ones have expired, unless it is retired.
+    /// An origin declares its destroyed messages, so the other unavailable ones have expired. Those of a retired one
+    /// have only if a neighbour says so.
     pub(super) fn find_expired_history(&self, index: LogIndex, history_end: u32) -> RangeSet {
         let is_all_history = self.is_joining && !self.is_rolled_back();
-        let history = 0..if is_all_history { OPEN_END } else { history_end };
-        if self.is_retired(index) {
-            RangeSet::default()
-        } else {
-            self[index].get_unavailable().get_intersection(&history.into())
+        let history_end = if is_all_history { OPEN_END } else { history_end };
+        let expired_end = if self.is_retired(index) { self[index].get_known_expired_end() } else { OPEN_END };
+        self[index].get_unavailable().get_intersection(&(0..history_end.min(expired_end)).into())
+    }
+
+    pub fn record_remote_expiry(&mut self, id: LogId, end: u32) {
+        if let Some(index) = self.find_log(id) {
+            self.logs[index].remote_expired_end = self[index].remote_expired_end.max(end);
         }
     }
 

@@ -91,6 +91,8 @@ pub struct Log {
     pub absent_needs: RangeSet,
     /// A filtered range below this is reported however short it is; see [`Logs::age_logs`].
     pub aged_end: u32,
+    /// A neighbour has reported that the text below this has expired.
+    remote_expired_end: u32,
     /// Whether this server is the origin.
     pub is_own: bool,
     pub was_announced_at_start: bool,
@@ -261,6 +263,7 @@ impl Logs {
                 relayed_needs: Vec::new(),
                 absent_needs: RangeSet::default(),
                 aged_end: 0,
+                remote_expired_end: 0,
                 is_own: id.origin == self.server,
                 was_announced_at_start: false,
                 is_newest: false,

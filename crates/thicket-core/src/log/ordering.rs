@@ -206,14 +206,28 @@ impl Logs {
                 }
             }
         } else if self.is_visible(message) {
-            // The stripes take turns, so messages are ordered by sequence number and then by stripe.
-            let Placement { stripe, last_stripe, .. } = self[index].extension.placement;
-            for other in (0..=last_stripe).filter(|&other| other != stripe) {
-                requirements
-                    .push((self.find_stripe(store, index, other), message.id.sequence + u32::from(other < stripe)));
-            }
+            requirements = self.list_stripe_ends(store, index, message);
         }
         requirements.into_iter().find(|&(other, end)| self[other].state.shown_end < end)
+    }
+
+    /// Returns each other stripe of log `index`, and its length when `message` was written. The stripes take turns, so messages are
+    /// ordered by sequence number and then by stripe.
+    fn list_stripe_ends(&mut self, store: &mut Store, index: LogIndex, message: &Message) -> Vec<(LogIndex, u32)> {
+        let Placement { stripe, last_stripe, .. } = self[index].extension.placement;
+        let others = (0..=last_stripe).filter(|&other| other != stripe);
+        others
+            .map(|other| (self.find_stripe(store, index, other), message.id.sequence + u32::from(other < stripe)))
+            .collect()
+    }
+
+    /// Records the lengths that `message` of log `index` implies for the other stripes, so that all are requested at once.
+    pub fn raise_stripe_ends(&mut self, store: &mut Store, index: LogIndex, message: &Message) {
+        if self.is_visible(message) {
+            self.list_stripe_ends(store, index, message)
+                .into_iter()
+                .for_each(|(other, end)| self.raise_known_end(other, end));
+        }
     }
 
     /// Returns the log that is stripe number `stripe` of the group of log `index`. The stripes use consecutive trees.

@@ -39,12 +39,12 @@ use second_copies::SecondCopies;
 use session::StreamTarget;
 pub use session::{ReceivedAnswer, Session, build_header, resolve_room};
 use subscriptions::SubscriptionKey;
-use tuning::{LIVE_EFFICIENCY, MAX_REPAIR_BACKLOG};
+use tuning::{CANCEL_TIMEOUT_S, LIVE_EFFICIENCY, MAX_REPAIR_BACKLOG};
 pub use view::{Action, View};
 
 use crate::config::Config;
 use crate::link::{FrameBuilder, Links};
-use crate::log::{LogIndex, Logs};
+use crate::log::{Log, LogIndex, Logs};
 use crate::message::{LinkId, Message, MessageId, RoomId, ServerId};
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::room_set::RoomSet;
@@ -210,7 +210,8 @@ impl Replicator {
             // If the trees change faster than the link carries records, each change would queue a `Want` and a `Cancel`.
             if is_obsolete || !view.links.is_processed(link, subscription.blocking_position) {
                 suppliers.retain(|supplier| *supplier != link);
-                awaits_cancel |= has_backlog && view.links.is_responsive(link);
+                let is_recent = is_obsolete || view.now.get_seconds_since(subscription.cancelled_at) < CANCEL_TIMEOUT_S;
+                awaits_cancel |= has_backlog && is_recent && view.links.is_responsive(link);
             }
             if is_obsolete {
                 peer.subscriptions.cancel_request(view, &mut peer.session, key);
@@ -292,8 +293,17 @@ impl Replicator {
         }
     }
 
+    /// Also asks for the filtered ranges of stripes, which a supplier defers under an allowance, and ends the wait for late `Cancel`s.
+    ///
     /// Returns the messages of this server, or of a retired one, for which the wait for a copy has ended.
     pub fn advance_searches(&mut self, view: &View) -> Vec<(LogIndex, RangeSet)> {
+        for peer in
+            self.peers.values_mut().filter(|peer| view.links[peer.session.link].path.has_allowance_at_either_end())
+        {
+            let is_stripe = |log: &Log| log.extension.placement.last_stripe > 0;
+            peer.subscriptions.request_deferred_answers(view, &mut peer.session, is_stripe);
+        }
+        self.peers.values_mut().for_each(|peer| peer.subscriptions.review_overdue_cancels(view, &mut peer.session));
         self.searches.advance_searches(view, &mut self.peers)
     }
 
@@ -326,7 +336,7 @@ impl Replicator {
     /// Asks the suppliers for the answers that they have deferred.
     pub fn audit_requests(&mut self, view: &View) {
         for peer in self.peers.values_mut() {
-            peer.subscriptions.request_deferred_answers(view, &mut peer.session);
+            peer.subscriptions.request_deferred_answers(view, &mut peer.session, |_| true);
         }
     }
 

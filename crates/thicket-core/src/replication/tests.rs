@@ -273,3 +273,23 @@ fn queued_message_is_dropped_when_its_room_leaves_subtree() {
     fixture.toggle_descendant(ServerId(1));
     assert_eq!(fixture.replicator.peers[&CHILD].scheduler.count_queued_bits(), 0);
 }
+
+#[test]
+fn backlog_is_requested_from_new_supplier_if_old_one_does_not_acknowledge_cancel() {
+    let (mut fixture, other) = (Fixture::new(&[(100, CHILD_ROOM)]), LinkId(1));
+    let has_want = |records: Vec<LogRecord>| records.iter().any(|record| matches!(record, LogRecord::Want { .. }));
+    fixture.toggle_descendant(LOG.origin);
+    fixture.forest.apply_changes(fixture.now);
+    assert!(has_want(fixture.review_log()));
+    let (now, peer) = (fixture.now, fixture.network.configs[0].links[other.0].peer);
+    fixture.forest.add_neighbor(now, other, peer, fixture.network.get_engine(0).build_link_profile(now, other));
+    fixture.call(|replicator, view| replicator.start_session(view, other));
+    fixture.toggle_descendant(LOG.origin);
+    let graft = TreeRecord::Graft { servers: vec![peer, LOG.origin], rooms: Vec::new() };
+    fixture.forest.handle_record(now, other, 0, graft).unwrap();
+    fixture.forest.apply_changes(now);
+    assert!(!has_want(fixture.review_log()));
+    fixture.advance_searches(CANCEL_TIMEOUT_S);
+    assert!(fixture.replicator.take_actions().contains(&Action::Review(fixture.log)));
+    assert!(has_want(fixture.review_log()));
+}

@@ -8,6 +8,8 @@ pub const MAX_LISTED_MESSAGES: usize = 512;
 pub const MAX_SPAN_DISTANCE: u32 = 16;
 /// The root of a minority requests this many of the last messages of each log in its tree, whatever their rooms are.
 pub const MINORITY_ROOT_HISTORY_LENGTH: u32 = 128;
+/// A backlog is requested from a new supplier once the old one has acknowledged the `Cancel`, or after this time.
+pub const CANCEL_TIMEOUT_S: f64 = 120.0;
 /// A digest and its reply are shorter than this many `Name` records.
 pub const MIN_DIGEST_LOGS: usize = 3;
 /// The typical length of a `Name` record.
@@ -129,7 +131,11 @@ pub const SEARCH_START_INTERVAL_S: f64 = 10.0;
 /// An origin declares a message lost when it has been connected this long without learning of a copy. With the timer's
 /// resolution, that is the promised 5 minutes.
 pub const GAP_TIMEOUT_S: f64 = 270.0;
-/// The same at the root, for a retired origin. No user of that server waits, so a slow branch gets more time.
+/// That time does not start while a running server's slow link delays its answer, for up to this long.
+pub const SLOW_ANSWER_TIMEOUT_S: f64 = 3600.0;
+/// A `Query` for expired text gets a `Gap` after this time, in which a server that keeps it longer can answer.
+pub const EXPIRY_REPORT_DELAY_S: f64 = 600.0;
+/// [`GAP_TIMEOUT_S`] at the root, for a retired origin. No user of that server waits, so a slow branch gets more time.
 pub const RETIRED_GAP_TIMEOUT_S: f64 = 3600.0;
 /// After this part of [`GAP_TIMEOUT_S`], an origin also queries the neighbours outside its tree, which may be broken or slow.
 pub const TREE_SEARCH_TIMEOUT_S: f64 = 60.0;

@@ -20,6 +20,8 @@ use crate::wire::control::LogRecord;
 #[derive(Debug, PartialEq)]
 pub enum Action {
     Send(LinkId, LogRecord),
+    /// The peer on the link is told that the log's text below this sequence number has expired.
+    SendExpiry(LinkId, LogIndex, u32),
     /// The log's requests and answers have to be examined again.
     Review(LogIndex),
     /// The sequence numbers below this one exist. The log is also reviewed.

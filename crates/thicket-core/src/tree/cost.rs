@@ -157,6 +157,9 @@ impl Forest {
         // The messages of the subtree's own origins take this path upward, and every other server waits for them.
         let origin_weight = ORIGIN_WEIGHT_FACTOR * self.trees[index].origin_weight;
         let cost = cost + origin_weight * (DELAY_SCALE.decode(summary.delay) + transit_s);
+        // A parent advertises only the rate of its own direction.
+        let avoids_link = path.is_paced && self.links.values().any(|other| !other.is_paced);
+        let cost = cost + if avoids_link { self.trees[index].uplink_weight * PACED_UPLINK_DELAY_S } else { 0.0 };
         let cost = cost + (demand.weight + origin_weight) * self.get_stall_s(index, link);
         let cost = cost + demand.weight * self.get_returning_parent_delay_s(index, link);
         ParentEstimate {

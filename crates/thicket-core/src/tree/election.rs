@@ -4,17 +4,27 @@ use std::cmp::Ordering;
 
 use super::Forest;
 use super::tuning::*;
-use crate::config::Config;
+use crate::config::{Budget, Config};
 use crate::message::ServerId;
 use crate::time::Instant;
 use crate::wire::control::Root;
 use crate::wire::net_frame::{Path, PathRank};
 
-/// Returns twice the binary logarithm of the node's total link rate.
+/// Returns the rate that a link or modem of `bps` has as a root, which receives every message of its tree.
+pub(super) fn get_root_bps(bps: f64, budget: Option<Budget>) -> f64 {
+    let mean_bps = budget.map_or(bps, |budget| 8.0 * budget.bytes as f64 / budget.window.as_secs_f64());
+    mean_bps.clamp(MIN_METERED_ROOT_SHARE * bps, bps)
+}
+
+/// Returns twice the binary logarithm of the node's total link rate, within its budgets.
 pub fn compute_capacity_class(config: &Config) -> u8 {
-    let sum_rates = |modem| config.links.iter().filter(|link| link.modem == modem).map(|link| link.bps).sum::<f64>();
+    let sum_rates = |modem| {
+        let links = config.links.iter().filter(|link| link.modem == modem);
+        links.map(|link| get_root_bps(link.bps, link.budget)).sum::<f64>()
+    };
+    let modems = config.modems.iter().enumerate();
     let shared_bps: f64 =
-        config.modems.iter().enumerate().map(|(index, modem)| modem.bps.min(sum_rates(Some(index)))).sum();
+        modems.map(|(index, modem)| get_root_bps(modem.bps, modem.budget).min(sum_rates(Some(index)))).sum();
     ((f64::from(CLASSES_PER_DOUBLING) * (shared_bps + sum_rates(None)).log2()) as u8).min(MAX_CAPACITY_CLASS)
 }
 

@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use super::election::hash_server;
+use super::election::{get_root_bps, hash_server};
 use super::tuning::*;
 use crate::config::LinkConfig;
 use crate::federation::{Federation, Layout};
@@ -74,7 +74,9 @@ fn compute_delays_s(links_by_server: &[Vec<LinkConfig>], source: usize) -> Vec<f
 
 /// Returns the relays with the highest total link rate.
 fn list_root_candidates(links_by_server: &[Vec<LinkConfig>], traffic: &[f64]) -> Vec<Candidate> {
-    let get_rate = |server: &usize| Reverse(links_by_server[*server].iter().map(|link| link.bps).sum::<f64>() as u64);
+    let get_rate = |server: &usize| {
+        Reverse(links_by_server[*server].iter().map(|link| get_root_bps(link.bps, link.budget)).sum::<f64>() as u64)
+    };
     let mut servers: Vec<_> = (0..links_by_server.len()).collect();
     // As a root, a server with one link would only add a hop, and each silence of that link would cause an election.
     servers.retain(|&server| links_by_server[server].len() > 1);

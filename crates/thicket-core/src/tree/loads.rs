@@ -98,8 +98,8 @@ impl Forest {
         let outside_share = 1.0 - (tree.interest.count_servers() as f64 / self.server_count.max(2) as f64).min(1.0);
         // On a radio their messages share the airtime of the other direction, so the fastest empty path is not the best for them.
         let has_radio = self.links.values().any(|profile| profile.is_half_duplex);
-        tree.origin_weight =
-            if has_radio { 0.0 } else { (origin_count * self.federation.tree_count) as f64 * outside_share };
+        tree.uplink_weight = (origin_count * self.federation.tree_count) as f64 * outside_share;
+        tree.origin_weight = if has_radio { 0.0 } else { tree.uplink_weight };
         tree.bps = traffic.sum_bps(index, tree.rooms.iter()) * scale;
         for child in tree.children.values_mut() {
             child.bps = traffic.sum_bps(index, child.rooms.iter()) * scale;

@@ -130,6 +130,8 @@ struct Tree {
     bps: f64,
     /// The weight of the servers elsewhere that wait for the origins in the subtree, in the unit of one receiver.
     origin_weight: f64,
+    /// The same whatever the node's links are.
+    uplink_weight: f64,
     /// The estimated size of the messages that the parent owes.
     backlog_bits: f64,
     /// The interest that each parent has been sent.

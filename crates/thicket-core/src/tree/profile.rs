@@ -17,6 +17,8 @@ pub struct LinkProfile {
     pub frame_overhead_bits: f64,
     pub preamble_s: f64,
     pub is_half_duplex: bool,
+    /// Whether this node's allowance paces its normal messages on the link.
+    pub is_paced: bool,
     /// This node's modem, if other links share it.
     pub modem: Option<ModemProfile>,
     pub peer_modem: Option<ModemSharing>,

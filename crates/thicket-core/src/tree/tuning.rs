@@ -22,6 +22,8 @@ pub const MAX_LOST_ROOTS: usize = 8;
 pub const CLASSES_PER_DOUBLING: u8 = 2;
 /// The class of 8,192 bps. More capacity does not make a better root.
 pub const MAX_CAPACITY_CLASS: u8 = 26;
+/// A budget lowers a rate to at most this share in the choice of a root. A lower class would delay every claim.
+pub const MIN_METERED_ROOT_SHARE: f64 = 0.125;
 pub const PRIORITY_STEPS_PER_CLASS: u32 = 8;
 /// A node without a root waits `CLAIM_DELAY_S` times the square root of its deficit to this priority before it claims.
 pub const IMMEDIATE_CLAIM_PRIORITY: u32 = PRIORITY_STEPS_PER_CLASS * MAX_CAPACITY_CLASS as u32 + 6;
@@ -117,6 +119,8 @@ pub const LATENCY_FACTOR: f64 = 2.0;
 pub const SERIALIZATION_FACTOR: f64 = 1.6;
 /// The weight of an origin in its own tree, as a share of the weight that its receivers have together.
 pub const ORIGIN_WEIGHT_FACTOR: f64 = 1.5;
+/// The delay that an origin's messages are taken to have on a link whose allowance paces them.
+pub const PACED_UPLINK_DELAY_S: f64 = 600.0;
 /// The price of added traffic above the parent is a stale, linear estimate. At full weight it causes oscillation.
 pub const UPSTREAM_PRICE_FACTOR: f64 = 0.35;
 /// The share of the catch-up delay and of its price that children see. It is small because they add no load for rooms that are

@@ -6,6 +6,7 @@ pub mod body;
 pub mod congestion;
 pub mod control;
 pub mod descriptor;
+pub mod expiry;
 pub mod field_model;
 pub mod fields;
 #[cfg(test)]

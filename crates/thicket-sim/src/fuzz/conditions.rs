@@ -3,7 +3,8 @@
 use rand::RngExt;
 
 use super::random::{FuzzRng, choose_value};
-use crate::scenario::{Budget, Fade, Fault, FaultKind, LinkDegradation, Scenario};
+use super::workload::build_body;
+use crate::scenario::{ActionKind, Budget, Fade, Fault, FaultKind, LinkDegradation, NodeFault, NodeSelector, Scenario};
 
 /// The share of scenarios that has each condition, and the share of their links that it affects.
 const SCENARIO_SHARE: f64 = 0.08;
@@ -11,6 +12,7 @@ const LINK_SHARE: f64 = 0.4;
 /// The lowest real rate at which delivery is promised.
 const SLOWEST_BPS: u32 = 75;
 const ALLOWANCE_WINDOW_S: f64 = 7200.0;
+const MAX_LENGTHENED_BODY_COUNT: usize = 12;
 
 pub(super) fn add_link_conditions(rng: &mut FuzzRng, scenario: &mut Scenario) {
     let [has_fades, has_bit_errors, has_wrong_rates, has_allowances] =
@@ -42,6 +44,34 @@ pub(super) fn add_link_conditions(rng: &mut FuzzRng, scenario: &mut Scenario) {
     for modem in scenario.nodes.iter_mut().flat_map(|node| &mut node.modems) {
         if has_allowances && rng.random_bool(LINK_SHARE) {
             modem.budget = Some(draw_allowance(rng));
+        }
+    }
+}
+
+/// Makes one node without other faults run only for minutes at a time, while long messages spend the allowances of its links.
+pub(super) fn add_short_contacts(rng: &mut FuzzRng, scenario: &mut Scenario) {
+    let node = rng.random_range(0..scenario.nodes.len());
+    let is_affected = |fault: &Fault| matches!(fault.kind, FaultKind::Node { node: other, .. } if [NodeSelector::Index(node), NodeSelector::BusiestRelay].contains(&other));
+    if scenario.faults.iter().any(is_affected) {
+        return;
+    }
+    let (period_s, kind) = (
+        choose_value(rng, &[120.0, 400.0, 1500.0]),
+        FaultKind::Node { node: NodeSelector::Index(node), fault: NodeFault::Kill },
+    );
+    for index in 1..=rng.random_range(3..=20) {
+        let duration_s = Some(rng.random_range(1.0..period_s / 2.0_f64).round());
+        scenario.faults.push(Fault { at_s: f64::from(index) * period_s, duration_s, kind: kind.clone() });
+    }
+    let budget = rng
+        .random_bool(0.5)
+        .then(|| Budget { bytes: choose_value(rng, &[25_000, 60_000]), window_s: ALLOWANCE_WINDOW_S });
+    let links = scenario.links.iter_mut().filter(|link| link.get_ends().contains(&node));
+    links.for_each(|link| link.budget = budget.or(link.budget));
+    for _ in 0..MAX_LENGTHENED_BODY_COUNT {
+        let line = rng.random_range(0..scenario.workload.len());
+        if let ActionKind::Message { body, .. } = &mut scenario.workload[line].kind {
+            *body = build_body(line, rng.random_range(300..3000));
         }
     }
 }

@@ -57,6 +57,10 @@ pub enum FuzzFailure {
 }
 
 /// What the seeds of a campaign test.
+/// One seed in this many combines restarts, long messages and allowances at one node.
+const SHORT_CONTACT_PERIOD: u64 = 16;
+const SHORT_CONTACT_REMAINDER: u64 = 5;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FuzzMode {
     Faults,
@@ -104,6 +108,9 @@ impl FuzzCase {
         let raw_text = scenario.workload.len() > 40 || rng.random_bool(0.8);
         if mode == FuzzMode::Faults {
             conditions::add_link_conditions(rng, &mut scenario);
+            if seed % SHORT_CONTACT_PERIOD == SHORT_CONTACT_REMAINDER {
+                conditions::add_short_contacts(rng, &mut scenario);
+            }
         }
         Self {
             mode,

@@ -94,7 +94,7 @@ fn draw_actions(rng: &mut FuzzRng, sends: &[(f64, (usize, usize))]) -> Vec<Actio
 }
 
 /// Returns at most `byte_count` bytes that start with `line`, so that bodies differ.
-fn build_body(line: usize, byte_count: usize) -> String {
+pub(super) fn build_body(line: usize, byte_count: usize) -> String {
     let mut body = line.to_string() + &BODY_FILLER.repeat(byte_count.div_ceil(BODY_FILLER.len()));
     body.truncate(body.floor_char_boundary(byte_count));
     body

@@ -240,3 +240,45 @@ fn link_returns_soon_after_cut_during_which_both_ends_restarted() {
         assert_at_most(find_arrival_time_s(&run_scenario(&scenario).1, 1, "order"), START_S + cut_s + 900.0);
     }
 }
+
+#[test]
+fn origin_moves_to_unmetered_link_when_its_uplink_is_paced() {
+    let mut scenario = build_network(2000, [(0, 2), (0, 1), (1, 2)]);
+    scenario.links[0].budget = Some(Budget { bytes: 50_000, window_s: DAY_S });
+    scenario.links[2].bps = 300;
+    (0..100).for_each(|index| scenario.add_message(START_S + f64::from(index) * 30.0, 2, &format!("{index:0600}")));
+    let (result, _) = run_scenario(&scenario);
+    assert_at_most(result.latency.all.max, 900.0);
+}
+
+#[test]
+fn metered_leaf_is_no_root() {
+    let mut scenario = build_network(2000, (1..10).map(|leaf| (0, leaf)));
+    scenario.nodes[0].modems.push(Modem { name: "satellite".to_owned(), bps: 2000, budget: None });
+    scenario.links.iter_mut().for_each(|link| link.modem = Some("satellite".to_owned()));
+    scenario.links[8].budget = Some(BUDGET);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S);
+    assert!(simulator.list_trees().iter().all(|tree| !tree.roots.contains(&9)));
+}
+
+#[test]
+fn stripes_spend_little_of_allowance_of_server_outside_their_room() {
+    // Node 1 is metered, and is not in the room of the even nodes.
+    let mut scenario = build_network(2000, (1..32).map(|leaf| (0, leaf)));
+    (scenario.links[0].budget, scenario.links[0].frame_overhead_bytes) = (Some(BUDGET), 28);
+    for index in 0..1000 {
+        let body = format!("{index:020}");
+        scenario.add_room_message(START_S + f64::from(index) * 2.0, 2, EVEN_NODES_ROOM, Priority::Normal, &body);
+    }
+    scenario.add_message(START_S + 1501.0, 2, "shift change");
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, START_S);
+    let get_remaining_bytes = |simulator: &Simulator| get_link_status(simulator, 0, 1).remaining_budget_bytes.unwrap();
+    let initial_bytes = get_remaining_bytes(&simulator);
+    run_until_second(&mut simulator, START_S + 2000.0);
+    assert_at_most((initial_bytes - get_remaining_bytes(&simulator)) as f64, 10_000.0);
+    assert_at_most(events.find_shown_time_s(1, "shift change"), START_S + 1501.0 + 60.0);
+    assert_convergence(simulator);
+}

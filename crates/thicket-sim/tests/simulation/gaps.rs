@@ -1,8 +1,10 @@
 //! A destroyed message becomes a gap, and one that is known to be on its way does not.
 
+use thicket_core::directory::{Access, Description};
 use thicket_core::{Delivery, Event, ServerId};
-use thicket_sim::scenario::{Budget, NodeFault, Priority, Scenario};
+use thicket_sim::scenario::{Budget, FaultKind, NodeFault, Priority, Room, Scenario};
 
+use crate::room_recovery::{join_room, send_room_text};
 use crate::support::*;
 
 const DAY_S: f64 = 86_400.0;
@@ -151,4 +153,73 @@ fn time_without_a_neighbor_does_not_count_toward_a_gap() {
     run_until_second(&mut simulator, wipe_s + 10_000.0);
     assert_eq!(list_gaps(&simulator, 0), []);
     assert_convergence(simulator);
+}
+
+/// Node 0 is wiped at `wipe_s`. Only node 2 has its message "old", and has only link 2 left.
+fn build_single_holder_scenario(wipe_s: f64) -> Scenario {
+    let mut scenario = build_network(1200, [(0, 1), (0, 2), (1, 2), (0, 3)]);
+    scenario.links[2].bps = 300;
+    scenario.add_room_message(START_S, 0, EVEN_NODES_ROOM, Priority::Normal, "old");
+    scenario.add_message(START_S + 10.0, 0, "successor");
+    scenario.add_fault(START_S + 100.0, None, FaultKind::CutLink { link: 1, from: None });
+    scenario.add_node_fault(wipe_s, Some(10.0), 0, NodeFault::Wipe);
+    scenario
+}
+
+#[test]
+fn origin_waits_for_holder_behind_paced_link() {
+    let wipe_s = START_S + 2000.0;
+    let mut scenario = build_single_holder_scenario(wipe_s);
+    scenario.links[2].budget = Some(Budget { bytes: 25_000, window_s: DAY_S });
+    scenario.rooms.push(Room::new("supply".to_owned(), vec![1, 2]));
+    for (index, node) in (0..120).map(|index| (index, 1 + index % 2)) {
+        let at_s = START_S + 1000.0 + index as f64 * 8.0;
+        scenario.add_room_message(at_s, node, 2, Priority::Urgent, &format!("{index:0220}"));
+    }
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, wipe_s + 1800.0);
+    assert_eq!(list_gaps(&simulator, 0), []);
+}
+
+#[test]
+fn root_passes_expired_text_of_absent_origin_after_disk_loss() {
+    let mut scenario = build_network(1200, (1..5).map(|leaf| (0, leaf)));
+    scenario.add_message(START_S, 1, "old");
+    scenario.add_message(START_S + 200.0, 1, "recent");
+    scenario.add_node_fault(START_S + 300.0, None, 1, NodeFault::Kill);
+    scenario.add_node_fault(START_S + 400.0, Some(10.0), 0, NodeFault::Wipe);
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, START_S + 100.0);
+    let id = events.find_shown_id(0).unwrap();
+    (0..5).for_each(|node| _ = simulator.call_node(node, |core, _| core.expire_text(id.log, id.sequence + 1)).unwrap());
+    run_until_second(&mut simulator, START_S + 405.0);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, START_S + 3000.0);
+    assert!(events.find_shown_time_s(0, "recent").is_some());
+    assert_eq!(list_gaps(&simulator, 0).len(), 1);
+}
+
+#[test]
+fn expired_history_of_retired_origin_is_no_gap_after_join() {
+    let mut scenario = build_network(1200, [(0, 1), (0, 2)]);
+    scenario.add_message(START_S + 400.0, 1, "closing");
+    scenario.add_node_fault(START_S + 500.0, None, 1, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S);
+    let description = Description { name: "medical".to_owned(), access: Access::Open, is_urgent: false };
+    let created = simulator.call_node(1, |core, now| core.create_room(now, &"amina".into(), description, vec![]));
+    let room = created.unwrap().unwrap().unwrap();
+    run_until_second(&mut simulator, START_S + 100.0);
+    join_room(&mut simulator, 0, room);
+    run_until_second(&mut simulator, START_S + 200.0);
+    let id = send_room_text(&mut simulator, 1, room);
+    run_until_second(&mut simulator, START_S + 600.0);
+    simulator.call_node(0, |core, _| core.expire_text(id.log, id.sequence + 1)).unwrap();
+    [0, 2]
+        .into_iter()
+        .for_each(|node| _ = simulator.call_node(node, |core, _| core.retire_server(ServerId(1))).unwrap());
+    join_room(&mut simulator, 2, room);
+    run_until_second(&mut simulator, START_S + 8000.0);
+    assert_eq!((list_gaps(&simulator, 2), simulator.get_status(2).unwrap().missing_count), (vec![], 0));
 }

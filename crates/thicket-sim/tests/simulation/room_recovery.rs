@@ -20,7 +20,7 @@ fn create_room(simulator: &mut Simulator, access: Access, invited_nodes: &[u16])
     simulator.call_node(0, |core, now| core.create_room(now, &USER.into(), description, invitees)).unwrap().unwrap()
 }
 
-fn join_room(simulator: &mut Simulator, node: usize, room: RoomId) {
+pub fn join_room(simulator: &mut Simulator, node: usize, room: RoomId) {
     change_room(simulator, node, room, Change::Join);
 }
 
@@ -28,7 +28,7 @@ fn change_room(simulator: &mut Simulator, node: usize, room: RoomId, change: Cha
     simulator.call_node(node, |core, now| core.change_room(now, room, &USER.into(), change)).unwrap().unwrap().unwrap()
 }
 
-fn send_room_text(simulator: &mut Simulator, node: usize, room: RoomId) -> MessageId {
+pub fn send_room_text(simulator: &mut Simulator, node: usize, room: RoomId) -> MessageId {
     let (kind, priority, payload) = (MessageKind::Text, Priority::Normal, b"private".to_vec().into());
     let draft = Draft { room, kind, priority, user: USER.into(), payload };
     simulator.call_node(node, |core, now| core.send_message(now, draft)).unwrap().unwrap().unwrap()

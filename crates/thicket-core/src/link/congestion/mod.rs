@@ -134,6 +134,10 @@ impl PathEstimate {
         self.mean_bps.iter().any(|bps| bps.is_finite())
     }
 
+    pub fn has_allowance_at_either_end(&self) -> bool {
+        self.has_allowance() || self.peer_mean_bps.iter().any(|bps| bps.is_finite())
+    }
+
     pub fn is_half_duplex(&self) -> bool {
         self.config.turnaround.is_some()
     }

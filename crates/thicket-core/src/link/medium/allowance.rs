@@ -121,10 +121,10 @@ pub struct Allowance {
     is_saved: bool,
     /// The reading of [`Ledger::clock_s`] that is stored.
     saved_clock_s: f64,
-    /// The ledger's total and announced bound at the start, and what neighbours have added to the total since.
+    /// The ledger's total and announced bound at the start, or those of the newest record that a neighbour has returned since.
     initial_total_bytes: u64,
     initial_bound: u32,
-    recovered_bytes: u64,
+    has_recovered: bool,
     /// Until this time, the ledger may lack spending that a neighbour knows of, and `margin` limits all frames.
     confirmed_at: Instant,
     margin: TokenBucket,
@@ -159,7 +159,7 @@ impl Allowance {
             saved_clock_s: 0.0,
             initial_total_bytes: 0,
             initial_bound: 0,
-            recovered_bytes: 0,
+            has_recovered: false,
             confirmed_at: Instant::NEVER,
             margin: TokenBucket::default(),
             next_dial_at: now,
@@ -302,17 +302,17 @@ impl Allowance {
             let [total_bytes, window_bytes] =
                 [recorded.total_units, recorded.window_units].map(|units| u64::from(units) * SPENDING_UNIT_BYTES);
             let missing_bytes = total_bytes.saturating_sub(self.initial_total_bytes).min(window_bytes);
-            if self.recovered_bytes == 0 {
+            if self.confirmed_at == Instant::NEVER && !self.has_recovered {
                 // The neighbour's bound includes what a restored ledger has of the present window.
                 let earlier_bytes = self.ledger.count_window_bytes().saturating_sub(self.count_unannounced_bytes());
                 self.ledger.remove_oldest_bytes((earlier_bytes + missing_bytes).saturating_sub(window_bytes));
             }
             // Only the lead can have been spent since the announcement.
-            let added_bytes = missing_bytes.saturating_sub(self.recovered_bytes);
-            let aged_bytes = added_bytes.saturating_sub(self.lead_bytes as u64 + self.count_max_prepaid_bytes());
+            let aged_bytes = missing_bytes.saturating_sub(self.lead_bytes as u64 + self.count_max_prepaid_bytes());
             self.ledger.insert_slot(Slot { end_s: self.ledger.clock_s - RATE_MARGIN * age_s, bytes: aged_bytes });
-            self.add_bytes(added_bytes - aged_bytes);
-            self.recovered_bytes = self.recovered_bytes.max(missing_bytes);
+            self.add_bytes(missing_bytes - aged_bytes);
+            (self.initial_total_bytes, self.initial_bound, self.has_recovered) =
+                (total_bytes, recorded.total_units, true);
             self.ledger.total_bytes = self.ledger.total_bytes.max(total_bytes);
         } else if recorded == self.ledger.announced {
             // The neighbour's clock has kept running while this node was stopped.
@@ -450,6 +450,16 @@ mod tests {
             allowance.recover_spending(Instant::default(), newest, age_s);
             assert!(expected_bytes.contains(&allowance.get_window_bytes()), "{}", allowance.get_window_bytes());
         }
+    }
+
+    #[test]
+    fn stale_record_of_one_neighbor_does_not_hide_current_record_of_another() {
+        let old = spend_bytes(&Ledger::default(), true, 60_000);
+        let newest = spend_bytes(&Ledger { clock_s: 200_000.0, ..old.ledger.clone() }, true, 50_000).get_announcement();
+        let mut allowance = spend_bytes(&Ledger::default(), false, 0);
+        allowance.recover_spending(Instant::default(), old.get_announcement(), 200_000.0);
+        allowance.recover_spending(Instant::default(), newest, 60.0);
+        assert!((50_000.0..56_000.0).contains(&allowance.get_window_bytes()), "{}", allowance.get_window_bytes());
     }
 
     #[test]

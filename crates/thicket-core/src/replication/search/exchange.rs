@@ -1,11 +1,12 @@
 //! The records of the search for one log on one link.
 
 use crate::log::LogIndex;
-use crate::message::Message;
+use crate::message::{LinkId, Message};
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::replication::peer::Peer;
-use crate::replication::tuning::{MAX_ANNOUNCED_MESSAGES, MAX_QUERY_RANGES};
+use crate::replication::tuning::*;
 use crate::replication::view::View;
+use crate::time::Instant;
 use crate::wire::control::LogRecord;
 
 #[derive(Default)]
@@ -27,6 +28,14 @@ pub struct Exchange {
     pub located: RangeSet,
     /// The position in the control stream of this node's last `Query`, `Have` or `Located`.
     pub record_position: u64,
+    /// The position of this node's last `Query`, and when it was written.
+    query_position: u64,
+    query_sent_at: Instant,
+    /// The first step at which the peer had acknowledged that `Query`.
+    query_acknowledged_at: Option<Instant>,
+    /// Since when the peer has had a `Query`, and the part of it that a `Gap` has answered.
+    queried_since: Option<Instant>,
+    reported_gaps: RangeSet,
 }
 
 /// Returns a superset of `sequences` with a bounded number of ranges.
@@ -88,7 +97,41 @@ impl Exchange {
             self.fetching = self.fetching.get_intersection(&self.own_query);
             peer.send_named(view, log, |log| LogRecord::Query { log, sequences: self.own_query.clone() });
             self.record_position = peer.session.get_position(view);
+            (self.query_position, self.query_sent_at, self.query_acknowledged_at) =
+                (self.record_position, view.now, None);
         }
+    }
+
+    /// Returns whether the answer to this node's `Query` is late because `link` is slow, and not because it is cut.
+    pub fn is_answer_delayed(&mut self, view: &View, link: LinkId) -> bool {
+        if view.links.is_processed(link, self.query_position) {
+            self.query_acknowledged_at.get_or_insert(view.now);
+        }
+        let is_heard_since = |time: Instant| view.links[link].heard_at.is_some_and(|heard_at| heard_at > time);
+        view.now.get_seconds_since(self.query_sent_at) >= TREE_SEARCH_TIMEOUT_S
+            && match self.query_acknowledged_at {
+                // The peer's answer may need a frame of its own.
+                Some(time) => view.links[link].path.is_peer_paced.contains(&true) && !is_heard_since(time),
+                None => {
+                    view.links.is_waiting_for_allowance(view.now, link)
+                        || is_heard_since(self.query_sent_at) && view.links.is_responsive(link)
+                }
+            }
+    }
+
+    /// Answers a `Query` that has lasted for [`EXPIRY_REPORT_DELAY_S`] with a `Gap` for what has expired here or beyond. The top of the
+    /// search has no supplier that could send one. An origin declares its own gaps.
+    pub fn report_unavailable(&mut self, view: &View, peer: &mut Peer, log: LogIndex) {
+        self.queried_since = (!self.peer_query.is_empty()).then(|| self.queried_since.unwrap_or(view.now));
+        if self.queried_since.is_none_or(|since| view.now.get_seconds_since(since) < EXPIRY_REPORT_DELAY_S)
+            || view.logs[log].id.origin == view.config.links[peer.session.link.0].peer
+        {
+            return;
+        }
+        let unreported =
+            view.logs[log].get_unavailable().get_intersection(&self.peer_query).get_difference(&self.reported_gaps);
+        self.reported_gaps.union_with(&unreported);
+        peer.session.send_gaps(view, log, &view.find_unstored(log, &unreported));
     }
 
     /// Asks the peer for each of `sequences` once.

@@ -36,6 +36,8 @@ struct Search {
     /// What is searched for, and the part of it that is not stored.
     scope: RangeSet,
     missing: RangeSet,
+    /// Since when `missing` has not been empty.
+    missing_since: Option<Instant>,
     /// What all neighbours are asked for, and until when.
     repairs: RangeSet,
     repairs_until: Instant,
@@ -204,7 +206,7 @@ impl Searches {
 }
 
 impl Search {
-    /// Returns the missing messages of which no copy is known.
+    /// Returns the missing messages of which no copy is known, and for which no slow neighbour has yet to answer.
     fn take_step(&mut self, view: &View, peers: &mut Peers, log: LogIndex, needs: &RangeSet) -> RangeSet {
         let tree = view.get_tree(log, 0);
         let (suppliers, tree_links) =
@@ -225,6 +227,9 @@ impl Search {
 
         let (mut unassigned, mut located) = (self.missing.clone(), RangeSet::default());
         unassigned.union_with(&self.repairs);
+        self.missing_since = (!self.missing.is_empty()).then(|| self.missing_since.unwrap_or(view.now));
+        let may_wait =
+            self.missing_since.is_some_and(|since| view.now.get_seconds_since(since) < SLOW_ANSWER_TIMEOUT_S);
         for (&link, peer) in peers.iter_mut() {
             let is_downstream = tree_links.contains(&link) && !suppliers.contains(&link);
             let query = if is_downstream { &self.missing } else { &self.overdue };
@@ -234,6 +239,9 @@ impl Search {
             let exchange = self.exchanges.entry(link).or_default();
             exchange.update_query(view, peer, log, query);
             exchange.update_repairs(view, peer, log, &self.repairs);
+            if is_downstream && may_wait && exchange.is_answer_delayed(view, link) {
+                located.union_with(query);
+            }
             if view.links.is_responsive(link) {
                 unassigned.subtract(&exchange.fetching);
                 located.union_with(&exchange.offered.get_intersection(query));
@@ -255,6 +263,7 @@ impl Search {
             let expired = fetches.get_intersection(&(0..view.logs[log].state.expired_end).into());
             peer.subscriptions.decline_fetch(view, &mut peer.session, log, view.find_unstored(log, &expired));
             exchange.announce_stored(view, peer, log);
+            exchange.report_unavailable(view, peer, log);
             if reports_located && suppliers.contains(link) {
                 exchange.report_located(view, peer, log, &located, &self.missing);
             }

@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 pub use successors::build_header;
 
 use super::fragments::Reassembler;
+use super::tuning::MAX_QUERY_RANGES;
 use super::view::{Action, View};
 use crate::log::LogIndex;
 use crate::message::{LinkId, LogId};
@@ -75,6 +76,21 @@ impl Session {
     pub fn send_record(&mut self, record: LogRecord) {
         self.actions.push(Action::Send(self.link, record));
         self.queued_record_count += 1;
+    }
+
+    /// Sends a `Gap` for `sequences` of `log`. A retired origin declares no destroyed messages, so the peer is first told which
+    /// part has expired.
+    pub fn send_gaps(&mut self, view: &View, log: LogIndex, sequences: &RangeSet) {
+        let expired_end = view.logs[log].get_known_expired_end();
+        if view.logs.is_retired(log) && sequences.count_below(expired_end) > 0 {
+            self.name_log(view, log);
+            self.actions.push(Action::SendExpiry(self.link, log, expired_end));
+            self.queued_record_count += 1;
+        }
+        for ranges in Vec::from_iter(sequences.iter()).chunks(MAX_QUERY_RANGES) {
+            let name = self.name_log(view, log);
+            self.send_record(LogRecord::Gap { log: name, sequences: RangeSet::from_ranges(ranges) });
+        }
     }
 
     /// Returns the position in the control stream of the last record, for `Links::is_processed`.

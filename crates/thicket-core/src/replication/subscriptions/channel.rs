@@ -9,6 +9,7 @@ use crate::message::LinkId;
 use crate::range_set::RangeSet;
 use crate::replication::view::View;
 use crate::room_set::RoomSet;
+use crate::time::Instant;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SubscriptionKey {
@@ -33,6 +34,8 @@ pub struct Subscription {
     pub requested: RangeSet,
     /// This node sends nothing until the peer has acknowledged this position, which is that of its last `Cancel` or `Gap`.
     pub blocking_position: u64,
+    /// When this node last sent a `Cancel`.
+    pub cancelled_at: Instant,
     /// The stream on which the peer requests the log from this node.
     pub outgoing: Option<Stream>,
     /// The sequence numbers that the peer has requested and that this node has not answered.

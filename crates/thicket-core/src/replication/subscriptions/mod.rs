@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 pub use supply::{Answer, Supply};
 
 use super::session::{ReceivedAnswer, Session, StreamTarget};
-use super::tuning::{MAX_QUERY_RANGES, MAX_REPAIR_BACKLOG, MAX_URGENT_SCANS_PER_CALL};
+use super::tuning::{MAX_REPAIR_BACKLOG, MAX_URGENT_SCANS_PER_CALL};
 use super::view::{Action, View};
 use crate::log::LogIndex;
 use crate::message::LinkId;
@@ -337,10 +337,9 @@ impl Subscriptions {
         unresolved.for_each(|sequences| awaited.insert(sequences));
         let unreported = awaited.get_intersection(unavailable).get_difference(&channel.reported_gaps);
         channel.reported_gaps.union_with(&unreported);
-        let gaps = Vec::from_iter(view.find_unstored(log, &unreported).iter());
-        for ranges in gaps.chunks(MAX_QUERY_RANGES) {
-            let name = session.name_log(view, log);
-            session.send_record(LogRecord::Gap { log: name, sequences: RangeSet::from_ranges(ranges) });
+        let gaps = view.find_unstored(log, &unreported);
+        if !gaps.is_empty() {
+            session.send_gaps(view, log, &gaps);
             view.list_replicas()
                 .for_each(|replica| self.block_answers(view, session, SubscriptionKey { log, replica }));
         }

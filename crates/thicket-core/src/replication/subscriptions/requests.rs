@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use super::{Stream, SubscriptionKey, Subscriptions};
-use crate::log::LogIndex;
+use crate::log::{Log, LogIndex};
 use crate::range_set::RangeSet;
 use crate::replication::session::{Session, StreamTarget};
-use crate::replication::tuning::MAX_LISTED_MESSAGES;
+use crate::replication::tuning::{CANCEL_TIMEOUT_S, MAX_LISTED_MESSAGES};
 use crate::replication::view::{Action, View};
 use crate::room_set::RoomSet;
 use crate::wire::control::LogRecord;
@@ -16,9 +16,20 @@ impl Subscriptions {
     pub fn cancel_request(&mut self, view: &View, session: &mut Session, key: SubscriptionKey) {
         let subscription = &mut self.get_channel(key.log).subscriptions[key.replica];
         let Some(stream) = subscription.incoming.take() else { return };
-        subscription.requested = RangeSet::default();
+        (subscription.requested, subscription.cancelled_at) = (RangeSet::default(), view.now);
         session.send_record(LogRecord::Cancel { stream: stream.index });
         self.block_answers(view, session, key);
+    }
+
+    /// Has the logs reviewed whose `Cancel` has been unacknowledged for [`CANCEL_TIMEOUT_S`], so that another supplier is asked.
+    pub fn review_overdue_cancels(&self, view: &View, session: &mut Session) {
+        for &(_, key) in &self.blocked {
+            let cancelled_at =
+                self.find_channel(key.log).map(|channel| channel.subscriptions[key.replica].cancelled_at);
+            if cancelled_at.is_some_and(|time| view.now.get_seconds_since(time) >= CANCEL_TIMEOUT_S) {
+                session.add_action(Action::Review(key.log));
+            }
+        }
     }
 
     /// Requests `spans`, and lists the messages in them that are stored.
@@ -62,14 +73,14 @@ impl Subscriptions {
     }
 
     /// Sends an `Extent` for each log of which the peer has not answered numbers that this node knows to exist. A supplier
-    /// defers a filtered range at the end of an open request, except below a shared extent.
-    pub fn request_deferred_answers(&mut self, view: &View, session: &mut Session) {
+    /// defers a filtered range at the end of an open request, except below a shared extent. Only logs that satisfy `is_selected` count.
+    pub fn request_deferred_answers(&mut self, view: &View, session: &mut Session, is_selected: impl Fn(&Log) -> bool) {
         let is_deferred = |&log: &LogIndex| {
             let channel = &self.channels[&log];
             let mut firsts = channel.subscriptions.iter().filter_map(|subscription| subscription.requested.get_first());
             firsts.any(|first| (channel.shared_extent..view.logs[log].state.known_end).contains(&first.start))
         };
-        let mut logs = Vec::from_iter(self.list_logs().filter(is_deferred));
+        let mut logs = Vec::from_iter(self.list_logs().filter(|&log| is_selected(&view.logs[log])).filter(is_deferred));
         logs.sort_unstable();
         for log in logs {
             self.share_extent(view, session, log);

@@ -25,12 +25,17 @@ pub fn is_filtered_range_due(view: &View, channel: &Channel, replica: usize, seq
     let (log, pending) = (&view.logs[channel.log], &channel.subscriptions[replica].pending);
     let max_length = ((DEFERRED_LENGTH_BPS / view.config.links[channel.link.0].bps) as usize)
         .clamp(MIN_DEFERRED_LENGTH, MAX_DEFERRED_LENGTH);
+    // The ranges of stripes would cost such a peer a frame for each message of any room. It asks with an `Extent` instead.
+    let is_metered_leaf = || {
+        view.links[channel.link].path.has_allowance_at_either_end()
+            && view.forest.is_leaf_child(view.get_tree(channel.log, replica), channel.link)
+    };
     pending.find_range(sequences.start).is_none_or(|range| range.end != OPEN_END)
         || sequences.len() >= max_length
         || sequences.start < log.aged_end.max(channel.shared_extent).max(channel.flush_end)
         // A message of another log of the origin may be held for it.
         || log.state.declared_end.is_some()
-        || log.extension.placement.last_stripe > 0
+        || log.extension.placement.last_stripe > 0 && !is_metered_leaf()
         || sequences.start < channel.peer_holds.get_span().end.max(channel.in_flight.get_span().end)
 }
 
