@@ -8,6 +8,14 @@
 
 **Fix.** The coordinator never sets overlaps. Stations still obey those of an older coordinator, since all must compute the same schedule. Overlapping only among stations that all hear each other was considered and not tried: two modems that wait for the same carrier start together, and a fade defeats carrier sense.
 
-**Cost.** Cycles are longer, which delays messages on large nets.
+**Cost.** Cycles are longer. In the simulator, on seed 1 of each scenario, with the other fixes of the nets up to the retirement:
+
+| | Before | After |
+|---|---|---|
+| `nets`, median and p99 | 29 s, 109 s | 37 s, 138 s |
+| `nets-rejoin`, p99 of bystanders | 181 s | 224 s |
+| `nets-relay-death`, p99 of bystanders | 142 s | 161 s |
+
+No send was refused in any of them.
 
 **Tests.** `stations_that_are_hidden_from_each_other_answer_roll_call` in the simulator's `nets/access.rs`: 449 s before, under 60 s now.

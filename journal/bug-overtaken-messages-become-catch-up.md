@@ -10,4 +10,4 @@
 
 **Cost.** Such an overload now causes busy replies.
 
-**Tests.** `messages_that_urgent_ones_overtake_stay_live_at_relay` and `backlog_of_fade_on_link_of_gateway_causes_no_refusal_on_net` in `nets/replication.rs`.
+**Tests.** `messages_that_urgent_ones_overtake_stay_live_at_relay` in `nets/replication.rs`, and `parent_leaves_backlog_to_requests_unless_urgent_message_has_overtaken_it` in `broadcast/tests.rs`.

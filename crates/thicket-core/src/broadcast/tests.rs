@@ -302,3 +302,23 @@ fn supplier_fetches_from_origin_what_its_parent_queries() {
     let needs = broadcaster.update_log(&node.get_view(), log);
     assert!(needs.iter().any(|(sequences, _)| *sequences == (3..6).into()));
 }
+
+#[test]
+fn parent_leaves_backlog_to_requests_unless_urgent_message_has_overtaken_it() {
+    for (priority, has_catch_up, expected_start) in
+        [(Priority::Normal, false, 501), (Priority::Urgent, false, 1), (Priority::Urgent, true, 501)]
+    {
+        let mut stream = Stream::new(1);
+        stream.store_message(500, SHARED_ROOM, priority, 8);
+        let (view, log) = (stream.node.get_view(), stream.log);
+        let mut downstream =
+            Downstream::new(&view, &crate::net::tests::build_net_config(), [(LOG, 1)].into_iter().collect());
+        downstream.add_child(1);
+        downstream.handle_subscription(&view, 1, (&[ServerId(1)], &[]), &[]);
+        if has_catch_up {
+            downstream.record_catch_up(log, 1);
+        }
+        downstream.update_log(&view, log, &SentEnds::default(), false);
+        assert_eq!(downstream.outgoing.live[&log].sent_end, expected_start, "{priority:?} {has_catch_up}");
+    }
+}

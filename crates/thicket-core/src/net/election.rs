@@ -48,12 +48,17 @@ pub struct Election {
     followed_since: Instant,
     /// Each false alarm, in which this station was an orphan or left a term although its coordinator worked, adds to the deficit.
     false_alarms: TokenBucket,
-    /// Set while this station coordinates a term that it started without knowing of another, and that nobody has followed yet.
-    is_unconfirmed: bool,
+    /// Set while this station coordinates a term that nobody has followed yet: the number of cycles after which it gives that up
+    /// for one with followers.
+    trial_cycles: Option<f64>,
     /// When another station last sent a frame in the current term.
     confirmed_at: Instant,
     /// When this station learned that the term's key has to be replaced. It sends nothing more with that key.
     pub revoked_at: Option<Instant>,
+    /// Set when the others still follow a term of this station from before its restart.
+    is_awaited: bool,
+    /// Until then this station only listens, for the plan of a better term.
+    pub silent_until: Instant,
 }
 
 impl Election {
@@ -69,9 +74,11 @@ impl Election {
             activity_at: now,
             followed_since: now,
             false_alarms: TokenBucket::default(),
-            is_unconfirmed: false,
+            trial_cycles: None,
             confirmed_at: now,
             revoked_at: None,
+            is_awaited: false,
+            silent_until: now,
         }
     }
 
@@ -108,7 +115,7 @@ impl Election {
 
     /// Records that another station has sent a frame in the current term.
     pub fn record_term_frame(&mut self, now: Instant) {
-        (self.is_unconfirmed, self.confirmed_at) = (false, now);
+        (self.trial_cycles, self.confirmed_at) = (None, now);
     }
 
     pub fn record_activity(&mut self, now: Instant) {
@@ -208,6 +215,17 @@ impl Election {
             || term.excluded_stations.count_ones() < excluded.count_ones() && !may_yield
     }
 
+    /// Leaves the channel to `term` for a cycle if that is the better one. Two cycles of equal length would otherwise destroy
+    /// each other's plans for ever.
+    pub fn handle_grant(&mut self, now: Instant, medium: &Medium, term: Term) {
+        self.is_awaited |= term.coordinator == self.own;
+        let is_better = self.term.is_some_and(|current| term.get_rank() > current.get_rank());
+        if is_better && term.coordinator != self.own && !self.is_exposed(medium, term, false) {
+            let plan_s = medium.estimate_transmission_s(2 * medium.count_frame_symbols()) + medium.get_transit_s();
+            self.silent_until = now.add_seconds(self.get_cycle_s() + plan_s);
+        }
+    }
+
     /// Follows `plan`, which came in `frame` under `term`, if it is the best one. `is_newer` says that `term` was learned
     /// after the current one. Returns `false` if the sender follows a term that ought to end.
     pub fn handle_plan(
@@ -232,7 +250,9 @@ impl Election {
         let has_followers = hop_count > 0 || (inactive_stations.count_ones() as usize) < medium.count_stations();
         let is_alone =
             now.get_seconds_since(self.confirmed_at.max(self.followed_since)) > medium.get_presence_timeout_s();
-        let may_yield = self.is_unconfirmed && has_followers || self.is_coordinator() && is_alone;
+        let term_s = now.get_seconds_since(self.followed_since);
+        let has_failed = self.trial_cycles.is_some_and(|cycle_count| term_s >= cycle_count * self.get_cycle_s());
+        let may_yield = has_failed && has_followers || self.is_coordinator() && is_alone;
         let is_followed = match (self.term, self.source) {
             _ if term.coordinator == self.own || self.is_exposed(medium, term, may_yield) => false,
             (None, _) => true,
@@ -270,8 +290,8 @@ impl Election {
         self.source =
             Some(Source { station: frame.sender, hop_count, planned_at, heard_at: now, orphaned_at: Instant::NEVER });
         if is_new_term {
-            (self.term, self.followed_since, self.is_unconfirmed) = (Some(term), now, false);
-            self.revoked_at = None;
+            (self.term, self.followed_since, self.trial_cycles) = (Some(term), now, None);
+            (self.revoked_at, self.silent_until) = (None, now);
         }
         true
     }
@@ -295,14 +315,23 @@ impl Election {
         let stagger_s = medium.get_transit_s() + medium.estimate_transmission_s(medium.count_frame_symbols());
         let position = self.own as f64 / medium.count_stations() as f64;
         let beacon_s = medium.get_beacon_interval_s();
+        if now < self.silent_until {
+            return self.silent_until;
+        }
         let Some(term) = self.term else {
+            if self.is_awaited {
+                return now;
+            }
             let class_deficit = f64::from(MAX_CLASS.saturating_sub(self.capacity_class)) / f64::from(MAX_CLASS);
-            let has_few_rivals = medium.config.has_carrier_sense && self.capacity_class > 0;
-            let stagger_count =
-                if has_few_rivals { (4.0 * position).min(self.own as f64) } else { 2.0 * self.own as f64 };
-            let listen_s = 1.5 * beacon_s
-                + 2.0 * class_deficit * beacon_s.min(MAX_CLASS_WAIT_S)
-                + stagger_s * (1.0 + stagger_count);
+            let class_wait_s = 2.0 * class_deficit * beacon_s.min(MAX_CLASS_WAIT_S);
+            let order_s = match (medium.config.has_carrier_sense, self.capacity_class) {
+                (true, 1..) => class_wait_s + stagger_s * (4.0 * position).min(self.own as f64),
+                (true, 0) => class_wait_s + 2.0 * stagger_s * self.own as f64,
+                // A wait by class could make two stations start together, and nobody would hear either.
+                (false, 1..) => 2.0 * stagger_s * self.own as f64,
+                (false, 0) => 2.0 * stagger_s * (medium.count_stations() + self.own) as f64,
+            };
+            let listen_s = 1.5 * beacon_s + stagger_s + order_s;
             // A channel in use probably has a coordinator whose key is on its way, but it may be another network's.
             let wait_start = self.activity_at.min(self.started_at.add_seconds(4.0 * listen_s));
             return wait_start.add_seconds(listen_s);
@@ -321,13 +350,14 @@ impl Election {
         let is_heard = self.get_hidden_stations() >> self.own & 1 == 0
             || neighbors.list_reported_stations().iter().any(|stations| stations >> self.own & 1 == 1);
         if self.capacity_class >= term.capacity_class + PREEMPTION_CLASS_COUNT && is_heard && may_replace {
-            return self.followed_since.add_seconds(stagger_s * (1.0 + 3.0 * position));
+            let due_at = self.followed_since.add_seconds(stagger_s * (1.0 + 3.0 * position));
+            return self.find_own_turn(now, medium, due_at).min(orphaned_at.max(due_at));
         }
         let successor = self.schedule.as_ref().and_then(|schedule| schedule.successor);
         let successor = successor.filter(|successor| successor.station == self.own && !medium.is_budget_small());
         let is_weaker = self.capacity_class + PREEMPTION_CLASS_COUNT <= term.capacity_class;
         if successor.is_some_and(|successor| successor.is_due) && may_replace && !is_weaker && now < orphaned_at {
-            return now;
+            return self.find_own_turn(now, medium, now).min(orphaned_at);
         }
         let own_turn = successor.filter(|_| self.capacity_class >= term.capacity_class);
         // Only the other stations can tell a dead coordinator from a fade between it and this station.
@@ -357,6 +387,13 @@ impl Election {
         if own_turn.is_some() || self.capacity_class > 0 { self.find_free_time(due_at.max(now)) } else { due_at }
     }
 
+    /// Returns the start of this station's first known turn from about `earliest` on. Only then does a working coordinator hear it.
+    fn find_own_turn(&self, now: Instant, medium: &Medium, earliest: Instant) -> Instant {
+        let time_s = self.clock.get_time_s(earliest.max(now));
+        let turn = self.find_turn(now, medium, time_s).filter(|turn| time_s < turn.start_s.midpoint(turn.end_s));
+        turn.map_or(Instant::NEVER, |turn| self.clock.to_instant(turn.start_s).max(earliest))
+    }
+
     /// Returns the first time from `earliest` on that is early in a burst. The orphans keep their slots, so only that is free.
     fn find_free_time(&self, earliest: Instant) -> Instant {
         let Some(schedule) = self.schedule.as_ref().filter(|_| earliest != Instant::NEVER) else { return earliest };
@@ -367,12 +404,20 @@ impl Election {
 
     /// Returns the coordinator's successor, which is the station that hears the most others. It is due if it hears more than the
     /// coordinator and a station needs a relay, since a relay transmits all traffic a second time.
-    pub fn choose_successor(&self, now: Instant, medium: &Medium, neighbors: &Neighbors) -> Option<Successor> {
-        let heard_counts =
-            neighbors.list_present(now, medium).map(|(station, neighbor)| (neighbor.count_heard(), Reverse(station)));
+    pub fn choose_successor(
+        &self,
+        now: Instant,
+        medium: &Medium,
+        neighbors: &Neighbors,
+        cycle_s: f64,
+    ) -> Option<Successor> {
+        // Reports from before a retirement still count that station.
+        let (reported, excluded) = (neighbors.list_reported_stations(), self.get_excluded_stations(medium));
+        let heard_counts = neighbors
+            .list_present(now, medium)
+            .map(|(station, _)| ((reported[station] & !excluded).count_ones(), Reverse(station)));
         let (heard_count, Reverse(station)) = heard_counts.max()?;
-        let settled_at =
-            self.followed_since.max(neighbors.relayed_since).add_seconds(COVERAGE_CYCLES * self.get_cycle_s());
+        let settled_at = self.followed_since.max(neighbors.relayed_since).add_seconds(COVERAGE_CYCLES * cycle_s);
         let is_due = now >= settled_at
             && neighbors.has_relayed_stations(now, medium)
             && heard_count > neighbors.get_heard_stations(now, medium).count_ones();
@@ -393,7 +438,9 @@ impl Election {
     /// The caller then sets the first schedule.
     pub fn start_term(&mut self, now: Instant, term: Term) {
         self.clock.become_reference();
-        (self.followed_since, self.is_unconfirmed, self.revoked_at) = (now, self.term.is_none(), None);
+        // The plans of a term that is being replaced go on until its stations have the new key.
+        self.trial_cycles = Some(if self.term.is_some() { f64::from(STARTUP_CYCLES) } else { 0.0 });
+        (self.followed_since, self.revoked_at) = (now, None);
         (self.term, self.source, self.schedule) = (Some(term), None, None);
     }
 }

@@ -18,6 +18,8 @@ const MAX_INVITATION_INTERVAL_BEACONS: u32 = 8;
 pub struct Grants {
     /// The bit set of the stations that the next turn sends a grant to.
     pub owed_stations: u32,
+    /// They are served from this one on. It is the replaced coordinator, which has to fall silent before the others can hear.
+    pub first_station: usize,
     /// The stations that were sent a grant since this station's last frame.
     pub granted_stations: u32,
     /// The bit set of the stations that the coordinator has not heard in its term.
@@ -27,11 +29,18 @@ pub struct Grants {
     unreadable_count: u32,
     request_count: u32,
     pub request_at: Instant,
+    /// The turns that this station has had since the plans stopped.
+    pub orphan_turn_count: u64,
     /// For each station, how often in a row it was invited, and when last.
     invitations: [(u32, Instant); MAX_NET_STATIONS],
     /// When the last round of offers to silent stations was, or the net last idle, and the station with which the next one starts.
     pub offered_at: Instant,
-    next_offered_station: u32,
+    next_offered_station: usize,
+}
+
+/// Returns the first one of the bit set `stations` from `first` on, wrapping around.
+pub fn find_next_station(stations: u32, first: usize) -> usize {
+    (first + stations.rotate_right(first as u32).trailing_zeros() as usize) % MAX_NET_STATIONS
 }
 
 impl Grants {
@@ -39,12 +48,14 @@ impl Grants {
     pub fn new(request_at: Instant) -> Self {
         Self {
             owed_stations: 0,
+            first_station: 0,
             granted_stations: 0,
             unconfirmed_stations: 0,
             requesting_stations: 0,
             unreadable_count: 0,
             request_count: 0,
             request_at,
+            orphan_turn_count: 0,
             invitations: Default::default(),
             offered_at: Instant::default(),
             next_offered_station: 0,
@@ -79,8 +90,7 @@ impl Grants {
     /// Owes a grant to at most `limit` of the bit set `stations`. Successive calls take them in turn.
     pub fn offer_key(&mut self, mut stations: u32, limit: usize) {
         for _ in 0..limit.min(stations.count_ones() as usize) {
-            let first = self.next_offered_station;
-            let station = (first + stations.rotate_right(first).trailing_zeros()) % u32::BITS;
+            let station = find_next_station(stations, self.next_offered_station);
             (stations, self.next_offered_station) = (stations & !(1 << station), station + 1);
             self.owed_stations |= 1 << station;
         }

@@ -101,8 +101,8 @@ pub fn find_retired_stations(stations: &[Station]) -> u32 {
 
 pub enum Opened {
     Frame(Term, Vec<u8>),
-    /// Grants, whether or not one was for this station.
-    Grants,
+    /// Grants, with the term of the one for this station.
+    Grants(Option<Term>),
     KeyRequest(usize),
     /// A request from a station that has the current key, and has heard noise or another term.
     RedundantKeyRequest,
@@ -212,10 +212,9 @@ impl KeyRing {
         }
         let open_grant = |grant| self.pair_ciphers.iter().flatten().find_map(|cipher| cipher.decrypt(grant));
         let term = datagram.chunks(GRANT_BYTES).find_map(open_grant).and_then(|bytes| Term::from_bytes(&bytes));
-        if let Some(term) = term.filter(|term| term.coordinator < self.pair_ciphers.len()) {
-            self.add_term(term, current);
-        }
-        Opened::Grants
+        let term = term.filter(|term| term.coordinator < self.pair_ciphers.len());
+        term.into_iter().for_each(|term| self.add_term(term, current));
+        Opened::Grants(term)
     }
 }
 

@@ -20,7 +20,7 @@ mod slot_order;
 mod station;
 mod stream;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod transmitter;
 mod tuning;
 

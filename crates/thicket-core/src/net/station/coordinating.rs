@@ -32,6 +32,7 @@ impl NetStation {
 
     pub fn start_term(&mut self, now: Instant, rng: &mut impl Rng) {
         let own = self.neighbors.own;
+        self.grants.first_station = self.election.term.map_or(0, |term| term.coordinator);
         self.election
             .start_term(now, self.keys.start_term(rng.random(), own, self.election.get_claim_rank(now, &self.medium)));
         self.grants.cancel_request();
@@ -54,7 +55,8 @@ impl NetStation {
         let grant_s = if grant_symbols == 0 { 0.0 } else { self.medium.estimate_transmission_s(grant_symbols) };
         // Coordinators that start together destroy each other's frames, for ever unless their cycles drift apart.
         let is_alone = self.neighbors.get_heard_stations(now, &self.medium) == 0;
-        let is_contending = is_alone && previous.is_none_or(|previous| !previous.is_repeating);
+        let is_contending = is_alone && previous.is_none_or(|previous| !previous.is_repeating)
+            || std::mem::take(&mut self.has_rival) && !self.medium.config.has_carrier_sense;
         let frame_s = self.medium.get_airtime_s(self.medium.max_datagram_bytes);
         let pause_s = if is_contending { frame_s * rng.random_range(0.0..CONTENTION_FRAMES) } else { 0.0 };
         if is_alone && self.plan_sent_at <= now && self.turn_frame_count > 0 {
@@ -69,7 +71,7 @@ impl NetStation {
         let demand = BurstDemand { delay_s: grant_s + pause_s + budget_s, live_symbols, catch_up_symbols };
         let start_s = round_up_to_unit(start_s - 1e-3);
         let mut schedule = self.planner.plan_cycle(now, &self.medium, &self.neighbors, start_s, previous, demand);
-        schedule.successor = self.election.choose_successor(now, &self.medium, &self.neighbors);
+        schedule.successor = self.election.choose_successor(now, &self.medium, &self.neighbors, schedule.cycle_s);
         let was_repeating = previous.is_some_and(|previous| previous.is_repeating);
         let has_changed = previous
             .is_none_or(|previous| previous.layout != schedule.layout || previous.successor != schedule.successor);

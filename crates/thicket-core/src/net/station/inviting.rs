@@ -10,6 +10,11 @@ pub(super) const OWED_PLAN_COUNT: u8 = 3;
 
 impl NetStation {
     pub(super) fn handle_key_request(&mut self, now: Instant, station: usize) {
+        // The coordinator has restarted, and has to learn that the others wait for it.
+        if !self.election.is_coordinator() && self.election.term.is_some_and(|term| term.coordinator == station) {
+            self.grants.owed_stations |= 1 << station;
+            return;
+        }
         let is_hidden = self.election.get_hidden_stations() >> station & 1 == 1 && !self.election.is_term_new(now);
         let is_near = self.election.is_successor() || self.neighbors.get(station).is_some();
         let is_responsible = self.election.is_coordinator() || is_hidden && is_near;
@@ -26,6 +31,12 @@ impl NetStation {
     /// A station without the key or the plans does not know its slot, and on a busy net it is heard at no other time. Those that
     /// could hear it therefore send both unasked. `has_data` postpones that by up to one interval.
     pub(super) fn offer_key(&mut self, now: Instant, has_data: bool) {
+        // If the coordinator has restarted, its former key tells it to start a term at once. The first turn reports the loss.
+        let term = self.election.term.filter(|_| self.election.is_orphan(now, &self.medium));
+        self.grants.orphan_turn_count = term.map_or(0, |_| self.grants.orphan_turn_count + 1);
+        if let Some(term) = term.filter(|_| self.grants.orphan_turn_count == 2 && self.election.get_relay().is_none()) {
+            self.grants.owed_stations |= 1 << term.coordinator;
+        }
         let is_busy = self.election.schedule.as_ref().is_some_and(|schedule| !schedule.is_repeating);
         if !is_busy || !self.election.has_plans(now, &self.medium) {
             self.grants.offered_at = now;

@@ -53,6 +53,8 @@ pub struct NetStation {
     plan_sent_at: Instant,
     /// That of the last plan that this station has sent.
     relayed_layout: Option<Layout>,
+    /// Set if this station has invited one of another term, or asked for its key, since it last started a cycle.
+    has_rival: bool,
     pub poll_at: Instant,
     pub counters: NetCounters,
 }
@@ -83,6 +85,7 @@ impl NetStation {
             owed_plan_count: 0,
             plan_sent_at: now,
             relayed_layout: None,
+            has_rival: false,
             poll_at: now,
             counters: NetCounters::default(),
         }

@@ -31,7 +31,8 @@ impl NetStation {
                 return false;
             }
             Opened::RedundantKeyRequest => return false,
-            Opened::Grants => {
+            Opened::Grants(term) => {
+                term.into_iter().for_each(|term| self.election.handle_grant(now, &self.medium, term));
                 self.election.record_activity(now);
                 return false;
             }
@@ -96,6 +97,7 @@ impl NetStation {
                 || needs_plan && !self.election.is_term_new(now) && !self.election.is_orphan(now, &self.medium))
             && self.grants.try_invite(now, &self.medium, frame.sender)
         {
+            self.has_rival |= is_inferior;
             // A grant can fill a short slot, so repeating it in every turn would leave no room for the plan.
             self.grants.owed_stations |= (1 << frame.sender) & !self.grants.granted_stations;
             self.owed_plan_count = self.owed_plan_count.max(if is_inferior { OWED_PLAN_COUNT } else { 1 });

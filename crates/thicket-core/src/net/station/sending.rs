@@ -6,6 +6,7 @@ use rand::Rng;
 use super::NetStation;
 use super::framing::FrameLimits;
 use crate::net::StreamSource;
+use crate::net::grants::find_next_station;
 use crate::net::keys::{GRANT_BYTES, MIN_DATAGRAM_BYTES, Term};
 use crate::net::schedule::Turn;
 use crate::net::tuning::*;
@@ -27,6 +28,10 @@ impl NetStation {
         }
         if self.election.revoked_at.is_some() {
             self.poll_at = self.election.get_claim_time(&self.medium, &self.neighbors, now);
+            return None;
+        }
+        if now < self.election.silent_until {
+            self.poll_at = self.election.silent_until;
             return None;
         }
         self.update_schedule(now, source, rng);
@@ -66,6 +71,7 @@ impl NetStation {
             && available_bytes >= MIN_DATAGRAM_BYTES
         {
             self.grants.record_request();
+            self.has_rival = true;
             let known_term = self.election.term.filter(|_| has_plans);
             return Some(self.keys.build_key_request(self.neighbors.own, known_term));
         }
@@ -82,7 +88,7 @@ impl NetStation {
         // The tolerance keeps rounding or a late timer from costing a modem with fixed frames its only block.
         let tolerance_s = self.medium.get_guard_s() - MIN_GUARD_S / 2.0;
         let turn_bytes = self.medium.fit_datagram_bytes(self.medium.count_wire_bytes(remaining_s + tolerance_s));
-        if self.grants.owed_stations != 0 && has_plans {
+        if self.grants.owed_stations != 0 && has_plans || self.grants.owed_stations >> term.coordinator & 1 == 1 {
             let datagram = self.build_grants(term, turn_bytes.min(available_bytes));
             if !datagram.is_empty() {
                 return Some(datagram);
@@ -126,7 +132,7 @@ impl NetStation {
     fn build_grants(&mut self, term: Term, max_bytes: usize) -> Vec<u8> {
         let mut datagram = Vec::new();
         while self.grants.owed_stations != 0 && datagram.len() + GRANT_BYTES <= max_bytes {
-            let station = self.grants.owed_stations.trailing_zeros() as usize;
+            let station = find_next_station(self.grants.owed_stations, self.grants.first_station);
             self.grants.owed_stations &= !(1 << station);
             self.grants.granted_stations |= 1 << station;
             datagram.extend(self.keys.build_grant(term, station));

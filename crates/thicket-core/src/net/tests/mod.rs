@@ -17,7 +17,7 @@ const STATION_COUNT: usize = 4;
 /// The only station with links, and so the best coordinator and parent.
 const GATEWAY: usize = 2;
 
-fn build_net_config() -> NetConfig {
+pub fn build_net_config() -> NetConfig {
     let build_station = |index: u8| Station {
         server: ServerId(index.into()),
         public_key: derive_public_key(&[index + 1; 32]),

@@ -90,3 +90,43 @@ fn idle_net_stays_idle_after_one_way_cuts() {
         assert_at_most(count_frames(START_S + 5400.0), max_ratio * idle_count);
     }
 }
+
+#[test]
+fn net_without_carrier_sense_forms_under_load_whichever_station_has_the_link() {
+    for (modem, interval_s) in [(build_mercury(842, 510), 3.0), (build_mercury(262, 126), 10.0)] {
+        for gateway in 1..=6 {
+            let mut scenario = build_office_net(&modem, 6, &[]);
+            scenario.links[0].b = gateway;
+            for node in 0..=6 {
+                let period_s = 5.0 + node as f64 * interval_s..2400.0;
+                add_messages(&mut scenario, period_s, 7.0 * interval_s, (node, ALL_NODES_ROOM), Priority::Normal);
+            }
+            assert_at_most(run_scenario(&scenario).0.latency.all.max, 700.0);
+        }
+    }
+}
+
+#[test]
+fn restarted_coordinator_resumes_net_without_carrier_sense() {
+    for restart_s in [600.0, 607.0, 613.0, 851.0] {
+        let mut scenario = build_office_net(&build_mercury(842, 510), 4, &[(1, 4)]);
+        add_messages(&mut scenario, START_S + 300.0..START_S + 2400.0, 5.0, (OFFICE, ALL_NODES_ROOM), Priority::Normal);
+        add_messages(&mut scenario, START_S + 300.0..START_S + 2400.0, 30.0, (2, ALL_NODES_ROOM), Priority::Urgent);
+        scenario.add_node_fault(START_S + restart_s, Some(1.0), GATEWAY, NodeFault::Kill);
+        let (_, events) = run_scenario(&scenario);
+        assert_at_most(find_max_delay_s(&scenario, &events, OFFICE, Priority::Urgent), 300.0);
+    }
+}
+
+/// Only the second station hears the gateway, and it has to pass the key to ten others, three in each of its turns.
+#[test]
+#[should_panic(expected = "exceeds the limit")]
+fn known_issue_slow_net_of_many_hidden_stations_forms_slowly_under_load() {
+    let pairs = (1..=12).flat_map(|a| (a + 1..=12).map(move |b| (a, b)));
+    let hidden_pairs = Vec::from_iter(pairs.filter(|&(a, b)| a != 2 && b != 2));
+    let mut scenario = build_office_net(&build_mercury(262, 126), 12, &hidden_pairs);
+    for node in 0..=12 {
+        add_messages(&mut scenario, 5.0 + 10.0 * node as f64..3600.0, 130.0, (node, ALL_NODES_ROOM), Priority::Normal);
+    }
+    assert_at_most(run_scenario(&scenario).0.latency.all.max, 900.0);
+}
