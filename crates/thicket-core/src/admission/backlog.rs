@@ -58,6 +58,8 @@ pub struct Backlog {
     stored_messages: BTreeSet<MessageKey>,
     /// What may be unsent and is in none of those, such as the messages of earlier runs of this node.
     unread: BTreeMap<LogIndex, Range<u32>>,
+    /// The encrypted ones of `messages` that were read from the store, and are not yet charged to their users.
+    unnamed: Vec<MessageKey>,
     /// Nothing could drain `messages` of a standalone server, so all stays in `unread`, which has no limit.
     is_standalone: bool,
     all_bits: BitCounts,
@@ -87,6 +89,25 @@ impl Backlog {
             let messages = store.read_messages(logs[log].id, sequences.clone(), READ_BATCH);
             self.unread.extend(messages.last().map(|last| (log, last.id.sequence + 1..sequences.end)));
             messages.iter().for_each(|message| self.add_message(log, message));
+            let encrypted =
+                messages.iter().filter(|message| message.kind.is_chat() && message.addressing.is_encrypted());
+            self.unnamed.extend(encrypted.map(|message| (log, message.id.sequence)));
+        }
+    }
+
+    /// Charges the encrypted messages of earlier runs to the users that `find_user` returns for a log and a sequence number.
+    pub fn assign_users(&mut self, mut find_user: impl FnMut(LogIndex, u32) -> Option<Arc<str>>) {
+        for (log, sequence) in std::mem::take(&mut self.unnamed) {
+            let Some(unsent) = self.messages.get_mut(&(log, sequence)) else { continue };
+            let Some(user) = find_user(log, sequence) else { continue };
+            let renamed = UnsentMessage { user, ..*unsent };
+            for counts in
+                [Some(&mut self.all_bits), unsent.is_urgent.then_some(&mut self.urgent_bits)].into_iter().flatten()
+            {
+                counts.remove_message(unsent);
+                counts.add_message(&renamed);
+            }
+            *unsent = renamed;
         }
     }
 

@@ -4,6 +4,7 @@ use rand::RngExt;
 
 use super::Engine;
 use super::timers::Timer;
+use crate::message::MessageId;
 use crate::replication::Replicator;
 use crate::storage::Store;
 use crate::time::Instant;
@@ -47,6 +48,10 @@ impl Engine {
             Timer::Search => self.advance_searches(now, store),
             Timer::Offer => {
                 self.admission.backlog.read_messages(&self.logs, store);
+                self.admission.backlog.assign_users(|log, sequence| {
+                    let message = store.read_message(MessageId { log: self.logs[log].id, sequence })?;
+                    Some(self.directory.preview_message(&message)?.user.clone())
+                });
                 self.report_forwarded();
                 // This passes over the messages that neighbours have returned after a disk loss.
                 self.logs.list_own_logs().to_vec().into_iter().for_each(|log| self.save_forwarded_end(log));

@@ -170,3 +170,25 @@ fn offered_message_is_renewed_at_other_neighbor_while_its_holder_is_silent() {
         assert!(run_scenario(&scenario).1.find_shown_time_s(5 - holder, "order").is_some());
     }
 }
+
+/// Only the copies that an `Offer` has placed are renewed. This one was requested by the origin's parent, the root.
+#[test]
+#[should_panic(expected = "the origin has the only copy, and reports no unsent message")]
+fn known_issue_requested_copy_is_not_renewed_after_death_of_root() {
+    let mut scenario = build_network(1200, (1..5).map(|leaf| (0, leaf)).chain([(1, 3), (3, 4), (4, 2)]));
+    scenario.links[4..].iter_mut().for_each(|link| link.bps = 100);
+    scenario.rooms.push(Room::new("pair".to_owned(), vec![1, 2]));
+    scenario.add_node_fault(START_S, Some(7200.0), 2, NodeFault::Kill);
+    scenario.add_room_message(SEND_S, 1, 2, Priority::Normal, "order");
+    scenario.add_message(SEND_S + 30.0, 1, "later");
+    scenario.add_node_fault(SEND_S + 120.0, None, 0, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, SEND_S + 1800.0);
+    let id = events.find_shown_id(1).unwrap();
+    let has_copy = [3, 4].iter().any(|&node| simulator.get_disk(node).contents.has_message(id));
+    assert!(
+        has_copy || get_unsent_count(&simulator, 1) > 0,
+        "the origin has the only copy, and reports no unsent message"
+    );
+}

@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use thicket_core::{BusyReason, Draft, MessageKind, RoomId, SendError};
+use thicket_core::directory::{Access, Description, UserId};
+use thicket_core::{BusyReason, Draft, MessageKind, RoomId, SendError, ServerId};
 use thicket_sim::scenario::{ActionKind, NodeFault, Priority, Room, Scenario};
 use thicket_sim::simulator::Simulator;
 
@@ -248,4 +249,22 @@ fn retries_of_long_message_do_not_prolong_overload() {
     };
     // The queue drains within 1,000 s.
     assert_at_most((1..200).map(|index| START_S + f64::from(index) * 40.0).find(is_accepted), START_S + 1500.0);
+}
+
+#[test]
+fn limit_of_one_user_holds_for_private_messages_after_restart() {
+    let mut scenario = build_chain(2, 1200);
+    scenario.add_cut(START_S, 3600.0, 0);
+    scenario.add_node_fault(START_S + 100.0, Some(10.0), 0, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 10.0);
+    let description = Description { name: "medical".to_owned(), access: Access::InviteOnly, is_urgent: false };
+    let invitees = vec![UserId { server: ServerId(1), name: "jean".into() }];
+    let created = simulator.call_node(0, |core, now| core.create_room(now, &"amina".into(), description, invitees));
+    let draft = Draft { room: created.unwrap().unwrap().unwrap(), ..build_draft("amina", 8000) };
+    let reason = (0..100).find_map(|_| find_busy_reason(&mut simulator, 0, draft.clone()));
+    assert_eq!(reason, Some(BusyReason::OriginBacklog));
+    run_until_second(&mut simulator, START_S + 120.0);
+    assert_eq!(find_busy_reason(&mut simulator, 0, draft), Some(BusyReason::OriginBacklog));
+    assert_eq!(find_busy_reason(&mut simulator, 0, build_draft("jean", 20)), None);
 }
