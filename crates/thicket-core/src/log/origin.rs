@@ -6,11 +6,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::{Log, LogIndex, Logs};
-use crate::message::{Draft, LogId, Message, MessageId, RoomId};
+use crate::message::{Draft, LogId, MAX_ROOM_CLOCK, Message, MessageId, RANK_CLOCK_SHIFT, RoomId};
 use crate::range_set::RangeSet;
 use crate::storage::{StateKey, Store};
 use crate::wire::descriptor::{LogDescriptor, Placement};
@@ -22,6 +22,8 @@ const MAX_LINEAGE_ENTRIES: usize = 250;
 /// Each header whose number is a multiple of a power of this also names the previous such log. A server with an empty disk
 /// then discovers all logs in a logarithmic number of round trips.
 const CHECKPOINT_BASE: u64 = 4;
+/// How far a room's clock jumps after a disk loss, to pass that of lost messages which no reachable server has.
+const ROLLBACK_CLOCK_STEP: u64 = 1 << 16;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Checkpoints {
@@ -45,6 +47,8 @@ pub(super) struct Writer {
     /// The highest rank in each subscribed room among the messages stored since the start, held and relayed ones too. With
     /// it, a server that is catching up or has just joined writes at the end of the history, not in the part that it shows.
     stored_ranks: FxHashMap<RoomId, u64>,
+    /// The rooms whose clock has jumped, each with whether the earlier logs were complete then.
+    advanced_rooms: FxHashSet<(RoomId, bool)>,
     /// Set whenever it learns of another one, until [`Logs::take_new_rollback`].
     pub has_new_rollback: bool,
     /// Until [`Logs::take_revealed_logs`]: the log of each of those messages, with itself or with an earlier log that it names.
@@ -94,9 +98,17 @@ impl Logs {
     }
 
     /// Returns the rank after which a new message in `room` has to sort.
-    pub fn get_last_rank(&self, store: &mut Store, room: RoomId) -> u64 {
+    ///
+    /// After a disk loss, that includes own messages which have not returned. A server that has them sorts the new message after
+    /// them by itself, but an answer from a server that lacks them needs the higher clock too. The clock jumps once while the
+    /// earlier logs return, and once afterwards.
+    pub fn get_last_rank(&mut self, store: &mut Store, room: RoomId) -> u64 {
         let shown_rank = store.run_operation(|storage| storage.get_last_rank(room));
-        shown_rank.max(self.writer.stored_ranks.get(&room).copied().unwrap_or(0))
+        let rank = shown_rank.max(self.writer.stored_ranks.get(&room).copied().unwrap_or(0));
+        let is_advanced = self.is_rolled_back()
+            && rank >> RANK_CLOCK_SHIFT < u64::from(MAX_ROOM_CLOCK / 2)
+            && self.writer.advanced_rooms.insert((room, self.are_earlier_logs_complete()));
+        if is_advanced { rank + (ROLLBACK_CLOCK_STEP << RANK_CLOCK_SHIFT) } else { rank }
     }
 
     pub fn is_rolled_back(&self) -> bool {

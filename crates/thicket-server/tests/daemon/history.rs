@@ -177,3 +177,40 @@ async fn camp_that_joins_an_open_room_reports_earlier_messages_and_fetches_them_
     jean.call_api("POST /v1/rooms/orders/history", json!({})).await;
     assert_eq!(wait_for_page(&["boil all water", "shift change"]).await["has_earlier"], false);
 }
+
+#[tokio::test]
+async fn answer_follows_the_question_of_an_origin_whose_lost_messages_neither_server_has() {
+    let deployment = Deployment::new(&build_chain(""));
+    let [hq, relay, field] = start_chain(&deployment).await;
+    let [amina, omar, jean] =
+        [(&hq, "amina"), (&relay, "omar"), (&field, "jean")].map(|(server, name)| Client::add_user(server, name));
+    omar.send_text("operations", "second").await;
+    wait_for_message_count(&jean, "operations", 2).await;
+    field.stop().await.unwrap();
+    // Each change from `omar` to `amina` advances the room's clock.
+    for (index, client) in [&amina, &omar].repeat(3).into_iter().enumerate() {
+        client.send_text("operations", "only at hq").await;
+        for reader in [&amina, &omar] {
+            wait_for_message_count(reader, "operations", index + 3).await;
+        }
+    }
+    for server in [hq, relay] {
+        server.stop().await.unwrap();
+    }
+    std::fs::remove_dir_all(deployment.load_config("relay").data_directory).unwrap();
+    let [relay, field] = [deployment.start_server("relay").await, deployment.start_server("field").await];
+    let (omar, jean) = (Client::add_user(&relay, "omar"), Client::new(&field, &jean.token));
+    let wait_for_body = async |client: &Client, body: &str| {
+        let has_body = |page: &serde_json::Value| list_strings(&page["messages"], "/body").contains(&body);
+        client.wait_for_reply("/v1/rooms/operations/messages", has_body).await;
+    };
+    wait_for_body(&omar, "second").await;
+    omar.send_text("operations", "question").await;
+    wait_for_body(&jean, "question").await;
+    jean.send_text("operations", "answer").await;
+
+    let hq = deployment.start_server("hq").await;
+    let amina = Client::new(&hq, &amina.token);
+    wait_for_message_count(&amina, "operations", 10).await;
+    assert_eq!(list_history(&amina, "operations").await[8..], ["question", "answer"]);
+}
