@@ -59,7 +59,7 @@ impl EventStream {
     /// Returns the next entries, each with the cursor after it, and the other updates.
     pub async fn read_batch(&mut self) -> Result<(Vec<(StreamCursor, Arc<Entry>)>, Updates)> {
         let start = self.position.cursor;
-        if let Some(from) = self.private_cursor.filter(|_| !self.session.table.are_private_rooms_closed()) {
+        if let Some(from) = self.private_cursor.filter(|_| !self.session.are_private_rooms_closed()) {
             let previous_version = self.session.access_version;
             let entries;
             (entries, self.private_cursor) = self.feed.read_private_entries(&mut self.session, (from, start)).await?;
@@ -71,9 +71,9 @@ impl EventStream {
                 Updates { has_room_changes, ..Updates::default() },
             ));
         }
-        let was_closed = self.session.table.are_private_rooms_closed();
+        let was_closed = self.session.are_private_rooms_closed();
         let mut updates = self.feed.wait_for_updates(&mut self.session, &mut self.position).await?;
-        let is_closed = self.session.table.are_private_rooms_closed();
+        let is_closed = self.session.are_private_rooms_closed();
         self.private_cursor = self.private_cursor.or((was_closed || is_closed).then_some(start));
         if self.private_cursor.is_some() && !is_closed {
             // These follow the entries that were passed.

@@ -387,7 +387,7 @@ impl Feed {
         (from, to): (Cursor, Cursor),
     ) -> Result<(Vec<Arc<Entry>>, Option<Cursor>)> {
         self.authenticator.refresh_session(session, self.get_access_version()).await?;
-        if session.table.are_private_rooms_closed() {
+        if session.are_private_rooms_closed() {
             return Ok((Vec::new(), Some(from)));
         }
         let (private_rooms, open_rooms): (Vec<_>, Vec<_>) =

@@ -78,6 +78,10 @@ impl Session {
         }
     }
 
+    pub fn are_private_rooms_closed(&self) -> bool {
+        self.table.are_private_rooms_closed()
+    }
+
     pub fn is_private_room(&self, room: RoomId) -> bool {
         self.table.get_room(room).is_some_and(|room| room.is_private())
     }

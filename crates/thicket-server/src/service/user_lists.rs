@@ -98,9 +98,12 @@ pub struct UserLists {
     answer_signal: Notify,
 }
 
+fn clean_search(text: &str) -> Result<String> {
+    normalize_label("search", text).map(Option::unwrap_or_default).map_err(|error| Error::Invalid(error.to_string()))
+}
+
 fn normalize_search(text: &str) -> Result<String> {
-    let search = normalize_label("search", text).map_err(|error| Error::Invalid(error.to_string()))?;
-    let search = fold_text(&search.unwrap_or_default());
+    let search = fold_text(&clean_search(text)?);
     match search.len() {
         ..=MAX_NAME_BYTES => Ok(search),
         byte_count => Err(Error::Invalid(format!("search has {byte_count} bytes, but the limit is {MAX_NAME_BYTES}"))),
@@ -163,7 +166,8 @@ impl UserLists {
 
     /// Asks `server` for its users who match `search`, unless it has answered that recently or has a request already.
     pub async fn request_users(&self, server: ServerId, search: &str) -> Result<()> {
-        let search = normalize_search(search)?;
+        // Releases fold text differently, so each server folds the search itself.
+        let (text, search) = (clean_search(search)?, normalize_search(search)?);
         if self.get_state(server, &search) != UserListState::Outdated {
             return Ok(());
         }
@@ -173,7 +177,7 @@ impl UserLists {
             let exchange = exchanges.entry(server).or_default();
             // A concurrent call may have sent the request since the first check.
             if exchange.get_state(now, &search) == UserListState::Outdated {
-                node.send_server_message(now, server, MessageKind::USER_LIST_REQUEST, search.into_bytes().into())?;
+                node.send_server_message(now, server, MessageKind::USER_LIST_REQUEST, text.into_bytes().into())?;
                 exchange.request_expires_at = Some(now + REQUEST_TIMEOUT);
             }
             Ok(())
@@ -237,7 +241,8 @@ impl UserLists {
     }
 
     async fn answer_request(&self, request: Arc<Message>) -> Result<()> {
-        let Ok(search) = normalize_search(&String::from_utf8_lossy(&request.payload.bytes)) else { return Ok(()) };
+        let text = String::from_utf8_lossy(&request.payload.bytes);
+        let (Ok(text), Ok(search)) = (clean_search(&text), normalize_search(&text)) else { return Ok(()) };
         let (requester, own_server, codec) =
             (request.id.log.origin, self.context.server_id, self.context.codec.clone());
         let build_list = self.database.read(move |connection| {
@@ -248,7 +253,8 @@ impl UserLists {
                 list.users.retain(|user| matches_search(user, &search));
                 (list.search, list.is_complete) = (search, false);
             }
-            Ok(list)
+            // The requester recognizes its search only in its own folding.
+            Ok(if list.search.is_empty() { list } else { UserList { search: text, ..list } })
         });
         let list = build_list.await?;
         let encode_list = move || codec.encode_text(&list.format_text());
@@ -276,6 +282,7 @@ impl UserLists {
         else {
             return Ok(());
         };
+        let search = fold_text(&search);
         let answer = Answer { search: search.clone(), is_complete, expires_at: self.get_now() + ANSWER_LIFETIME };
         let statements = move |connection: &Connection| {
             let mut replaced_users = remote_users::list_users(connection, Some(server))?;

@@ -1,12 +1,28 @@
-//! An event stream gets the messages of private rooms that a restore has closed, once they open.
+//! An event stream and a sync get the messages of private rooms that a restore has closed, once they open.
 
-use serde_json::json;
+use serde_json::{Value, json};
+use thicket_core::{Message, Priority, RoomId};
+use thicket_server::Server;
 use thicket_store::{UnsentPolicy, create_backup, restore_backup};
 
 use crate::client::*;
 use crate::federation::build_chain;
+use crate::remote_messages::*;
 use crate::rooms::{create_room, start_camps};
 use crate::support::*;
+
+/// Returns `field` and its user `jean`. `relay` stays stopped, so the private rooms stay closed.
+async fn restore_onto_empty_disk(deployment: &Deployment, relay: Server, field: Server) -> (Server, Client) {
+    let (data_directory, backup_path) = (deployment.load_config("field").data_directory, deployment.get_path("backup"));
+    create_backup(&data_directory, &backup_path).unwrap();
+    field.stop().await.unwrap();
+    relay.stop().await.unwrap();
+    std::fs::remove_dir_all(&data_directory).unwrap();
+    restore_backup(&backup_path, &data_directory, &deployment.load_identity("field"), UnsentPolicy::Discard).unwrap();
+    let field = deployment.start_server("field").await;
+    let jean = Client::new(&field, &open_accounts(&field).create_token("jean").unwrap().token);
+    (field, jean)
+}
 
 #[tokio::test]
 async fn stream_that_passed_a_closed_room_gets_its_messages_once_even_after_a_reconnection() {
@@ -17,14 +33,7 @@ async fn stream_that_passed_a_closed_room_gets_its_messages_once_even_after_a_re
         jean.send_text(room, body).await;
     }
     jean.wait_for_bodies("operations", &["public 1"]).await;
-    let (data_directory, backup_path) = (deployment.load_config("field").data_directory, deployment.get_path("backup"));
-    create_backup(&data_directory, &backup_path).unwrap();
-    field.stop().await.unwrap();
-    relay.stop().await.unwrap();
-    std::fs::remove_dir_all(&data_directory).unwrap();
-    restore_backup(&backup_path, &data_directory, &deployment.load_identity("field"), UnsentPolicy::Discard).unwrap();
-    let field = deployment.start_server("field").await;
-    let jean = Client::new(&field, &open_accounts(&field).create_token("jean").unwrap().token);
+    let (field, jean) = restore_onto_empty_disk(&deployment, relay, field).await;
     let mut stream = jean.open_stream("after=0", "").await;
     let (cursor, message) = stream.read_event("message").await.unwrap();
     assert_eq!(message["body"], "public 1");
@@ -46,4 +55,33 @@ async fn stream_that_passed_a_closed_room_gets_its_messages_once_even_after_a_re
         let page = jean.fetch_json(&format!("/v1/rooms/{room}/messages?after={cursor}")).await;
         assert_eq!(list_strings(&page["messages"], "/body"), expected);
     }
+}
+
+#[tokio::test]
+async fn sync_without_a_limit_gets_all_that_arrived_while_a_room_was_closed() {
+    let deployment = Deployment::new(&build_chain(""));
+    let ([_hq, relay, field], [_, _, jean]) = start_camps(&deployment).await;
+    create_room(&jean, json!({"name": "medical"})).await;
+    let room_id = get_string(&jean.fetch_json("/_matrix/client/v3/directory/room/%23medical:thicket").await, "room_id");
+    let (field, jean) = restore_onto_empty_disk(&deployment, relay, field).await;
+    let fetch_next = async |response: &Value| {
+        jean.fetch_json(&format!(
+            "/_matrix/client/v3/sync?since={}",
+            response["next_batch"].as_str().unwrap_or_default()
+        ))
+        .await
+    };
+    let response = fetch_next(&Value::Null).await;
+    let room = RoomId(u64::from_str_radix(&room_id[1..room_id.len() - ":thicket".len()], 16).unwrap());
+    let bodies = Vec::from_iter((1..=15).map(|index| index.to_string()));
+    for (room_clock, body) in (1..).zip(&bodies) {
+        let message = Message { room, ..Message::clone(&build_message(&field, room_clock, Priority::Normal, body)) };
+        show_message(&field, &message.into()).await;
+    }
+    wait_for_feed(&jean).await;
+    let response = fetch_next(&response).await;
+    assert!(open_accounts(&field).open_private_rooms().unwrap());
+    jean.wait_for_reply("/v1/status", |status| status["private_rooms_closed"] == false).await;
+    let response = fetch_next(&response).await;
+    assert_eq!(list_strings(&response["rooms"]["join"][&room_id]["timeline"]["events"], "/content/body"), bodies);
 }

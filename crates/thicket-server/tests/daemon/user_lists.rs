@@ -1,6 +1,7 @@
 //! Finding the people of another camp.
 
 use serde_json::{Value, json};
+use thicket_core::{Event, MessageKind};
 
 use crate::client::*;
 use crate::federation::build_chain;
@@ -71,4 +72,31 @@ async fn matrix_search_fetches_list_of_the_camp_that_it_names() {
         assert_eq!(search_users(term).await, expected, "{term}");
     }
     assert_eq!(list_strings(&search_users("@jea:fi").await["results"], "/user_id"), ["@jeanne:hq", "@jean:field"]);
+}
+
+#[tokio::test]
+async fn search_crosses_the_links_as_typed_since_releases_fold_it_differently() {
+    let deployment = Deployment::new(&build_chain(""));
+    let ([hq, _relay, field], [amina, ..]) = start_camps(&deployment).await;
+    let mut accounts = open_accounts(&field);
+    let names = (0..150).map(|index| format!("driver-{index:03}")).chain(["søren".to_owned()]);
+    names.for_each(|name| accounts.add_user(&name, None, &[]).map(drop).unwrap());
+    let receivers = [&field, &hq].map(|server| {
+        let (mut events, codec) = (server.get_context().node.subscribe_events(), server.get_context().codec.clone());
+        tokio::spawn(async move {
+            loop {
+                match events.recv().await.unwrap() {
+                    Event::ServerMessage(message) if message.kind == MessageKind::USER_LIST => {
+                        break codec.decode_text(&message).unwrap();
+                    }
+                    Event::ServerMessage(message) => break String::from_utf8(message.payload.bytes.clone()).unwrap(),
+                    _ => {}
+                }
+            }
+        })
+    });
+    let list = fetch_list(&amina, "/v1/servers/field/users?search=søren").await;
+    assert_eq!((list_strings(&list["users"], "/user"), &list["state"]), (vec!["søren"], &json!("complete")));
+    let texts = futures_util::future::try_join_all(receivers).await.unwrap();
+    assert_eq!(texts, ["søren", "=søren\nsøren"]);
 }

@@ -14,13 +14,14 @@ use super::token::{KnownRooms, MAX_TOKEN_ROOM_COUNT, SyncToken};
 use super::{Snapshot, SyncState};
 use crate::matrix::events::{self, compute_hash};
 use crate::matrix::ids::{format_address, format_room_id, parse_address};
-use crate::matrix::messages::DEFAULT_PAGE_LIMIT;
+use crate::matrix::messages::{DEFAULT_PAGE_LIMIT, MAX_PAGE_LIMIT};
 use crate::matrix::responses::{
     EphemeralEvent, Event, EventList, JoinedRoom, KEY_COUNTS, Rooms, SyncResponse, Timeline, UnreadCounts,
 };
 use crate::matrix::timeline::{SyncTimeline, read_incremental_timeline, read_initial_timeline};
 use crate::service::{
-    Entry, FeedPosition, MemberView, Notice, PresenceView, Result, RoomView, Service, Session, Updates, lock_mutex,
+    Entry, FeedPosition, MemberView, Notice, PageQuery, PresenceView, Result, RoomView, Service, Session, Updates,
+    lock_mutex,
 };
 
 /// In an open room with more local users, a user appears in a sync only after writing. `/members` lists all.
@@ -71,6 +72,11 @@ impl ResponseBuilder {
         };
         let mut token = SyncToken {
             omitted_preview_position: 0,
+            private_cursor: self.session.are_private_rooms_closed().then(|| {
+                self.since
+                    .as_ref()
+                    .map_or(self.position.cursor, |since| since.private_cursor.unwrap_or(since.position.cursor))
+            }),
             position: self.position,
             process_tag,
             version_hash,
@@ -144,9 +150,18 @@ impl ResponseBuilder {
         match (&self.since, self.timeline_limit) {
             (Some(since), _) if !is_new => read_increment(since.position.cursor).await,
             // A direct room is joined without the user's doing, and may have any number of messages by the next sync.
-            (Some(_), None) => {
-                let mut timeline =
-                    read_initial_timeline(service, session, room, updates.start, DEFAULT_PAGE_LIMIT).await?;
+            // So may a private room that was closed.
+            (Some(since), None) => {
+                let mut start = since.private_cursor.filter(|_| session.is_private_room(room)).unwrap_or(updates.start);
+                let mut timeline = read_initial_timeline(service, session, room, start, DEFAULT_PAGE_LIMIT).await?;
+                while start.position < updates.start.position {
+                    let query = PageQuery::new(Some(start), false, MAX_PAGE_LIMIT);
+                    let page = service.history.read_room_page(session, room, query).await?;
+                    timeline.entries.extend(
+                        page.entries.into_iter().filter(|entry| entry.cursor.position <= updates.start.position),
+                    );
+                    start = page.end;
+                }
                 timeline.entries.extend(read_increment(updates.start).await?.entries);
                 Ok(timeline)
             }

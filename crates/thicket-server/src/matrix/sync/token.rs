@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use thicket_core::RoomId;
 use thicket_store::history::HistoryCursor;
+use thicket_store::timeline::Cursor;
 
 use crate::service::{Error, FeedPosition, Result};
 
@@ -15,7 +16,7 @@ pub type KnownRooms = BTreeMap<RoomId, bool>;
 
 /// Its text form is a cursor, followed by the other fields in hexadecimal, separated by dots. `rooms` is written as
 /// its length and, for each room, twice its ID plus 1 if it is joined. `-` and `omitted_preview_position` follow,
-/// unless that is 0.
+/// and then `-` and `private_cursor`, as far as they are set.
 pub struct SyncToken {
     pub position: FeedPosition,
     pub process_tag: u64,
@@ -26,11 +27,14 @@ pub struct SyncToken {
     pub rooms: Option<KnownRooms>,
     /// The position of the last urgent preview that a sync has passed without sending it.
     pub omitted_preview_position: u64,
+    /// While the private rooms are closed: how far they were sent.
+    pub private_cursor: Option<Cursor>,
 }
 
 impl SyncToken {
     pub fn parse(text: &str) -> Result<Self> {
-        let (head, omitted_position) = text.split_once('-').unwrap_or((text, "0"));
+        let mut parts = text.splitn(3, '-');
+        let (head, omitted_position) = (parts.next().unwrap_or_default(), parts.next().unwrap_or("0"));
         let fields: Result<Vec<_>, _> = head.split('.').skip(1).map(|field| u64::from_str_radix(field, 16)).collect();
         let describe_error = || Error::Invalid(format!("since is {text:?}, but must be a next_batch token"));
         let Ok(&[notice_count, process_tag, version_hash, snapshot_hash, ref room_fields @ ..]) = fields.as_deref()
@@ -46,7 +50,8 @@ impl SyncToken {
         };
         let position = FeedPosition { cursor: parse_token_cursor(text)?.arrival, notice_count };
         let omitted_preview_position = u64::from_str_radix(omitted_position, 16).map_err(|_| describe_error())?;
-        Ok(Self { position, process_tag, version_hash, snapshot_hash, rooms, omitted_preview_position })
+        let private_cursor = parts.next().map(str::parse).transpose().map_err(|_| describe_error())?;
+        Ok(Self { position, process_tag, version_hash, snapshot_hash, rooms, omitted_preview_position, private_cursor })
     }
 }
 
@@ -67,10 +72,10 @@ impl std::fmt::Display for SyncToken {
                 .iter()
                 .try_for_each(|(room, &is_joined)| write!(formatter, ".{:x}", room.0 << 1 | u64::from(is_joined)))?;
         }
-        if self.omitted_preview_position > 0 {
-            write!(formatter, "-{:x}", self.omitted_preview_position)
-        } else {
-            Ok(())
+        match (self.omitted_preview_position, self.private_cursor) {
+            (0, None) => Ok(()),
+            (position, None) => write!(formatter, "-{position:x}"),
+            (position, Some(cursor)) => write!(formatter, "-{position:x}-{cursor}"),
         }
     }
 }
