@@ -6,7 +6,8 @@
 
 **Cause.** Each new room got an initial timeline.
 
-**Fix.** A new room gets that timeline as of the previous sync, and every entry since.
+**Fix.** A new private room's timeline goes back far enough to have every entry since the previous sync. A first fix appended those in order of
+arrival, which the audit rejected, since that timeline must be in history order.
 
 **Cost.** None.
 

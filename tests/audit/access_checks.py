@@ -72,7 +72,13 @@ class AccessChecks(RecordAnalysis):
                 and first is not attempt
                 and attempt["server"] in self.find_recovering_servers(attempt["start"] - RECOVERY_LAG_S, attempt["end"])
             )
-            is_explained = is_busy or is_disk_full or is_closed or is_discarded
+            is_duplicate_refused = (status, attempt.get("reason")) == (409, "possible_duplicate") and any(
+                earlier["end"] <= attempt["start"]
+                and earlier["status"] in (0, 201, 503)
+                and self.is_key_lost(earlier, attempt)
+                for earlier in self.attempts_by_body[attempt["body"]]
+            )
+            is_explained = is_busy or is_disk_full or is_closed or is_discarded or is_duplicate_refused
             if status not in expected_statuses and not (is_explained or self.is_access_lost(attempt)):
                 yield f"unexpected reply: {attempt}"
 

@@ -191,6 +191,7 @@ MUTATIONS = [
     ("check_full_disks", lambda record: record["full_disks"][0].update(end=1)),
     ("check_catch_up", lambda record: record["disk_losses"].append(build_loss(0, 6, "b")[1])),
     ("check_refusals", lambda record: record["attempts"][0].update(status=429, error="busy", retry_after="1")),
+    ("check_refusals", lambda record: record["attempts"][1].update(status=409, reason="possible_duplicate")),
     ("check_refusals", lambda record: record["attempts"][0].update(status=500)),
     ("check_refusals", lambda record: record["attempts"][0].update(status=503)),
     ("check_refusals", lambda record: record["attempts"][0].update(has_left=True)),

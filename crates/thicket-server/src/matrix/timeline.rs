@@ -3,6 +3,7 @@
 //! What continues from a sync token is in order of arrival, so that a client misses nothing. The rest is history, in
 //! the room's causal order, except that what a limited sync has skipped comes after all that the client had before.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use thicket_core::RoomId;
 use thicket_store::history::HistoryCursor;
 use thicket_store::timeline::Cursor;
 
+use super::messages::{DEFAULT_PAGE_LIMIT, MAX_PAGE_LIMIT};
 use super::sync::token::parse_token_cursor;
 use crate::service::{Entry, Error, HistoryPage, HistoryRequest, PageQuery, Result, Service, Session, Updates};
 
@@ -68,6 +70,36 @@ pub async fn read_initial_timeline(
         HistoryRequest { has_acknowledgements: true, ..HistoryRequest::new(Some(convert_cursor(end)), true, limit) };
     let page = service.room_history.read_page(session, room, request).await?;
     Ok(SyncTimeline { entries: page.entries.into_iter().rev().collect(), is_limited: true, previous: page.end.into() })
+}
+
+/// Like [`read_initial_timeline`], but goes back far enough to have everything that arrived after `since`.
+pub async fn read_covering_timeline(
+    service: &Service,
+    session: &Session,
+    room: RoomId,
+    (since, end): (Cursor, Cursor),
+) -> Result<SyncTimeline> {
+    let read_before = |from, to, limit| {
+        let request = HistoryRequest { from: Some(from), to, is_backward: true, limit, has_acknowledgements: true };
+        service.room_history.read_page(session, room, request)
+    };
+    let (mut due_positions, mut from, mut has_more) = (BTreeSet::new(), convert_cursor(end), true);
+    while has_more {
+        let page = read_before(from, Some(convert_cursor(since)), MAX_PAGE_LIMIT).await?;
+        due_positions.extend(page.entries.iter().map(|entry| entry.cursor.position));
+        (from, has_more) = (page.end, page.has_more);
+    }
+    let (mut entries, mut from) = (Vec::new(), convert_cursor(end));
+    loop {
+        let page = read_before(from, None, due_positions.len().clamp(DEFAULT_PAGE_LIMIT, MAX_PAGE_LIMIT)).await?;
+        due_positions.retain(|&position| page.entries.iter().all(|entry| entry.cursor.position != position));
+        entries.extend(page.entries);
+        from = page.end;
+        if due_positions.is_empty() || !page.has_more {
+            entries.reverse();
+            return Ok(SyncTimeline { entries, is_limited: true, previous: from.into() });
+        }
+    }
 }
 
 /// Returns the last `limit` entries of `room` between the two `cursors`, or all of them if there is no limit. `updates`

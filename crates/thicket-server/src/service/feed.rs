@@ -149,8 +149,6 @@ pub struct FeedPosition {
 
 #[derive(Default)]
 pub struct Updates {
-    /// The cursor after which `entries` has all that the session can see.
-    pub start: Cursor,
     pub entries: Vec<Arc<Entry>>,
     pub notices: Vec<Notice>,
     /// Whether any room or membership on this server changed.
@@ -368,15 +366,9 @@ impl Feed {
         if notices.iter().any(|notice| matches!(notice, Notice::Read { .. })) || entries.iter().any(is_previewed) {
             session.read_ranges = None;
         }
-        let start = std::mem::replace(position, FeedPosition { cursor, notice_count: feed.notice_count }).cursor;
+        *position = FeedPosition { cursor, notice_count: feed.notice_count };
         let unreached_end = (cursor.position < feed_end.position).then_some(feed_end);
-        Ok(Updates {
-            start,
-            entries,
-            notices,
-            has_room_changes: session.access_version != previous_version,
-            unreached_end,
-        })
+        Ok(Updates { entries, notices, has_room_changes: session.access_version != previous_version, unreached_end })
     }
 
     /// Returns the first entries between `from` and `to` that `session` can see only in its private rooms, and the cursor
@@ -399,6 +391,13 @@ impl Feed {
                 && !open_rooms.iter().any(|&room| self.history.is_entry_in_room(entry, room))
         });
         self.history.adapt_entries(session, &mut page.entries);
+        for entry in &mut page.entries {
+            // The client may have later messages of the same origin from the open rooms.
+            if let Item::Message(message) = &entry.item {
+                let item = Item::Message(Box::new(MessageView { history: true, ..*message.clone() }));
+                *entry = Arc::new(Entry { item, ..**entry });
+            }
+        }
         Ok((page.entries, Some(page.end).filter(|end| page.has_more && end.position < to.position)))
     }
 

@@ -76,7 +76,7 @@ pub struct MessageView {
     pub shown_at_ms: Option<u64>,
     /// The origin lost its disk, and this message may be older than its messages before it.
     pub recovered: bool,
-    /// Sent before this server joined the room, and so possibly older than the messages before it.
+    /// Sent before this server joined the room, or streamed after the room was closed, and so possibly older than the messages before it.
     pub history: bool,
     /// The text could not be decoded, and `body` is the reason.
     pub undecodable: bool,

@@ -45,7 +45,7 @@ async fn stream_that_passed_a_closed_room_gets_its_messages_once_even_after_a_re
     let mut cursors = Vec::new();
     for expected in ["private 1", "private 2", "public 2"] {
         let (cursor, message) = stream.read_event("message").await.unwrap();
-        assert_eq!(message["body"], expected);
+        assert_eq!(json!([message["body"], message["history"]]), json!([expected, expected.starts_with("private")]));
         cursors.push(cursor);
     }
     for (cursor, expected) in [(&cursor, "private 1"), (&cursors[0], "private 2"), (&cursors[1], "public 2")] {

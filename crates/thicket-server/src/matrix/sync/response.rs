@@ -14,14 +14,13 @@ use super::token::{KnownRooms, MAX_TOKEN_ROOM_COUNT, SyncToken};
 use super::{Snapshot, SyncState};
 use crate::matrix::events::{self, compute_hash};
 use crate::matrix::ids::{format_address, format_room_id, parse_address};
-use crate::matrix::messages::{DEFAULT_PAGE_LIMIT, MAX_PAGE_LIMIT};
+use crate::matrix::messages::DEFAULT_PAGE_LIMIT;
 use crate::matrix::responses::{
     EphemeralEvent, Event, EventList, JoinedRoom, KEY_COUNTS, Rooms, SyncResponse, Timeline, UnreadCounts,
 };
-use crate::matrix::timeline::{SyncTimeline, read_incremental_timeline, read_initial_timeline};
+use crate::matrix::timeline::{SyncTimeline, read_covering_timeline, read_incremental_timeline, read_initial_timeline};
 use crate::service::{
-    Entry, FeedPosition, MemberView, Notice, PageQuery, PresenceView, Result, RoomView, Service, Session, Updates,
-    lock_mutex,
+    Entry, FeedPosition, MemberView, Notice, PresenceView, Result, RoomView, Service, Session, Updates, lock_mutex,
 };
 
 /// In an open room with more local users, a user appears in a sync only after writing. `/members` lists all.
@@ -145,25 +144,19 @@ impl ResponseBuilder {
 
     async fn read_timeline(&self, room: RoomId, is_new: bool) -> Result<SyncTimeline> {
         let (Self { service, session, updates, .. }, end) = (self, self.position.cursor);
-        let read_increment =
-            |start| read_incremental_timeline(service, session, room, updates, (start, end), self.timeline_limit);
         match (&self.since, self.timeline_limit) {
-            (Some(since), _) if !is_new => read_increment(since.position.cursor).await,
-            // A direct room is joined without the user's doing, and may have any number of messages by the next sync.
-            // So may a private room that was closed.
-            (Some(since), None) => {
-                let mut start = since.private_cursor.filter(|_| session.is_private_room(room)).unwrap_or(updates.start);
-                let mut timeline = read_initial_timeline(service, session, room, start, DEFAULT_PAGE_LIMIT).await?;
-                while start.position < updates.start.position {
-                    let query = PageQuery::new(Some(start), false, MAX_PAGE_LIMIT);
-                    let page = service.history.read_room_page(session, room, query).await?;
-                    timeline.entries.extend(
-                        page.entries.into_iter().filter(|entry| entry.cursor.position <= updates.start.position),
-                    );
-                    start = page.end;
-                }
-                timeline.entries.extend(read_increment(updates.start).await?.entries);
-                Ok(timeline)
+            (Some(since), limit) if !is_new => {
+                read_incremental_timeline(service, session, room, updates, (since.position.cursor, end), limit).await
+            }
+            // A direct room, or one that was closed, appears without the user's doing, and with any number of messages.
+            (Some(since), None) if session.is_private_room(room) => {
+                read_covering_timeline(
+                    service,
+                    session,
+                    room,
+                    (since.private_cursor.unwrap_or(since.position.cursor), end),
+                )
+                .await
             }
             (_, limit) => read_initial_timeline(service, session, room, end, limit.unwrap_or(DEFAULT_PAGE_LIMIT)).await,
         }
