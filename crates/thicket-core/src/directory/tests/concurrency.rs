@@ -32,6 +32,9 @@ struct Run {
     texts: Vec<SentText>,
     /// The users who have left or were removed, and whether an invitation has followed.
     exits: BTreeMap<UserId, bool>,
+    appointed_users: BTreeSet<UserId>,
+    /// For each exit of an administrator, the remaining ones that its author knew of.
+    handovers: Vec<Vec<UserId>>,
     steps: Vec<String>,
 }
 
@@ -55,6 +58,8 @@ impl Run {
             faults,
             texts: Vec::new(),
             exits: BTreeMap::new(),
+            appointed_users: [get_user("amina@0")].into(),
+            handovers: Vec::new(),
             steps,
         }
     }
@@ -118,6 +123,22 @@ impl Run {
         if previous.has_same_state(self.find_view(author.server)?) {
             return None;
         }
+        let exited_user = match &change {
+            Change::Remove(user) => Some(user),
+            Change::Leave => Some(&author),
+            _ => None,
+        };
+        if exited_user.is_some_and(|user| self.appointed_users.contains(user)) {
+            let members = self
+                .find_view(author.server)?
+                .state
+                .list_users()
+                .filter(|member| member.is_present() && member.is_named_administrator());
+            self.handovers.push(members.map(|member| member.user.clone()).collect());
+        }
+        if let Change::SetRole { user, .. } = &change {
+            self.appointed_users.extend([user.clone(), author.clone()]);
+        }
         match change.clone() {
             Change::Invite(user) => drop(self.exits.entry(user).and_modify(|is_invited| *is_invited = true)),
             Change::Remove(user) => drop(self.exits.insert(user, false)),
@@ -144,6 +165,41 @@ impl Run {
             }
         }
         Ok(())
+    }
+
+    /// The first handover leaves no server with a room in which every member acts as administrator.
+    fn check_administrators(&self) -> Result<(), String> {
+        let is_unadministered = |&server: &ServerId| {
+            self.find_view(server).is_some_and(|room| {
+                room.has_server(server) && room.get_description().is_some() && !room.state.has_named_administrator()
+            })
+        };
+        let has_successor =
+            matches!(&self.handovers[..], [users] if users.iter().any(|user| !self.exits.contains_key(user)));
+        let server = (0..self.server_count as u16).map(ServerId).find(is_unadministered);
+        server.filter(|_| has_successor).map_or(Ok(()), |server| Err(format!("{server:?} has no administrator")))
+    }
+
+    /// Releasing every message again makes no server send or show anything.
+    fn check_replay(&mut self) -> Result<(), String> {
+        let count_entries = |cluster: &Cluster| {
+            (cluster.messages.len(), cluster.servers.iter().map(|server| server.shown.len()).sum::<usize>())
+        };
+        let expected = count_entries(&self.cluster);
+        for index in 0..self.server_count {
+            self.cluster.servers[index]
+                .received
+                .clone()
+                .into_iter()
+                .for_each(|other| self.cluster.deliver_message(index, other));
+            self.run_timers(index);
+        }
+        let actual = count_entries(&self.cluster);
+        if actual == expected {
+            Ok(())
+        } else {
+            Err(format!("a replay changes the counts of messages from {expected:?} to {actual:?}"))
+        }
     }
 
     fn check_convergence(&self) -> Result<(), String> {
@@ -225,10 +281,15 @@ impl Run {
         for _ in 0..STEP_COUNT {
             self.perform_step();
             self.check_readers()?;
+            self.check_administrators()?;
         }
         self.synchronize_servers(QUIET_ROUND_COUNT)?;
         // A record is destroyed if its origin and its recipients all lose their keys.
-        if self.faults == Faults::DiskAndKeyLosses { Ok(()) } else { self.check_convergence() }
+        if self.faults == Faults::DiskAndKeyLosses {
+            Ok(())
+        } else {
+            self.check_convergence().and_then(|()| self.check_replay())
+        }
     }
 }
 

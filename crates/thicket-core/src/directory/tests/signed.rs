@@ -285,3 +285,54 @@ fn verified_withdrawal_applies_after_key_replacement_and_restore() {
     cluster.restore_server(1, backup);
     assert_eq!([1, 2].map(|index| cluster.can_decrypt(index, &withdrawal)), [true, false]);
 }
+
+/// A receiver cannot tell such a text from one that an unmodified server accepted before it heard of the restriction.
+#[test]
+#[should_panic(expected = "the text of a user without a role is shown")]
+fn known_issue_modified_server_posts_in_restricted_room() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_signed_room(Access::Open, &["jean@1"]);
+    cluster.change_room("amina@0", room, Change::SetRestricted(true)).unwrap();
+    cluster.synchronize_all();
+    cluster.call_directory(1, |directory, now, store| {
+        let mut forged_room = directory.copy_room(room);
+        forged_room.state.marks.cancel(&[MarkKind::RESTRICTED]);
+        directory.save_room(now, store, forged_room);
+    });
+    cluster.send_text("jean@1", room, "not an order").unwrap();
+    cluster.synchronize_all();
+    assert!(cluster.list_texts(0).is_empty(), "the text of a user without a role is shown");
+}
+
+/// A receiver cannot tell such a change from one that an unmodified server made before it heard of the demotion.
+#[test]
+#[should_panic(expected = "the change of a former administrator takes effect")]
+fn known_issue_modified_server_keeps_authority_after_demotion() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_signed_room(Access::Open, &["jean@1"]);
+    for is_granted in [true, false] {
+        let change = Change::SetRole { user: get_user("jean@1"), role: Role::Administrator, is_granted };
+        cluster.change_room("amina@0", room, change).unwrap();
+    }
+    cluster.synchronize_all();
+    cluster.force_change(1, room, |state| state.marks.add(MarkKind::RESTRICTED, 1));
+    cluster.synchronize_all();
+    assert!(!cluster.get_room(0, room).is_restricted(), "the change of a former administrator takes effect");
+}
+
+#[test]
+#[should_panic(expected = "the text that follows the removal is withheld")]
+fn known_issue_text_is_withheld_if_a_removed_origins_new_invitation_is_destroyed() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_signed_room(Access::InviteOnly, &["amina@1", "jean@1", "jean@2"]);
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@2"))).unwrap();
+    cluster.synchronize_all();
+    cluster.invite_user("amina@0", room, "jean@2");
+    cluster.appoint_administrator("amina@0", room, "jean@2");
+    cluster.pass_whole_log(2, 0);
+    cluster.change_room("jean@2", room, Change::Join).unwrap();
+    cluster.change_room("jean@2", room, Change::Remove(get_user("jean@1"))).unwrap();
+    cluster.send_text("jean@2", room, "later").unwrap();
+    (0..5).for_each(|_| cluster.synchronize_servers(&[1, 2]));
+    assert_eq!(cluster.list_texts(1), ["later"], "the text that follows the removal is withheld");
+}
