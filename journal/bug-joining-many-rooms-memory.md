@@ -4,10 +4,12 @@
 
 **How it showed.** A server that joined open rooms one after another had used 338 MB after 1,500, and the growth was quadratic.
 
-**Cause.** Each join starts a segment of a log's coverage with its own copy of the set of rooms, and segments were merged only once an hour.
+**Cause.** Each join is a `Graft` in every tree. A child kept a copy of its set of rooms for each of those, until 128 more frames of its parent had arrived.
 
-**Fix.** A log with more than 64 segments and a set of over 256 created rooms is compacted within 5 s.
+**Fix.** It keeps the last 16 acknowledged versions, and merges the older ones into their intersection.
 
-**Cost.** Such a server forgets sooner for which rooms it has old messages, and may request them again.
+**Failed attempts.** Compacting the logs' coverage sooner, whose segments also hold such sets, changed nothing.
 
-**Tests.** `many_large_sets_need_compaction` in `log/coverage.rs`.
+**Cost.** A frame that arrives after 16 later grafts vouches for fewer rooms.
+
+**Tests.** `merges_old_versions_without_trusting_more_rooms` in `tree/interest.rs`.

@@ -76,11 +76,6 @@ impl RoomSet {
         self.contains(room) || recipients.iter().any(|server| self.servers.contains(server.0.into()))
     }
 
-    /// Counts the rooms that are not configured, which take nearly all of the memory.
-    pub fn count_created_rooms(&self) -> usize {
-        self.created.len()
-    }
-
     /// Counts the rooms and the servers.
     pub fn count_entries(&self) -> usize {
         self.iter().count() + self.servers.count_ones(..)

@@ -76,8 +76,6 @@ const TRAFFIC_TIMEOUT_S: f64 = 300.0;
 const MIN_BULK_MESSAGES: usize = 5;
 /// The records of a search are answered or passed on after this time, which batches them.
 const SEARCH_DELAY_S: f64 = 2.0;
-/// Coverage that takes much memory is compacted after this time.
-const COMPACTION_DELAY_S: f64 = 5.0;
 
 /// A datagram to offer to a link now.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -223,9 +221,6 @@ impl Engine {
         self.update_trees(now, store);
         self.update_net_subscriptions(now, store);
         let (changed_logs, changed_trees) = (self.logs.take_changed(), self.forest.take_changed_trees());
-        if changed_logs.iter().any(|&log| self.logs[log].coverage.needs_compaction()) {
-            self.timers.schedule(Timer::Compact, now.add_seconds(COMPACTION_DELAY_S));
-        }
         self.update_absent_needs(now, store, changed_trees);
         self.review_net_logs(now, store, &changed_logs);
         self.call_replicator(now, store, |replicator, view| replicator.review_logs(view, changed_logs, changed_trees));

@@ -13,8 +13,6 @@ use crate::room_set::RoomSet;
 
 /// [`Coverage::compact`] merges old segments until this many remain.
 const MAX_SETTLED_SEGMENTS: usize = 16;
-/// Each join starts a segment with a copy of the set of rooms, so sets of more than this many cannot wait for the hourly compaction.
-const MAX_SMALL_ROOM_COUNT: usize = 256;
 
 #[derive(Clone, Debug)]
 struct Segment {
@@ -120,12 +118,6 @@ impl Coverage {
         }
     }
 
-    /// Returns whether [`Self::compact`] should be called soon.
-    pub fn needs_compaction(&self) -> bool {
-        self.0.len() > 4 * MAX_SETTLED_SEGMENTS
-            && self.0.last().is_some_and(|segment| segment.rooms.count_created_rooms() > MAX_SMALL_ROOM_COUNT)
-    }
-
     /// Bounds the memory used for the sequence numbers below `settled_end`, by forgetting rooms. Returns whether it did.
     /// It forgets nothing about `gaps`, which would be requested again, and no segment that has all of `kept_rooms`.
     pub fn compact(&mut self, settled_end: u32, gaps: &[Range<u32>], kept_rooms: Option<&RoomSet>) -> bool {
@@ -166,19 +158,6 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-
-    #[test]
-    fn many_large_sets_need_compaction() {
-        let (mut coverage, mut rooms) = (Coverage::default(), RoomSet::default());
-        for index in 0..1000 {
-            rooms.insert(crate::RoomId::from_creator(crate::ServerId(0), index));
-            coverage.insert(index..index + 1, &Arc::new(rooms.clone()));
-            if coverage.needs_compaction() {
-                coverage.compact(index + 1, &[], None);
-            }
-            assert!(coverage.0.iter().map(|segment| segment.rooms.count_created_rooms()).sum::<usize>() < 70_000);
-        }
-    }
     use crate::message::RoomId;
 
     fn make_rooms(mask: u8) -> Arc<RoomSet> {

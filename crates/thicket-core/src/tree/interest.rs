@@ -15,6 +15,8 @@ use crate::wire::control::TreeRecord;
 
 /// One `Graft` toggles at most this many rooms, so that it fits in a batch.
 const MAX_ROOMS_PER_GRAFT: usize = 1024;
+/// Each version in a [`GraftHistory`] has a copy of the set of rooms, so older acknowledged ones than this many are merged.
+const MAX_ACKNOWLEDGED_VERSIONS: usize = 16;
 
 /// The servers of a subtree, each of which stands for its configured rooms, and the rooms they joined at run time.
 #[derive(Clone, Debug, Default)]
@@ -110,6 +112,16 @@ struct GraftVersion {
 #[derive(Default)]
 pub struct GraftHistory(SmallVec<[GraftVersion; 1]>);
 
+fn intersect_versions(versions: &[GraftVersion]) -> Arc<RoomSet> {
+    let intersect = |mut rooms: Arc<RoomSet>, other: Arc<RoomSet>| {
+        if !other.is_superset(&rooms) {
+            Arc::make_mut(&mut rooms).intersect_with(&other);
+        }
+        rooms
+    };
+    versions.iter().map(|version| version.rooms.clone()).reduce(intersect).unwrap_or_default()
+}
+
 impl GraftHistory {
     pub fn record_graft(&mut self, rooms: Arc<RoomSet>) {
         self.0.push(GraftVersion { rooms, position: u64::MAX, first_frame: u64::MAX });
@@ -137,6 +149,13 @@ impl GraftHistory {
             self.0.drain(..obsolete_count);
             self.0.shrink_to_fit();
         }
+        // Only a late frame uses the merged version, which has the rooms that are certain for any of them.
+        let acknowledged_count = self.0.iter().take_while(|version| version.first_frame != u64::MAX).count();
+        if let merged_count @ 1.. = acknowledged_count.saturating_sub(MAX_ACKNOWLEDGED_VERSIONS) {
+            let rooms = intersect_versions(&self.0[..=merged_count]);
+            self.0.drain(..merged_count);
+            self.0[0].rooms = rooms;
+        }
     }
 
     /// Returns whether [`Self::record_acknowledgement`] has no effect until the next graft.
@@ -147,14 +166,7 @@ impl GraftHistory {
     /// Returns the rooms that are in every interest that the parent can have used for frame `frame_number`.
     pub fn get_certain_rooms(&self, frame_number: u64) -> Arc<RoomSet> {
         let oldest = self.0.iter().rposition(|version| version.first_frame <= frame_number).unwrap_or(0);
-        let versions = self.0.iter().skip(oldest).map(|version| version.rooms.clone());
-        let intersect = |mut rooms: Arc<RoomSet>, other: Arc<RoomSet>| {
-            if !other.is_superset(&rooms) {
-                Arc::make_mut(&mut rooms).intersect_with(&other);
-            }
-            rooms
-        };
-        versions.reduce(intersect).unwrap_or_default()
+        intersect_versions(&self.0[oldest..])
     }
 }
 
@@ -177,6 +189,20 @@ mod tests {
                 assert_eq!(union.joined_rooms.len(), expected_count);
             }
         }
+    }
+
+    #[test]
+    fn merges_old_versions_without_trusting_more_rooms() {
+        let (mut history, mut rooms) = (GraftHistory::default(), RoomSet::default());
+        for index in 0..1000 {
+            rooms.insert(RoomId::from_configured_index(index));
+            history.record_graft(Arc::new(rooms.clone()));
+            history.set_next_position(index as u64);
+            history.record_acknowledgement(index as u64 / 10, index as u64);
+        }
+        assert_eq!(history.0.len(), MAX_ACKNOWLEDGED_VERSIONS);
+        assert!(history.get_certain_rooms(99).is_superset(&rooms));
+        assert!(!history.get_certain_rooms(50).contains(RoomId::from_configured_index(510)));
     }
 
     #[test]
