@@ -75,19 +75,31 @@ async fn bad_sector_is_repaired_once_it_has_lasted() {
 
 #[tokio::test]
 async fn sends_after_failed_fsync_survive_crash() {
+    for evicts_pages in [false, true] {
+        assert_sends_after_failed_fsync_survive_crash(evicts_pages).await;
+    }
+}
+
+async fn assert_sends_after_failed_fsync_survive_crash(evicts_pages: bool) {
     let (_turn, (deployment, path)) = (TURN.lock().await, create_stopped_server().await);
     let server = deployment.start_server("hq").await;
     send_text(&server, "before").await.unwrap();
     let fail_send = server.get_context().node.call({
         let log_path = path.with_extension("db-log");
         move |node, _| {
-            fail_next_sync(&log_path);
-            thicket_core::Storage::put_archived_log(node.get_storage_mut(), thicket_core::MessageId::MIN.log, b"lost")
+            fail_next_sync(&log_path, evicts_pages);
+            thicket_core::Storage::put_archived_log(
+                node.get_storage_mut(),
+                thicket_core::MessageId::MIN.log,
+                b"never durable",
+            )
         }
     });
     assert!(fail_send.await.is_err());
     wait_until("a send", async || send_text(&server, "after").await.is_ok()).await;
     wait_for_texts(&server, &["saved", "before", "after"]).await;
+
+    assert!(!has_bytes_on_disk(&server, b"ever durabl"), "later commits depend on the one whose fsync failed");
 
     let mut config = deployment.load_config("hq");
     config.data_directory = deployment.get_path("crashed");

@@ -34,9 +34,9 @@ pub fn restore_reads() {
     *FAILING_READS.lock().unwrap() = None;
 }
 
-/// The next fsync of `path` fails. As Linux may, it then drops what has been written since this call.
-pub fn fail_next_sync(path: &Path) {
-    let content = fs::read(path).unwrap();
+/// The next fsync of `path` fails. If `evicts_pages`, it also drops what has been written since this call, as Linux may.
+pub fn fail_next_sync(path: &Path, evicts_pages: bool) {
+    let content = if evicts_pages { fs::read(path).unwrap() } else { Vec::new() };
     *FAILING_SYNC.lock().unwrap() = Some((path.to_owned(), content));
 }
 

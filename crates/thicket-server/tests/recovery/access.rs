@@ -3,10 +3,12 @@
 use std::fs;
 use std::path::PathBuf;
 
-use thicket_core::{StateEntry, StateRepair, Storage, StoredLog, parse_log_state_key};
+use thicket_core::directory::{Access, Description, UserId};
+use thicket_core::{MessageKind, ServerId, StateEntry, StateRepair, Storage, StoredLog, parse_log_state_key};
 use thicket_store::client::accounts::{
     Device, delete_tokens, find_token, find_user, insert_token, insert_user, set_disabled,
 };
+use thicket_store::client::open_shared_connection;
 use thicket_store::recovery::is_recovering;
 use thicket_store::{OpenError, SqliteStorage, UnsentPolicy, create_backup, restore_backup};
 
@@ -206,11 +208,9 @@ fn discarded_messages_get_notice_although_no_neighbor_knows_of_them() {
     assert_eq!([HQ, FIELD].map(|camp| scenario.network.count_loss_reports(camp)), [1, 1]);
 }
 
-#[test]
-fn dead_camp_outside_private_rooms_does_not_prolong_recovery() {
-    let mut scenario = Scenario::new(false);
-    // A third camp has a log like that of `HQ`, which is known to be longer.
-    let storage = scenario.network.get_node(FIELD).get_storage_mut();
+/// From its next start, `FIELD` knows a log of the third camp whose end is missing.
+fn add_incomplete_log(network: &mut Network) {
+    let storage = network.get_node(FIELD).get_storage_mut();
     let is_of_hq =
         |(key, _): &StateEntry| parse_log_state_key(key).is_some_and(|log| log.origin == get_identity(HQ).id);
     let (mut key, value) = storage.load_state().unwrap().into_iter().find(is_of_hq).unwrap();
@@ -230,11 +230,52 @@ fn dead_camp_outside_private_rooms_does_not_prolong_recovery() {
     storage
         .put_state(&StateRepair::get_key(), &StateRepair { logs: vec![log], needs_refetch: false }.encode())
         .unwrap();
-    scenario.network.run_for(1);
+    network.run_for(1);
+}
+
+#[test]
+fn dead_camp_outside_private_rooms_does_not_prolong_recovery() {
+    let mut scenario = Scenario::new(false);
+    add_incomplete_log(&mut scenario.network);
     scenario.run_step(Step::CopyAndRevoke, None);
     scenario.run_step(Step::RestoreFirstOnEmptyDisk, None);
 
     assert!(!scenario.network.run_sql(FIELD, is_recovering));
     let node = scenario.network.get_node(FIELD);
     assert!(node.is_catching_up() && !node.get_room_table().unwrap().are_private_rooms_closed());
+}
+
+#[test]
+#[should_panic(expected = "the image has returned access")]
+fn known_issue_image_from_before_first_start_returns_access() {
+    let mut scenario = Scenario { network: Network::new(), copies: Vec::new(), revoked_count: 0 };
+    let connection = open_shared_connection(&scenario.network.get_data_directory(FIELD), get_identity(FIELD)).unwrap();
+    insert_user(&connection, "0", Some("hash")).unwrap();
+    drop(connection);
+    scenario.network.start_node(HQ);
+    scenario.run_step(Step::CopyAndRevoke, None);
+    scenario.run_step(Step::StartFirstImage, None);
+    assert!(!scenario.has_revoked_access(), "the image has returned access");
+}
+
+#[test]
+#[should_panic(expected = "the other room is closed")]
+fn known_issue_incomplete_private_room_keeps_others_closed() {
+    let mut scenario = Scenario::new(false);
+    let (now, node) = (scenario.network.now, scenario.network.get_node(FIELD));
+    let [_, other_room] = [ServerId(2), get_identity(HQ).id].map(|server| {
+        let description = Description { name: String::new(), access: Access::Direct, is_urgent: false };
+        let invitee = UserId { server, name: "omar".into() };
+        node.create_room(now, &"amina".into(), description, vec![invitee]).unwrap()
+    });
+    scenario.network.run_for(SETTLING_S);
+    add_incomplete_log(&mut scenario.network);
+    scenario.run_step(Step::CopyAndRevoke, None);
+    scenario.run_step(Step::RestoreFirstOnEmptyDisk, None);
+    let (now, node) = (scenario.network.now, scenario.network.get_node(FIELD));
+    assert!(node.has_own_messages());
+    assert!(
+        node.send_message(now, build_draft(other_room, MessageKind::Text, "text")).is_ok(),
+        "the other room is closed"
+    );
 }

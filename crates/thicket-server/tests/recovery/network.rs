@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use tempfile::TempDir;
+use thicket_core::directory::RosterServer;
 use thicket_core::{Config, Draft, Event, Instant, LinkId, MessageId, MessageKind, Node, Priority, RoomId};
 use thicket_server::testing::load_node_config;
 use thicket_store::client::messages::{SentMessage, insert_sent_message, mark_forwarded};
@@ -30,7 +31,10 @@ static CAMPS: LazyLock<[(Config, ServerIdentity); 2]> = LazyLock::new(|| {
          links = [{ a = 'hq', b = 'field', bps = 20000, latency_ms = 500, jitter = 0.0 }]",
     );
     ["hq", "field"].map(|name| {
-        let config = load_node_config(deployment.load_config(name)).unwrap();
+        let mut config = load_node_config(deployment.load_config(name)).unwrap();
+        // A third camp can be invited, and never runs.
+        let public_key = thicket_core::derive_public_key(&[7; 32]);
+        Arc::make_mut(&mut config.roster).servers.push(RosterServer { public_key, version: 0, is_retired: false });
         (Config { accepts_any_user: true, ..config }, deployment.load_identity(name))
     })
 });

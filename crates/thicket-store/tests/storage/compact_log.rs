@@ -140,6 +140,17 @@ fn log_that_has_lost_its_end_is_reported() {
 }
 
 #[test]
+#[should_panic(expected = "the truncation is not noticed")]
+fn known_issue_truncated_standard_log_is_not_noticed() {
+    let (directory, mut storage) = create_storage();
+    (0..10).for_each(|sequence| commit_messages(&mut storage, sequence..sequence + 1));
+    let (crashed, log) = (tempfile::tempdir().unwrap(), fs::read(directory.path().join("thicket.db-wal")).unwrap());
+    fs::copy(directory.path().join(DATABASE_FILE_NAME), crashed.path().join(DATABASE_FILE_NAME)).unwrap();
+    fs::write(crashed.path().join("thicket.db-wal"), &log[..log.len() / 2]).unwrap();
+    assert!(count_verified_messages(&crashed).is_err(), "the truncation is not noticed");
+}
+
+#[test]
 fn leftover_compact_log_does_not_hide_standard_log() {
     let (source, mut storage) = create_storage();
     commit_messages(&mut storage, 0..10);

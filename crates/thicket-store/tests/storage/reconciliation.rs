@@ -160,3 +160,18 @@ fn repair_waits_for_command_that_has_database_open() {
     repair.join().unwrap();
     assert!(find_user(&open_writer(directory.path()), "amina").unwrap().is_some());
 }
+
+#[test]
+#[should_panic(expected = "the outdated page is not noticed")]
+fn known_issue_outdated_page_without_index_is_not_noticed() {
+    let directory = tempfile::tempdir().unwrap();
+    insert_user(&open_writer(directory.path()), "amina", None).unwrap();
+    let (old_bytes, offset) =
+        (fs::read(directory.path().join(DATABASE_FILE_NAME)).unwrap(), list_leaf_offsets(directory.path(), "users")[0]);
+    thicket_store::client::accounts::set_disabled(&open_writer(directory.path()), "amina", true).unwrap();
+    edit_database(directory.path(), |bytes| {
+        bytes[offset..][..PAGE_BYTES].copy_from_slice(&old_bytes[offset..][..PAGE_BYTES])
+    });
+    let result = PageScan::default().scan_pages(&open_writer(directory.path()), u32::MAX);
+    assert!(result.is_err(), "the outdated page is not noticed");
+}

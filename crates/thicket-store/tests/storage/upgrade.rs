@@ -82,12 +82,12 @@ fn command_does_not_upgrade_database_of_running_server() {
     assert_upgraded(directory.path());
 }
 
-/// Returns whether the file has the text of a message after all have expired.
+/// Returns whether the file has the text of an early message after half have expired.
 fn has_expired_text(data_directory: &Path) -> bool {
     let mut storage = SqliteStorage::open(data_directory).unwrap();
-    storage.delete_text(LOG, u32::MAX).and_then(|()| storage.commit()).unwrap();
+    storage.delete_text(LOG, 1000).and_then(|()| storage.commit()).unwrap();
     storage.close().unwrap();
-    String::from_utf8_lossy(&fs::read(data_directory.join(DATABASE_FILE_NAME)).unwrap()).contains("payload 1")
+    String::from_utf8_lossy(&fs::read(data_directory.join(DATABASE_FILE_NAME)).unwrap()).contains("payload 7")
 }
 
 #[test]
