@@ -208,7 +208,7 @@ impl Engine {
             let view = build_view!(self, now, store);
             self.replicator.searches.set_origin_requests(now, self.broadcaster.list_origin_requests(&view));
             self.replicator.searches.set_parent_queries(self.broadcaster.list_parent_queries());
-            let NetProgress { has_ready_peer, is_catching_up, cycle_s } = self.start_recovery.nets;
+            let NetProgress { has_ready_peer, is_catching_up, cycle_s, .. } = self.start_recovery.nets;
             self.replicator.searches.is_net_idle = has_ready_peer && !is_catching_up;
             self.replicator.searches.net_delay_s = SEARCH_CYCLE_COUNT * cycle_s;
             self.broadcaster.update_queries(&view, self.replicator.searches.list_missing());
@@ -219,7 +219,8 @@ impl Engine {
         let cycle_s = (0..self.config.nets.len()).map(|index| self.nets.get_cycle_s(NetId(index))).fold(0.0, f64::max);
         let is_catching_up =
             self.broadcaster.get_catch_up_time().is_some_and(|at| now.get_seconds_since(at) < 2.0 * cycle_s);
-        NetProgress { has_ready_peer: self.broadcaster.has_ready_peer(), is_catching_up, cycle_s }
+        let has_heard_stations = self.nets.has_heard_stations();
+        NetProgress { has_ready_peer: self.broadcaster.has_ready_peer(), has_heard_stations, is_catching_up, cycle_s }
     }
 
     pub fn poll_net_transmit(&mut self, now: Instant, store: &mut Store) -> Option<NetTransmit> {

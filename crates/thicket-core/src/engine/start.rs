@@ -22,11 +22,15 @@ const MINORITY_TIMEOUT_S: f64 = 600.0;
 /// Joining a net takes several of its cycles, so a server with only nets waits this long for a report.
 const NET_READY_TIMEOUT_S: f64 = 240.0;
 const NET_READY_CYCLE_COUNT: f64 = 8.0;
+/// A server with an empty disk waits this many times as long if it hears other stations.
+const JOIN_TIMEOUT_FACTOR: f64 = 5.0;
 
 #[derive(Clone, Copy, Default)]
 pub struct NetProgress {
     /// A parent or a child has said what it knows of this node's earlier logs.
     pub has_ready_peer: bool,
+    /// Any frame has arrived on a net since the start, readable or not.
+    pub has_heard_stations: bool,
     /// Answers to this node's requests are arriving.
     pub is_catching_up: bool,
     /// The longest cycle of any net.
@@ -92,13 +96,19 @@ impl StartRecovery {
     }
 
     fn are_reports_complete(&mut self, view: &View, replicator: &Replicator) -> bool {
-        if view.config.links.is_empty() && !view.config.nets.is_empty() {
-            return self.nets.has_ready_peer
-                || view.now.get_seconds_since(self.started_at)
-                    >= NET_READY_TIMEOUT_S.max(NET_READY_CYCLE_COUNT * self.nets.cycle_s);
-        }
         let is_ready = |link: &&LinkId| replicator.get_session(**link).is_some_and(|session| session.is_ready);
         let (ready, silent): (Vec<_>, Vec<_>) = view.links.get_active().iter().partition(is_ready);
+        let net_timeout_s = NET_READY_TIMEOUT_S.max(NET_READY_CYCLE_COUNT * self.nets.cycle_s);
+        let uptime_s = view.now.get_seconds_since(self.started_at);
+        // An empty disk has the most to learn, and joining a net takes longer than a handshake, above all on a busy one.
+        let is_joining = !view.config.nets.is_empty() && !self.nets.has_ready_peer && ready.is_empty();
+        let join_timeout_s = net_timeout_s * if self.nets.has_heard_stations { JOIN_TIMEOUT_FACTOR } else { 1.0 };
+        if is_joining && view.logs.list_own_logs().len() <= 1 && uptime_s < join_timeout_s {
+            return false;
+        }
+        if view.config.links.is_empty() && !view.config.nets.is_empty() {
+            return self.nets.has_ready_peer || uptime_s >= net_timeout_s;
+        }
         if !ready.is_empty() || self.nets.has_ready_peer {
             self.first_ready_at = self.first_ready_at.min(view.now);
             // After an ordinary restart, one neighbour that agrees with the disk is enough.

@@ -212,6 +212,10 @@ impl Nets {
         f64::from(earlier_count) * own.election.get_cycle_s().min(max_delay_s / f64::from(stations.count_ones().max(1)))
     }
 
+    pub fn has_heard_stations(&self) -> bool {
+        self.stations.iter().any(|station| station.counters.received_frames + station.counters.unreadable_frames > 0)
+    }
+
     /// Returns whether a parent or a child on any net answers this station.
     pub fn is_connected(&self, now: Instant) -> bool {
         self.stations.iter().any(|station| station.is_connected(now))

@@ -124,3 +124,27 @@ fn station_that_only_listens_at_first_shows_gap_of_expired_messages() {
         assert_eq!(list_gaps(&simulator, node), [Gap { log: id.log, start: 1, end: 4 }], "node is {node}");
     }
 }
+
+#[test]
+fn new_message_of_wiped_station_follows_its_old_ones_however_long_it_takes_to_join() {
+    for (node, downtime_s) in [(GATEWAY, 5.0), (GATEWAY, 1500.0), (4, 5.0)] {
+        let mut scenario = build_office_net(&build_mercury(262, 126), 4, &[(1, 4), (3, 4)]);
+        let wiped_s = START_S + 1500.0;
+        scenario.add_cut(START_S + 900.0, 6000.0, 0);
+        add_messages(&mut scenario, START_S..START_S + 50.0, 10.0, (node, ALL_NODES_ROOM), Priority::Normal);
+        add_messages(&mut scenario, wiped_s - 300.0..wiped_s + 3000.0, 6.0, (3, ALL_NODES_ROOM), Priority::Normal);
+        scenario.add_node_fault(wiped_s, Some(downtime_s), node, NodeFault::Wipe);
+        scenario.add_message(wiped_s + downtime_s + 5.0, node, "after the wipe");
+        let mut simulator = start_simulator(&scenario);
+        run_until_second(&mut simulator, wiped_s + 5000.0);
+        let own_logs = simulator.get_disk(node).contents.get_timeline().iter().filter_map(|entry| match entry {
+            TimelineEntry::Message(id, _) if usize::from(id.log.origin.0) == node => Some(id.log),
+            _ => None,
+        });
+        let own_logs = Vec::from_iter(own_logs);
+        assert!(
+            own_logs.len() == 6 && own_logs[..5] == [own_logs[0]; 5],
+            "node={node} downtime_s={downtime_s} {own_logs:?}"
+        );
+    }
+}
