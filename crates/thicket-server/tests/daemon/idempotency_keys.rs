@@ -78,3 +78,23 @@ async fn retry_of_a_message_that_has_returned_after_a_disk_loss_is_not_saved_aga
     assert_eq!(send_order(&amina, "second").await.0, 201);
     wait_for_texts(&relay, &["send 40 tents"; 2]).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "the retry saved a second message")]
+async fn known_issue_retry_before_a_lost_message_has_returned_duplicates_it() {
+    let deployment = Deployment::new(&build_chain(""));
+    let [hq, relay, _field] = start_chain_servers(&deployment).await;
+    let send_order = async |server: &thicket_server::Server| {
+        post_with_key(&Client::add_user(server, "amina"), MESSAGES_PATH, "first", json!({"body": "send 40 tents"}))
+            .await
+    };
+    let first_reply = send_order(&hq).await;
+    wait_for_texts(&relay, &["send 40 tents"]).await;
+    for server in [hq, relay] {
+        server.stop().await.unwrap();
+    }
+    std::fs::remove_dir_all(deployment.load_config("hq").data_directory).unwrap();
+    let hq = deployment.start_server("hq").await;
+    let retry_reply = send_order(&hq).await;
+    assert!(retry_reply.0 != 201 || retry_reply == first_reply, "the retry saved a second message");
+}
