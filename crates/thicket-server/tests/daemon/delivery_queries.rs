@@ -30,9 +30,12 @@ async fn wait_for_answers(client: &Client, path: &str) -> Value {
 #[tokio::test]
 async fn server_of_an_unknown_user_is_missing() {
     let deployment = Deployment::new(&build_chain(""));
-    let (_servers, [amina, ..]) = start_camps(&deployment).await;
+    let ([_hq, relay, _field], [amina, ..]) = start_camps(&deployment).await;
+    // The send is refused once the other server has answered.
+    relay.stop().await.unwrap();
     let room = create_room(&amina, json!({"access": "direct", "invite": ["jea@field"]})).await;
     let path = send_order(&amina, &room).await;
+    let _relay = deployment.start_server("relay").await;
     amina.wait_for_reply(&format!("/v1/rooms/{room}"), |room| room["peer_membership"] == "unknown").await;
     let reply = amina.fetch_json(&path).await;
     assert_eq!(json!([reply["confirmed"], reply["missing"], reply["unanswered"]]), json!([["hq"], ["field"], []]));
