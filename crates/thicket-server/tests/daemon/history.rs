@@ -178,8 +178,8 @@ async fn camp_that_joins_an_open_room_reports_earlier_messages_and_fetches_them_
     assert_eq!(wait_for_page(&["boil all water", "shift change"]).await["has_earlier"], false);
 }
 
-#[tokio::test]
-async fn answer_follows_the_question_of_an_origin_whose_lost_messages_neither_server_has() {
+/// `relay` loses its disk while only `hq` has its last messages, and asks a question that `field` answers.
+async fn assert_answer_follows_question_after_disk_loss(is_asked_before_contact: bool) {
     let deployment = Deployment::new(&build_chain(""));
     let [hq, relay, field] = start_chain(&deployment).await;
     let [amina, omar, jean] =
@@ -198,19 +198,37 @@ async fn answer_follows_the_question_of_an_origin_whose_lost_messages_neither_se
         server.stop().await.unwrap();
     }
     std::fs::remove_dir_all(deployment.load_config("relay").data_directory).unwrap();
-    let [relay, field] = [deployment.start_server("relay").await, deployment.start_server("field").await];
-    let (omar, jean) = (Client::add_user(&relay, "omar"), Client::new(&field, &jean.token));
+    let relay = deployment.start_server("relay").await;
+    let omar = Client::add_user(&relay, "omar");
+    if is_asked_before_contact {
+        omar.send_text("operations", "question").await;
+    }
+    let field = deployment.start_server("field").await;
+    let jean = Client::new(&field, &jean.token);
     let wait_for_body = async |client: &Client, body: &str| {
         let has_body = |page: &serde_json::Value| list_strings(&page["messages"], "/body").contains(&body);
         client.wait_for_reply("/v1/rooms/operations/messages", has_body).await;
     };
     wait_for_body(&omar, "second").await;
-    omar.send_text("operations", "question").await;
+    if !is_asked_before_contact {
+        omar.send_text("operations", "question").await;
+    }
     wait_for_body(&jean, "question").await;
     jean.send_text("operations", "answer").await;
 
     let hq = deployment.start_server("hq").await;
     let amina = Client::new(&hq, &amina.token);
     wait_for_message_count(&amina, "operations", 10).await;
-    assert_eq!(list_history(&amina, "operations").await[8..], ["question", "answer"]);
+    assert_eq!(list_history(&amina, "operations").await[8..], ["question", "answer"], "the answer is out of order");
+}
+
+#[tokio::test]
+async fn answer_follows_the_question_of_an_origin_whose_lost_messages_neither_server_has() {
+    assert_answer_follows_question_after_disk_loss(false).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the answer is out of order")]
+async fn known_issue_answer_precedes_a_question_from_before_the_disk_loss_was_revealed() {
+    assert_answer_follows_question_after_disk_loss(true).await;
 }
