@@ -51,7 +51,12 @@ pub(crate) fn carry_over_state(replaced: &Connection, restored: &Connection, ser
                 .map_or(Ok(()), Err)?;
         }
         try_step(restored, || copy_followed_rooms(replaced, restored))?;
-        let knows_lost_logs = try_step(restored, || copy_own_logs(replaced, restored, server))? == Some(true);
+        let knows_lost_logs = try_step(restored, || copy_own_logs(replaced, restored, server))?;
+        // Without the list of expected logs, the return of these would prove a rollback.
+        if knows_lost_logs.is_none() {
+            restored.execute("DELETE FROM started_logs", [])?;
+        }
+        let knows_lost_logs = knows_lost_logs == Some(true);
         let sql = "UPDATE recovery SET expects_rollback = 1, knows_lost_logs = ?, has_sent_loss_notice = 0";
         restored.execute(sql, [knows_lost_logs])?;
     } else {

@@ -162,7 +162,9 @@ impl Logs {
         let first = self.find_or_add_log(store, LogId { origin, incarnation }, descriptor);
         self.logs[first].state.lacks_header = true;
         let previous = self.writer.last_header_incarnation.map(|incarnation| LogId { origin, incarnation });
-        store.run_operation(|storage| storage.record_own_log(LogId { origin, incarnation }, previous));
+        let mut own_logs = self.list_own_logs().iter().map(|&index| &self[index]);
+        let interrupted = own_logs.find(|log| log.state.lacks_header && log.state.known_end > 0).map(|log| log.id);
+        store.run_operation(|storage| storage.record_own_log(LogId { origin, incarnation }, interrupted.or(previous)));
         // A disk's first header names its first log, even if that stays empty and is not saved. An image of the disk can then
         // tell the logs of its own future from those of a lost disk.
         if previous.is_none() {
@@ -228,7 +230,10 @@ impl Logs {
         self.edit_state(index).lacks_header = false;
         let id = self[index].id;
         let is_final = self[index].state.known_end == 0 || self.is_current(index) && !self[index].is_saved;
-        store.run_operation(|storage| storage.record_own_log(id, None));
+        // An interrupted log may be from a backup, and then has a lost remainder that proves nothing.
+        if self.is_current(index) {
+            store.run_operation(|storage| storage.record_own_log(id, None));
+        }
         let descriptor = LogDescriptor { text_model: self[index].state.text_model, ..LogDescriptor::default() };
         let continued = self.writer.last_header_incarnation.replace(id.incarnation).filter(|&incarnation| {
             let log = LogId { incarnation, ..id };

@@ -192,6 +192,27 @@ fn accounts_on_new_disk_keep_their_access_across_restarts() {
 }
 
 #[test]
+fn restored_log_without_header_locks_no_password_again() {
+    let mut scenario = Scenario::new(false);
+    let (directory, backup) =
+        (scenario.network.get_data_directory(FIELD), scenario.network.directory.path().join("backup"));
+    scenario.network.is_cut = true;
+    scenario.network.restart_node(FIELD);
+    scenario.network.send_text(FIELD, ROOM, "before the header");
+    create_backup(&directory, &backup).unwrap();
+    scenario.copies.push((backup, PathBuf::new()));
+    scenario.network.is_cut = false;
+    scenario.revoke_next_user();
+    scenario.network.is_cut = true;
+    scenario.run_step(Step::RestoreFirstOnEmptyDisk, None);
+    scenario.network.run_sql(FIELD, thicket_store::client::accounts::unlock_all_passwords);
+    scenario.network.is_cut = false;
+    scenario.network.run_for(SETTLING_S);
+    assert_eq!(scenario.network.list_texts(FIELD).len(), 2);
+    assert!(scenario.has_access(USER_COUNT - 1));
+}
+
+#[test]
 fn discarded_messages_get_notice_although_no_neighbor_knows_of_them() {
     let mut scenario = Scenario::new(false);
     let (directory, backup) =

@@ -166,8 +166,13 @@ fn restore_keeps_accounts_beside_damaged_table() {
     for table in ["state", "sent_messages", "log_ends", "directory"] {
         let fixture = Fixture::new();
         add_user(&open_writer(&fixture.data_directory), "lena");
+        let mut storage = SqliteStorage::open(&fixture.data_directory).unwrap();
+        storage.record_own_log(LOG, None).and_then(|()| storage.put_archived_log(LOG, b"state")).unwrap();
+        storage.commit().and_then(|()| storage.close()).unwrap();
         damage_leaves(&fixture.data_directory, &[(table, 0)]);
-        assert!(has_token(&fixture.restore(&fixture.backup_path).1, "lena"), "table {table}");
+        let (_, connection) = fixture.restore(&fixture.backup_path);
+        fixture.reveal_rollback();
+        assert!(has_token(&connection, "lena"), "table {table}");
     }
 }
 
