@@ -43,18 +43,27 @@ impl Forest {
         self.list_children(index).for_each(|(_, child)| interest.union_with(&child.interest));
         self.add_expected_children(index, &mut interest);
         self.add_absent_servers(now, index, &mut interest);
-        let tree = &mut self.trees[index];
-        if tree.interest.build_graft(&interest).is_some() || tree.interest.absent_servers != interest.absent_servers {
+        let is_equal = |other: &Interest| {
+            other.build_graft(&interest).is_none() && other.absent_servers == interest.absent_servers
+        };
+        if !is_equal(&self.trees[index].interest) {
+            // Each unacknowledged graft keeps its set, so trees with the same subtree share one.
+            let shared_rooms = self
+                .trees
+                .iter()
+                .find(|other| other.interest.count_servers() == interest.count_servers() && is_equal(&other.interest));
+            let rooms = shared_rooms
+                .map_or_else(|| Arc::new(interest.build_room_set(&self.federation)), |other| other.rooms.clone());
+            let tree = &mut self.trees[index];
             for link in tree.children.keys().copied().collect::<LinkList>() {
                 let mut other_rooms = local_interest.build_room_set(&self.federation);
                 let others = tree.children.iter().filter(|(other, _)| **other != link);
                 others.for_each(|(_, child)| other_rooms.union_with(&child.rooms));
                 tree.children.entry(link).or_default().other_rooms = other_rooms;
             }
-            let rooms = interest.build_room_set(&self.federation);
             tree.interest = interest;
-            if *tree.rooms != rooms {
-                tree.rooms = Arc::new(rooms);
+            if tree.rooms != rooms {
+                tree.rooms = rooms;
             }
             self.update_traffic(index);
         }

@@ -42,6 +42,8 @@ async fn account_added_at_camp_with_service_token_can_be_invited_again() {
     let room = create_room(&amina, json!({"name": "security", "invite": ["jean@field"]})).await;
     let is_invited = async || field.get_context().node.get_room_table().0.list_user_rooms(&"jean".into()).count() == 1;
     wait_until("the invitation", is_invited).await;
+    // Sending the answer would review the room too.
+    wait_for_hours(&field, 0.05).await;
 
     let jean = Client::add_user(&field, "jean");
     let is_unknown = |details: &Value| list_strings(&details["members"], "/membership") == ["joined", "unknown"];

@@ -213,3 +213,59 @@ fn restored_invitee_of_large_room_gets_no_more_history() {
     cluster.restore_server(15, backup);
     assert_eq!(cluster.list_texts(15).len(), 100);
 }
+
+#[test]
+#[should_panic(expected = "the older leave has undone the join")]
+fn known_issue_recovered_leave_undoes_later_join_of_invite_only_room() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_room("amina@0", Access::InviteOnly, &["jean@1"]);
+    cluster.synchronize_all();
+    let snapshot = cluster.servers[1].store.storage.clone();
+    cluster.change_room("jean@1", room, Change::Leave).unwrap();
+    cluster.servers[1] = cluster.start_server(1, cluster.servers[1].private_key, snapshot);
+    cluster.change_room("jean@1", room, Change::Join).unwrap();
+    cluster.synchronize_all();
+    assert_eq!(
+        cluster.get_membership(1, room, "jean@1"),
+        Some(Membership::Joined),
+        "the older leave has undone the join"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the older leave has undone the opening")]
+fn known_issue_recovered_leave_undoes_opening_of_direct_room_before_a_restart() {
+    let mut cluster = Cluster::new();
+    let snapshot = cluster.servers[1].store.storage.clone();
+    let room = cluster.create_room("jean@1", Access::Direct, &["amina@0"]);
+    cluster.change_room("jean@1", room, Change::Leave).unwrap();
+    cluster.servers[1] = cluster.start_server(1, cluster.servers[1].private_key, snapshot);
+    cluster.create_room("jean@1", Access::Direct, &["amina@0"]);
+    cluster.servers[1] =
+        cluster.start_server(1, cluster.servers[1].private_key, cluster.servers[1].store.storage.clone());
+    cluster.synchronize_all();
+    assert_eq!(
+        cluster.get_membership(1, room, "jean@1"),
+        Some(Membership::Joined),
+        "the older leave has undone the opening"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the restored member gets no text")]
+fn known_issue_member_of_signed_room_whose_invitation_is_destroyed_gets_no_text() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_signed_room(Access::InviteOnly, &["jean@2"]);
+    let (backup, message_count) = (cluster.servers[1].store.storage.clone(), cluster.messages.len());
+    cluster.invite_user("amina@0", room, "jean@1");
+    cluster.pass_whole_log(1, 0);
+    cluster.change_room("jean@1", room, Change::Join).unwrap();
+    cluster.messages.truncate(message_count);
+    cluster.wipe_server(0);
+    cluster.restore_server(1, backup);
+    (0..8).for_each(|_| cluster.synchronize_all());
+    cluster.send_text("jean@2", room, "order").unwrap();
+    cluster.synchronize_all();
+    let is_joined = cluster.get_membership(1, room, "jean@1") == Some(Membership::Joined);
+    assert!(!is_joined || cluster.list_texts(1) == ["order"], "the restored member gets no text");
+}

@@ -336,3 +336,19 @@ fn known_issue_text_is_withheld_if_a_removed_origins_new_invitation_is_destroyed
     (0..5).for_each(|_| cluster.synchronize_servers(&[1, 2]));
     assert_eq!(cluster.list_texts(1), ["later"], "the text that follows the removal is withheld");
 }
+
+#[test]
+#[should_panic(expected = "the withdrawal is ignored")]
+fn known_issue_withdrawal_that_arrives_after_its_key_is_replaced_is_ignored() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_signed_room(Access::Open, &["jean@1"]);
+    let order = cluster.send_text("amina@0", room, "cross the river").unwrap().id;
+    let withdrawal = cluster.force_relation("amina@0", room, MessageKind::WITHDRAWAL, order);
+    cluster.edit_roster(|roster| {
+        roster.replaced_keys.push((ServerId(0), roster.servers[0].public_key));
+        roster.servers[0] = RosterServer { public_key: derive_public_key(&[99; 32]), version: 1, is_retired: false }
+    });
+    cluster.synchronize_all();
+    assert_eq!(cluster.list_texts(1), ["cross the river"]);
+    assert!(cluster.can_decrypt(1, &withdrawal), "the withdrawal is ignored");
+}
