@@ -14,4 +14,4 @@ modified server can also post despite a restriction, and use the authority of a 
 - *Give a restriction, a demotion or a new key a frontier, and refuse what follows it.* An unmodified server that is cut off accepts such messages too, and confirms them. A modified one can send exactly
   the same bytes, so refusing them would lose confirmed messages.
 
-**Tests.** `known_issue_modified_server_posts_in_restricted_room` and `known_issue_modified_server_keeps_authority_after_demotion` in `directory/tests/signed.rs`.
+**Tests.** `known_issue_removed_administrator_takes_room_back_during_a_cut`, `known_issue_modified_server_posts_in_restricted_room` and `known_issue_modified_server_keeps_authority_after_demotion` in `directory/tests/signed.rs`.

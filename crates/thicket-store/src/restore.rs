@@ -8,6 +8,7 @@ use thicket_core::{LogId, MessageKind, ServerId};
 
 use crate::backup::copy_database;
 use crate::carry_over::carry_over_state;
+use crate::client::room_requests::delete_add_requests;
 use crate::client::rooms::carry_over_rooms;
 use crate::directory::{
     DATABASE_FILE_NAME, exclude_commands, has_database, lock_directory, lock_opening, open_existing_database,
@@ -77,6 +78,8 @@ pub fn restore_backup(
         (_, Ok(count)) => return Err(OpenError::UnsentMessages { path, count }),
         (_, Err(cause)) => return Err(OpenError::ComparisonFailed { cause: cause.into() }),
     }
+    // An account in a backup is older than the loss that the restore repairs.
+    delete_add_requests(&restored).map_err(convert_error)?;
     let carry_over = |replaced| {
         let transaction = restored.unchecked_transaction()?;
         let is_current = carry_over_state(&replaced, &transaction, identity.id)?;

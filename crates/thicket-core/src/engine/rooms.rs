@@ -76,10 +76,8 @@ impl Engine {
         self.publish_written(now, store);
         let mut plan = plan_change(&mut self.directory, store)?;
         // A server with only one log has lost no disk.
-        let target_logs = plan.find_target_server(self.config.server).map(|server| self.logs.list_origin_logs(server));
-        if let Some([_, .., newest]) = target_logs {
-            plan.known_log = Some(self.logs[*newest].id);
-        }
+        plan.known_log =
+            plan.find_target_server(self.config.server).and_then(|server| self.logs.find_newest_successor(server));
         if let Some(draft) = plan.build_draft() {
             let servers = if draft.room == RoomId::FEDERATION { Vec::new() } else { plan.list_servers() };
             self.admit_draft(now, &draft, servers)?;

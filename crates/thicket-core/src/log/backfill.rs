@@ -7,7 +7,7 @@ use std::cmp::Ordering;
 use rustc_hash::FxHashMap;
 
 use super::{Log, LogIndex, Logs, Release};
-use crate::message::{Delivery, MessageId, ServerId};
+use crate::message::{Delivery, LogId, MessageId, ServerId};
 use crate::range_set::RangeSet;
 use crate::storage::Store;
 
@@ -79,6 +79,14 @@ impl Logs {
             }
         }
         is_truncated
+    }
+
+    /// Returns the first stripe of the newest known log of `origin`, or `None` if no earlier one is known.
+    pub fn find_newest_successor(&self, origin: ServerId) -> Option<LogId> {
+        let logs = self.list_logs_newest_first(origin).into_iter().map(|index| &self[index]);
+        let mut groups = logs.filter(|log| log.extension.placement.stripe == 0);
+        let newest = groups.next()?;
+        (groups.next().is_some() || !newest.state.predecessors.is_empty()).then_some(newest.id)
     }
 
     /// Lists the loaded logs of `origin` so that each group precedes those that its lineage records name.

@@ -470,6 +470,12 @@ fn backfill_depth_selects_suffix_of_send_order() {
 }
 
 #[test]
+fn newest_log_does_not_depend_on_the_order_of_loading() {
+    let (reader, _) = build_reader_of_three_logs();
+    assert_eq!(reader.logs.find_newest_successor(ServerId(0)).map(|log| log.incarnation), Some(10));
+}
+
+#[test]
 fn backfill_from_message_includes_later_logs() {
     let (mut reader, messages) = build_reader_of_three_logs();
     let first = messages.iter().find(|message| message.payload.bytes == [4]).unwrap().id;

@@ -84,6 +84,10 @@ pub fn has_add_request(connection: &Connection, user: &str) -> Result<bool> {
     connection.prepare_cached("SELECT 1 FROM room_requests WHERE action = 'add' AND user = ?")?.exists([user])
 }
 
+pub(crate) fn delete_add_requests(connection: &Connection) -> Result<()> {
+    connection.execute("DELETE FROM room_requests WHERE action = 'add'", []).map(drop)
+}
+
 pub fn delete_request(connection: &Connection, id: i64) -> Result<()> {
     connection.prepare_cached("DELETE FROM room_requests WHERE id = ?")?.execute([id]).map(drop)
 }

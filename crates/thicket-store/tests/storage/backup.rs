@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use thicket_store::client::room_requests::{RoomAction, has_add_request, insert_request};
 use thicket_store::{DATABASE_FILE_NAME, OpenError, SCHEMA_VERSION, create_backup, restore_backup};
 
 use super::failures::{FILE_DAMAGES, create_damaged_directory, flip_payload_bit};
@@ -138,4 +139,16 @@ fn restore_refuses_database_with_newer_schema() {
 fn restore_refuses_database_that_cannot_be_opened() {
     // Unlike a file mode, a directory at the path of the write-ahead log also fails for root.
     assert_restore_is_refused(|path| fs::create_dir(path.with_extension("db-wal")).unwrap(), "unable to open");
+}
+
+#[test]
+fn account_in_a_backup_is_not_new_after_a_restore_onto_an_empty_disk() {
+    let (directory, mut storage) = create_storage();
+    let [backup_path, empty_directory] = ["backup.db", "empty"].map(|name| directory.path().join(name));
+    storage.write(|connection| insert_request(connection, "amina", RoomAction::Add)).unwrap();
+    storage.commit().unwrap();
+    create_backup(directory.path(), &backup_path).unwrap();
+    restore_backup(&backup_path, &empty_directory, &create_identity(), UnsentPolicy::Discard).unwrap();
+    let mut restored = SqliteStorage::open(&empty_directory).unwrap();
+    assert!(!restored.read(|connection| has_add_request(connection, "amina")).unwrap());
 }

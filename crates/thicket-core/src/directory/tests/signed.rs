@@ -352,3 +352,20 @@ fn known_issue_withdrawal_that_arrives_after_its_key_is_replaced_is_ignored() {
     assert_eq!(cluster.list_texts(1), ["cross the river"]);
     assert!(cluster.can_decrypt(1, &withdrawal), "the withdrawal is ignored");
 }
+
+#[test]
+#[should_panic(expected = "the removed administrator has taken the room")]
+fn known_issue_removed_administrator_takes_room_back_during_a_cut() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_signed_room(Access::InviteOnly, &["jean@1"]);
+    cluster.appoint_administrator("amina@0", room, "jean@1");
+    cluster.synchronize_all();
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    cluster.invite_user("jean@1", room, "amina@1");
+    cluster.change_room("jean@1", room, Change::Remove(get_user("amina@0"))).unwrap();
+    cluster.synchronize_all();
+    assert!(
+        !cluster.get_room(0, room).is_removed(&get_user("amina@0")),
+        "the removed administrator has taken the room"
+    );
+}
