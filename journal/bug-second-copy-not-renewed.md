@@ -16,3 +16,6 @@ neighbour had requested.
 
 **Test.** `all_offered_messages_are_renewed_after_restart_of_origin_and_disk_loss_of_holder` and
 `offered_message_is_renewed_at_other_neighbor_while_its_holder_is_silent`.
+
+**Still open.** A copy that the origin's parent has requested is not renewed when that parent dies (`known_issue_requested_copy_is_not_renewed_after_death_of_root`). Tracking such messages while all their recipients are
+unreachable fixed that case, but failed `heap_does_not_grow_while_peer_is_down_for_days`: an origin never learns of the delivery, so the ranges grew by 22 kB in three days. It was not kept.

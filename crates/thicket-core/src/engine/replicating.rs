@@ -240,5 +240,8 @@ impl Engine {
         for (log, sequences) in self.call_replicator(now, store, Replicator::advance_searches) {
             self.declare_lost(store, log, &sequences);
         }
+        for (link, position) in self.replicator.searches.list_awaited_records() {
+            self.links[link].expedite_records(position);
+        }
     }
 }

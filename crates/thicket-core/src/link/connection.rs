@@ -58,6 +58,8 @@ pub struct Link {
     handshaker: Handshaker,
     created_at: Instant,
     session_started_at: Instant,
+    /// See [`Self::expedite_records`].
+    expedited_position: u64,
     pub(super) dial_at: Instant,
     pub dial_count: u32,
     /// The peer's shared modem needs data to wait this long after a frame that was not full.
@@ -95,6 +97,7 @@ impl Link {
             has_resend: false,
             created_at: now,
             session_started_at: now,
+            expedited_position: 0,
             dial_at: now,
             dial_count: 0,
             frame_interval_s: 0.0,
@@ -184,7 +187,7 @@ impl Link {
     fn start_session(&mut self, now: Instant, cipher: FrameCipher) {
         self.counters.established_sessions += 1;
         self.path.start_session(now);
-        self.session_started_at = now;
+        (self.session_started_at, self.expedited_position) = (now, 0);
         (self.dial_count, self.request_at, self.incompatibility) = (0, now, None);
         self.session = Some(Box::new(Session::new(now, cipher)));
     }
@@ -199,6 +202,17 @@ impl Link {
     pub(super) fn is_new_session_at(&self, time: Instant) -> bool {
         self.handshaker.has_response()
             || self.session.is_some() && time.get_seconds_since(self.session_started_at) < SESSION_START_S
+    }
+
+    /// Exempts the session's records up to `position` from the pacing of upkeep.
+    pub fn expedite_records(&mut self, position: u64) {
+        self.expedited_position = self.expedited_position.max(position);
+    }
+
+    pub(super) fn has_expedited_records(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| {
+            session.control.can_send() && session.control.get_acknowledged_count() < self.expedited_position
+        })
     }
 
     /// Returns whether the link's next datagram is an initiation.

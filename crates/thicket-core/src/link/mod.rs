@@ -157,8 +157,9 @@ impl Links {
                 data_at = data_at.min(get_urgent_time(link).max(allowed.urgent_at));
             }
             let CachedTurn { modem, turn: (send_at, rank), .. } = self.get_turn(link, data_at);
-            let is_starting = self.has_budget && self[link].is_new_session_at(send_at.max(now));
-            let upkeep_at = if is_starting { allowed.session_start_at } else { allowed.upkeep_at };
+            let is_exempt = self.has_budget
+                && (self[link].is_new_session_at(send_at.max(now)) || self[link].has_expedited_records());
+            let upkeep_at = if is_exempt { allowed.session_start_at } else { allowed.upkeep_at };
             let send_at = match upkeep_at > send_at.max(now) {
                 true => upkeep_at.min(get_urgent_time(link).max(allowed.urgent_at)).max(send_at),
                 false => send_at,

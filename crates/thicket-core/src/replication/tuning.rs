@@ -131,8 +131,6 @@ pub const SEARCH_START_INTERVAL_S: f64 = 10.0;
 /// An origin declares a message lost when it has been connected this long without learning of a copy. With the timer's
 /// resolution, that is the promised 5 minutes.
 pub const GAP_TIMEOUT_S: f64 = 270.0;
-/// That time does not start while a running server's slow link delays its answer, for up to this long.
-pub const SLOW_ANSWER_TIMEOUT_S: f64 = 3600.0;
 /// A `Query` for expired text gets a `Gap` after this time, in which a server that keeps it longer can answer.
 pub const EXPIRY_REPORT_DELAY_S: f64 = 600.0;
 /// [`GAP_TIMEOUT_S`] at the root, for a retired origin. No user of that server waits, so a slow branch gets more time.

@@ -282,3 +282,27 @@ fn stripes_spend_little_of_allowance_of_server_outside_their_room() {
     assert_at_most(events.find_shown_time_s(1, "shift change"), START_S + 1501.0 + 60.0);
     assert_convergence(simulator);
 }
+
+#[test]
+#[should_panic(expected = "the order waits for the margin of handshakes")]
+fn known_issue_link_returns_late_after_long_cut_during_which_both_ends_restarted() {
+    for cut_s in [20_000.0, 21_000.0, 22_000.0] {
+        let mut scenario = build_metered_star(1);
+        scenario.add_cut(START_S, cut_s, 0);
+        (0..2).for_each(|node| scenario.add_node_fault(START_S, Some(5.0), node, NodeFault::Kill));
+        scenario.add_room_message(START_S + 10.0, 0, ALL_NODES_ROOM, Priority::Urgent, "order");
+        let delay_s = find_arrival_time_s(&run_scenario(&scenario).1, 1, "order").unwrap() - START_S - cut_s;
+        assert!(delay_s <= 900.0, "the order waits for the margin of handshakes: delay_s={delay_s}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the time without power is not credited")]
+fn known_issue_fully_spent_allowance_does_not_renew_without_power() {
+    let (mut scenario, start_s) = build_paced_link();
+    (0..60).for_each(|index| scenario.add_node_fault(start_s + f64::from(index) * 60.0, Some(1.0), 0, NodeFault::Kill));
+    scenario.add_node_fault(0.2 * DAY_S, Some(1.3 * DAY_S), 0, NodeFault::Kill);
+    scenario.add_room_message(1.51 * DAY_S, 0, ALL_NODES_ROOM, Priority::Urgent, "order");
+    let arrival_s = find_arrival_time_s(&run_scenario(&scenario).1, 1, "order").unwrap();
+    assert!(arrival_s <= 1.51 * DAY_S + 900.0, "the time without power is not credited: arrival_s={arrival_s}");
+}

@@ -167,6 +167,24 @@ fn build_single_holder_scenario(wipe_s: f64) -> Scenario {
 }
 
 #[test]
+#[should_panic(expected = "a running server holds the message of this gap")]
+fn known_issue_gap_is_declared_for_message_behind_lossy_link() {
+    let wipe_s = START_S + 2000.0;
+    let (scenario, mut frame_count) = (build_single_holder_scenario(wipe_s), 0);
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    // Link 2 delivers one frame in seven.
+    simulator.set_arrival_filter(move |arrival| {
+        let is_impaired = arrival.link == 2 && arrival.time_us as f64 / 1e6 > wipe_s - 300.0;
+        frame_count += usize::from(is_impaired);
+        !is_impaired || frame_count % 7 == 0
+    });
+    run_until_second(&mut simulator, wipe_s + 1200.0);
+    assert!(simulator.get_disk(2).contents.has_message(events.find_shown_id(2).unwrap()));
+    assert_eq!(list_gaps(&simulator, 0), [], "a running server holds the message of this gap");
+}
+
+#[test]
 fn origin_waits_for_holder_behind_paced_link() {
     let wipe_s = START_S + 2000.0;
     let mut scenario = build_single_holder_scenario(wipe_s);

@@ -78,7 +78,8 @@ pub struct AllowanceTimes {
     pub dial_at: Instant,
     /// An initiation after [`PROMPT_DIAL_COUNT`] unanswered ones.
     pub redial_at: Instant,
-    /// Replaces `upkeep_at` for the frames that start a session, without which no urgent message could cross.
+    /// Replaces `upkeep_at` for the frames that start a session, without which no urgent message could cross, and for
+    /// expedited records.
     pub session_start_at: Instant,
     pub urgent_at: Instant,
     pub normal_at: Instant,

@@ -1,7 +1,7 @@
 //! The records of the search for one log on one link.
 
 use crate::log::LogIndex;
-use crate::message::{LinkId, Message};
+use crate::message::Message;
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::replication::peer::Peer;
 use crate::replication::tuning::*;
@@ -28,11 +28,6 @@ pub struct Exchange {
     pub located: RangeSet,
     /// The position in the control stream of this node's last `Query`, `Have` or `Located`.
     pub record_position: u64,
-    /// The position of this node's last `Query`, and when it was written.
-    query_position: u64,
-    query_sent_at: Instant,
-    /// The first step at which the peer had acknowledged that `Query`.
-    query_acknowledged_at: Option<Instant>,
     /// Since when the peer has had a `Query`, and the part of it that a `Gap` has answered.
     queried_since: Option<Instant>,
     reported_gaps: RangeSet,
@@ -97,26 +92,12 @@ impl Exchange {
             self.fetching = self.fetching.get_intersection(&self.own_query);
             peer.send_named(view, log, |log| LogRecord::Query { log, sequences: self.own_query.clone() });
             self.record_position = peer.session.get_position(view);
-            (self.query_position, self.query_sent_at, self.query_acknowledged_at) =
-                (self.record_position, view.now, None);
         }
     }
 
-    /// Returns whether the answer to this node's `Query` is late because `link` is slow, and not because it is cut.
-    pub fn is_answer_delayed(&mut self, view: &View, link: LinkId) -> bool {
-        if view.links.is_processed(link, self.query_position) {
-            self.query_acknowledged_at.get_or_insert(view.now);
-        }
-        let is_heard_since = |time: Instant| view.links[link].heard_at.is_some_and(|heard_at| heard_at > time);
-        view.now.get_seconds_since(self.query_sent_at) >= TREE_SEARCH_TIMEOUT_S
-            && match self.query_acknowledged_at {
-                // The peer's answer may need a frame of its own.
-                Some(time) => view.links[link].path.is_peer_paced.contains(&true) && !is_heard_since(time),
-                None => {
-                    view.links.is_waiting_for_allowance(view.now, link)
-                        || is_heard_since(self.query_sent_at) && view.links.is_responsive(link)
-                }
-            }
+    /// Returns whether either end asks for certain messages, and not for whatever an absent origin may have sent.
+    pub fn has_closed_query(&self) -> bool {
+        [&self.own_query, &self.peer_query].iter().any(|query| !query.is_empty() && !query.is_open())
     }
 
     /// Answers a `Query` that has lasted for [`EXPIRY_REPORT_DELAY_S`] with a `Gap` for what has expired here or beyond. The top of the

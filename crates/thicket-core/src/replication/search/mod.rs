@@ -36,8 +36,6 @@ struct Search {
     /// What is searched for, and the part of it that is not stored.
     scope: RangeSet,
     missing: RangeSet,
-    /// Since when `missing` has not been empty.
-    missing_since: Option<Instant>,
     /// What all neighbours are asked for, and until when.
     repairs: RangeSet,
     repairs_until: Instant,
@@ -104,6 +102,14 @@ impl Searches {
         let mut exchanges = self.by_log.get(&log).into_iter().flat_map(|search| &search.exchanges);
         exchanges
             .any(|(&link, exchange)| links.is_responsive(link) && !links.is_processed(link, exchange.record_position))
+    }
+
+    /// Iterates over the links, each with the position of a record for which an origin may be waiting before it declares a gap.
+    pub fn list_awaited_records(&self) -> impl Iterator<Item = (LinkId, u64)> {
+        let exchanges = self.by_log.values().flat_map(|search| &search.exchanges);
+        exchanges
+            .filter(|(_, exchange)| exchange.has_closed_query())
+            .map(|(&link, exchange)| (link, exchange.record_position))
     }
 
     /// Asks each neighbour once for `sequences`, which this node needs for itself.
@@ -206,7 +212,7 @@ impl Searches {
 }
 
 impl Search {
-    /// Returns the missing messages of which no copy is known, and for which no slow neighbour has yet to answer.
+    /// Returns the missing messages of which no copy is known.
     fn take_step(&mut self, view: &View, peers: &mut Peers, log: LogIndex, needs: &RangeSet) -> RangeSet {
         let tree = view.get_tree(log, 0);
         let (suppliers, tree_links) =
@@ -227,9 +233,6 @@ impl Search {
 
         let (mut unassigned, mut located) = (self.missing.clone(), RangeSet::default());
         unassigned.union_with(&self.repairs);
-        self.missing_since = (!self.missing.is_empty()).then(|| self.missing_since.unwrap_or(view.now));
-        let may_wait =
-            self.missing_since.is_some_and(|since| view.now.get_seconds_since(since) < SLOW_ANSWER_TIMEOUT_S);
         for (&link, peer) in peers.iter_mut() {
             let is_downstream = tree_links.contains(&link) && !suppliers.contains(&link);
             let query = if is_downstream { &self.missing } else { &self.overdue };
@@ -239,9 +242,6 @@ impl Search {
             let exchange = self.exchanges.entry(link).or_default();
             exchange.update_query(view, peer, log, query);
             exchange.update_repairs(view, peer, log, &self.repairs);
-            if is_downstream && may_wait && exchange.is_answer_delayed(view, link) {
-                located.union_with(query);
-            }
             if view.links.is_responsive(link) {
                 unassigned.subtract(&exchange.fetching);
                 located.union_with(&exchange.offered.get_intersection(query));
