@@ -165,7 +165,7 @@ impl FrameChecker {
         let max_latency_s = f64::from(link.latency_ms) / 1000.0 * (1.0 + link.jitter);
         let fault_period_s =
             convert_us_to_seconds(period_us.start) - LATE_FRAME_EXCUSE_S..convert_us_to_seconds(period_us.end);
-        period_us.end > airtime_end_us + convert_seconds_to_us(max_latency_s)
+        period_us.end > airtime_end_us.saturating_add(convert_seconds_to_us(max_latency_s))
             || context.faults.count_faults_during(index, &link.get_ends(), &fault_period_s) > 0
     }
 
@@ -181,7 +181,7 @@ impl FrameChecker {
                 if offers_us.len() == MAX_TRACKED_OFFERS {
                     offers_us.pop_front();
                 }
-                offers_us.push_back((time_us, start_us + convert_seconds_to_us(airtime_s)));
+                offers_us.push_back((time_us, start_us.saturating_add(convert_seconds_to_us(airtime_s))));
             }
         }
         self.wire_bytes += scenario.links[self.media.get_settings_link(medium)].get_wire_bytes(bytes);
