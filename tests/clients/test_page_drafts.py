@@ -73,3 +73,17 @@ async def test_possible_duplicate_is_reported_and_can_be_sent_again(page, collea
     await click_button(page, "Send")
     await expect(page.locator("#draft")).to_have_value("")
     assert colleagues[0].list_bodies("operations") == ["OK", "OK"]
+
+
+async def test_retry_that_is_refused_with_another_conflict_keeps_the_text(page, colleagues):
+    reply = {"error": "conflict", "reason": "unreachable_user", "message": "the account is disabled"}
+    await page.route("**/messages", lambda route: route.fulfill(status=409, json=reply), times=1)
+    await page.route("**/messages", lambda route: route.abort(), times=1)
+    await page.locator("#draft").fill("OK")
+    await click_button(page, "Send")
+    error = page.locator("#composer .error")
+    await expect(error).to_contain_text("did not answer")
+    await click_button(page, "Send")
+    await expect(error).to_contain_text("cannot receive")
+    await expect(page.locator("#draft")).to_have_value("OK")
+    assert colleagues[0].list_bodies("operations") == []

@@ -114,3 +114,12 @@ async def test_long_room_name_does_not_widen_search_and_export(colleagues, open_
         await click_button(page, name)
         await expect(page.locator("#dialog-title")).to_have_text(name)
         assert await page.locator("dialog").evaluate("element => element.scrollWidth <= element.clientWidth")
+
+
+async def test_urgent_message_without_visible_text_can_be_read(colleagues, open_page):
+    amina, jean = colleagues
+    message_id = amina.send_message("operations", "\r", "urgent")
+    page = await open_page(jean, **PHONE)
+    await open_room(page, "operations")
+    await expect(find_row_by_id(page, message_id)).to_be_visible()
+    await expect(find_row_by_id(page, message_id)).not_to_contain_class("unread")

@@ -137,7 +137,7 @@ impl Sender {
                      more, use another key than {key:?}"
                 ))
                 .with_reason("possible_duplicate"),
-                _ => Error::Conflict(format!("idempotency key {key:?} was used for a different message, {id}")),
+                _ => Error::Conflict(format!("idempotency key {key:?} was used for a different message, {id}")).with_reason("key_reused"),
             });
         }
         if sent.request_hash == request_hash {

@@ -68,8 +68,9 @@ export async function sendDraft(room) {
     );
   } catch (error) {
     if (!(error instanceof ApiError && error.code === "conflict")) throw error;
-    // A server that has lost its disk finds the text without its key, so that may be an earlier message's.
-    const isAttemptSaved = isRetry && error.reason !== "possible_duplicate";
+    // Only these two reasons say that the server has saved a message under the attempt's key.
+    const isAttemptSaved = isRetry && (error.reason === "key_reused" || error.reason === "withdrawn");
+    if (!isAttemptSaved && error.reason !== "possible_duplicate") throw error;
     if (!isAttemptSaved || hasPriorityChanged) {
       updateDraft(room, { attempt: undefined });
       throw isAttemptSaved ? new Error(getText("composer.already_sent")) : error;

@@ -122,8 +122,10 @@ export function preserveScrollPosition(changePage) {
 /** @param {Element} row */
 function listVisibleEdges(row) {
   const boxes = [row.querySelector(".body"), row.closest("#scroller, #held")];
-  const [text, view] = boxes.map((box) => box?.getBoundingClientRect());
-  if (!text?.height || !view) return [];
+  const [body, view] = boxes.map((box) => box?.getBoundingClientRect());
+  // A text of only control characters has no height.
+  const text = body?.height ? body : row.getBoundingClientRect();
+  if (!text.height || !view) return [];
   const positions = { top: text.top + EDGE_TOLERANCE_PX, bottom: text.bottom - EDGE_TOLERANCE_PX };
   return Object.entries(positions).flatMap(([edge, y]) => (view.top < y && y < view.bottom ? [edge] : []));
 }
