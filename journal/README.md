@@ -1,7 +1,8 @@
 # Journal
 
 One file for each design decision: the problem, what was tried with its numbers, and what failed. Current figures are in
-[docs/performance.md](../docs/performance.md).
+[docs/performance.md](../docs/performance.md). Each file named `bug-*.md` has one bug: who found it, its cause, its fix, the
+attempts that failed, and its test.
 
 ## Trees and catch-up
 
