@@ -148,3 +148,37 @@ fn new_message_of_wiped_station_follows_its_old_ones_however_long_it_takes_to_jo
         );
     }
 }
+
+/// Each of several relays transmits all traffic again, so one message in 12 s is above the capacity.
+#[test]
+#[should_panic(expected = "exceeds the limit")]
+fn known_issue_overloaded_net_with_several_relays_accepts_messages_that_arrive_an_hour_late() {
+    let modem = Link { bps: 150, latency_ms: 3000, jitter: 0.4, preamble_ms: 2000, ..build_direwolf_300() };
+    let modem = Link { frame_overhead_bytes: 6, mtu_bytes: 200, ..modem };
+    // The stations form a binary tree below the gateway.
+    let pairs = (1..=12).flat_map(|a| (a + 1..=12).map(move |b| (a, b)));
+    let mut scenario = build_office_net(&modem, 12, &Vec::from_iter(pairs.filter(|&(a, b)| b / 2 != a)));
+    for node in 0..=12 {
+        add_messages(
+            &mut scenario,
+            6000.0 + 12.0 * node as f64..12_000.0,
+            156.0,
+            (node, ALL_NODES_ROOM),
+            Priority::Normal,
+        );
+    }
+    assert_at_most(run_scenario(&scenario).0.latency.all.max.expect("every message is delivered"), 3600.0);
+}
+
+#[test]
+#[should_panic(expected = "the message is lost")]
+fn known_issue_second_copy_on_net_is_not_renewed_after_its_holder_has_lost_its_disk() {
+    let mut scenario = build_office_net(&build_direwolf_1200(), 2, &[]);
+    scenario.rooms[EVEN_NODES_ROOM].nodes = vec![OFFICE, GATEWAY];
+    scenario.add_cut(START_S, 3600.0, 0);
+    scenario.add_room_message(START_S + 600.0, GATEWAY, EVEN_NODES_ROOM, Priority::Normal, "12 injured");
+    scenario.add_node_fault(START_S + 1200.0, Some(5.0), 2, NodeFault::Wipe);
+    scenario.add_node_fault(START_S + 3300.0, Some(300.0), GATEWAY, NodeFault::Wipe);
+    let (_, events) = run_scenario(&scenario);
+    assert!(events.find_shown_time_s(OFFICE, "12 injured").is_some(), "the message is lost");
+}
