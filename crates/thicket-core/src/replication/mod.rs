@@ -330,7 +330,12 @@ impl Replicator {
 
     /// Counts the forwarded messages of this server whose only known copy is lost, or at a neighbour that is gone.
     pub fn count_lost_copies(&self, logs: &Logs) -> u64 {
-        self.offers.copies.list_lost(logs).values().map(|sequences| u64::from(sequences.count_below(OPEN_END))).sum()
+        self.offers
+            .copies
+            .list_lost(logs, true)
+            .values()
+            .map(|sequences| u64::from(sequences.count_below(OPEN_END)))
+            .sum()
     }
 
     /// Asks the suppliers for the answers that they have deferred.

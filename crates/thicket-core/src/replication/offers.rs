@@ -75,17 +75,18 @@ impl Offers {
         let mut offered: BTreeSet<_> =
             unrequested.map(|(log, sequence, _)| (log, sequence)).take(MAX_OFFERED_MESSAGES).collect();
         self.copies.update_holders(view);
-        for (log, lost) in self.copies.list_lost(view.logs) {
+        let is_needed = !offered.is_empty() || !self.copies.list_lost(view.logs, true).is_empty();
+        let links =
+            responsive.iter().filter(|peer| is_needed && is_subscriber(view, peer)).map(|peer| peer.session.link);
+        let is_unmetered = |link: LinkId| !view.links[link].path.has_allowance();
+        let link = links.max_by_key(|&link| (is_unmetered(link), view.config.links[link.0].bps.to_bits()));
+        // A silent holder may return, so its copies are not worth an allowance that live messages need.
+        for (log, lost) in self.copies.list_lost(view.logs, link.is_some_and(is_unmetered)) {
             let batch = RangeSet::from_iter(lost.iter().flatten().take(MAX_OFFERED_MESSAGES - offered.len()));
             let damaged = view.find_unstored(log, &batch);
             self.copies.remove_messages(log, &damaged, None);
             offered.extend(batch.get_difference(&damaged).iter().flatten().map(|sequence| (log, sequence)));
         }
-        let links = responsive
-            .iter()
-            .filter(|peer| !offered.is_empty() && is_subscriber(view, peer))
-            .map(|peer| peer.session.link);
-        let link = links.max_by_key(|link| view.config.links[link.0].bps.to_bits());
         let Some((link, peer)) = link.and_then(|link| Some((link, peers.get_mut(&link)?))) else { return };
         let previous = self.offered.entry(link).or_default();
         let added: Vec<_> = offered.difference(previous).copied().collect();

@@ -27,7 +27,7 @@ struct Entry {
 pub struct SecondCopies {
     entries: BTreeMap<EntryKey, Entry>,
     unsaved: BTreeSet<EntryKey>,
-    /// The holders that have no link, or have been silent for [`HOLDER_TIMEOUT_S`].
+    /// The holders whose links have been silent for [`HOLDER_TIMEOUT_S`], and that are not known to be reachable in another way.
     absent_holders: BTreeSet<ServerId>,
 }
 
@@ -101,18 +101,30 @@ impl SecondCopies {
         for log in Vec::from_iter(self.entries.iter().filter_map(is_expiring)) {
             self.remove_messages(log, &(0..view.logs[log].state.expired_end).into(), None);
         }
-        self.absent_holders = self.entries.keys().filter_map(|&(holder, _)| holder).collect();
-        self.absent_holders.retain(|&holder| {
-            let mut links = (0..view.config.links.len()).filter(|&index| view.config.links[index].peer == holder);
-            links.all(|index| view.links[LinkId(index)].get_silence_s(view.now) >= HOLDER_TIMEOUT_S)
-        });
+        self.absent_holders.clear();
+        let tree = view.get_tree(view.logs.get_current(), 0);
+        let get_silence_s = |link: LinkId| view.links[link].get_silence_s(view.now);
+        for holder in BTreeSet::from_iter(self.entries.keys().filter_map(|&(holder, _)| holder)) {
+            let links = (0..view.config.links.len()).map(LinkId);
+            let silences_s = links.filter(|link| view.config.links[link.0].peer == holder).map(get_silence_s);
+            let (routes, is_in_subtree) = view.forest.find_suppliers(tree, holder);
+            let is_reachable = is_in_subtree && routes.into_iter().any(|link| get_silence_s(link) == 0.0);
+            match silences_s.reduce(f64::min) {
+                None if !is_reachable => self.mark_lost(holder),
+                Some(silence_s) if silence_s >= HOLDER_TIMEOUT_S && !is_reachable => {
+                    _ = self.absent_holders.insert(holder)
+                }
+                _ => {}
+            }
+        }
     }
 
-    /// Returns the messages that need a new copy, without those that may still be in the backlog.
-    pub fn list_lost(&self, logs: &Logs) -> BTreeMap<LogIndex, RangeSet> {
+    /// Returns the messages that need a new copy, without those that may still be in the backlog. Those of absent holders count only
+    /// if `includes_absent`.
+    pub fn list_lost(&self, logs: &Logs, includes_absent: bool) -> BTreeMap<LogIndex, RangeSet> {
         let mut lost = BTreeMap::<_, RangeSet>::new();
         for (&(holder, log), entry) in &self.entries {
-            if holder.is_none_or(|holder| self.absent_holders.contains(&holder)) {
+            if holder.is_none_or(|holder| includes_absent && self.absent_holders.contains(&holder)) {
                 let forwarded = (0..logs[log].state.forwarded_end).into();
                 lost.entry(log).or_default().union_with(&entry.sequences.get_intersection(&forwarded));
             }

@@ -1,8 +1,8 @@
 //! Every message gets a copy beyond its origin, and the origin knows which ones have one.
 
 use thicket_core::Event;
-use thicket_sim::scenario::{FaultKind, NodeFault, Priority, Room, Scenario};
-use thicket_sim::simulator::Simulator;
+use thicket_sim::scenario::{Budget, FaultKind, NodeFault, Priority, Room, Scenario};
+use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
 use crate::support::*;
 
@@ -191,4 +191,42 @@ fn known_issue_requested_copy_is_not_renewed_after_death_of_root() {
         has_copy || get_unsent_count(&simulator, 1) > 0,
         "the origin has the only copy, and reports no unsent message"
     );
+}
+
+#[test]
+fn silence_of_holder_spends_no_allowance_on_old_copies() {
+    // Node 0 is the root. Node 1 holds its copies, and the next fastest link, to node 2, is metered.
+    for edges in [&[(0, 1), (0, 2), (0, 3), (0, 4)][..], &[(0, 1), (0, 2)]] {
+        let mut scenario = build_network(1200, edges.iter().copied());
+        (scenario.links[0].bps, scenario.links[1].bps) = (4000, 1800);
+        scenario.links[1].budget = Some(Budget { bytes: 80_000, window_s: 86_400.0 });
+        scenario.rooms.push(Room::new("local".to_owned(), vec![0]));
+        (0..600).for_each(|index| scenario.add_room_message(START_S, 0, 2, Priority::Normal, &format!("{index:050}")));
+        scenario.add_cut(SEND_S, 3600.0, 0);
+        let options = SimulatorOptions { tree_count: 1, ..build_options() };
+        let mut simulator = Simulator::new(&scenario, options).unwrap();
+        run_until_second(&mut simulator, SEND_S + 1800.0);
+        assert_eq!(get_link_status(&simulator, 0, 1).counters.sent_messages, 600);
+        assert_eq!(get_link_status(&simulator, 0, 2).counters.sent_messages, 0);
+        assert_eq!(get_unsent_count(&simulator, 0), if edges.len() == 2 { 600 } else { 0 });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the copy has crossed its link again")]
+fn known_issue_copy_that_expired_at_its_holder_is_sent_again() {
+    let mut scenario = build_root_with_unreachable_members("order");
+    scenario.links[0].bps = 1300;
+    scenario.add_message(SEND_S + 100.0, 0, "later");
+    scenario.add_node_fault(SEND_S + 300.0, Some(10.0), 1, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, SEND_S + 200.0);
+    let id = events.find_shown_id(0).unwrap();
+    let count_sends = |simulator: &Simulator| get_link_status(simulator, 0, 1).counters.sent_messages;
+    assert_eq!(count_sends(&simulator), 2);
+    simulator.call_node(1, |core, _| core.expire_text(id.log, id.sequence + 1)).unwrap();
+    assert!(!simulator.get_disk(1).contents.has_message(id));
+    run_until_second(&mut simulator, SEND_S + 900.0);
+    assert_eq!(count_sends(&simulator), 2, "the copy has crossed its link again");
 }
