@@ -136,6 +136,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the link has lost its ledger")]
+    fn known_issue_replaced_link_that_is_added_again_has_empty_ledger() {
+        let mut store = Store { error: None, storage: MemoryStorage::default() };
+        assert_eq!([["satellite"], ["backup"]].map(|names| spend_on_last_link(&mut store, &names, false)), [0, 1]);
+        assert!(spend_on_last_link(&mut store, &["backup", "satellite"], false) > 0, "the link has lost its ledger");
+    }
+
+    #[test]
     fn ledgers_without_names_keep_their_positions_unless_links_were_removed() {
         let (radio, satellite, backup) = (("radio", false), ("satellite", true), ("backup", true));
         let cases: [(&[Owner], &[usize]); 3] =

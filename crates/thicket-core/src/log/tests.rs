@@ -560,3 +560,14 @@ fn logs_of_first_release_keep_its_text_model() {
         assert_eq!(reader.logs[index].state.text_model, expected, "header_model={header_model}");
     }
 }
+
+#[test]
+#[should_panic(expected = "expired history is shown as a gap")]
+fn known_issue_added_server_that_restarts_in_first_catch_up_shows_gap() {
+    let (mut reader, (_, messages)) = (Run::start(2, 1, MemoryStorage::default()), run_starts(1));
+    reader.receive_messages(&messages[..1]);
+    let mut reader = Run::start(2, 2, reader.copy_disk());
+    let index = reader.find_origin_log(1);
+    reader.logs.mark_unavailable(&mut reader.store, index, &(1..11).into());
+    assert_eq!(reader.describe_timeline(), "", "expired history is shown as a gap");
+}
