@@ -127,7 +127,8 @@ async def test_late_arrival_is_put_before_later_messages_and_earlier_ones_can_be
     await send_from_page(page, "early")
     federation.start_server("relay")
     await expect(page.locator("#timeline .body")).to_have_text(["late", "early"])
-    async with page.expect_response("**/rooms/operations/history") as response:
+    (path_id,) = (room["path_id"] for room in jean.call_api("rooms")["rooms"] if room["room"] == "operations")
+    async with page.expect_response(f"**/rooms/{path_id}/history") as response:
         await click_button(page, "Fetch earlier messages")
     assert (await response.value).status == 204
     await page.unroute_all(behavior="ignoreErrors")
