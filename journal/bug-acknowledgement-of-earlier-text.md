@@ -17,4 +17,4 @@ retested the fix found that missing.
 syncing an edit counts for that edit, since Matrix does not say which text was on screen.
 
 **Tests.** `acknowledgement_belongs_to_the_text_that_its_user_had` and `withdrawal_of_a_correction_restores_the_reactions_until_the_next_correction`
-in the daemon's `corrections.rs`.
+in the daemon's `corrections.rs`. `known_issue_reaction_before_the_next_sync_acknowledges_the_earlier_text` shows the first cost.

@@ -97,6 +97,23 @@ async fn acknowledgement_belongs_to_the_text_that_its_user_had() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the correction is not acknowledged")]
+async fn known_issue_reaction_before_the_next_sync_acknowledges_the_earlier_text() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let (amina, jean) = (Client::add_user(&server, "amina"), add_matrix_user(&server, "jean"));
+    let order = amina.send_urgent_text("evacuate north").await;
+    let mut response = jean.fetch_json("/sync").await;
+    correct_message(&amina, &order, "evacuate south").await;
+    sync_until(&jean, &mut response, &format!("/rooms/join/{OPERATIONS}/timeline/events/0")).await;
+    let reaction = json!({"m.relates_to": {"rel_type": "m.annotation", "event_id": format!("${order}"), "key": "✅"}});
+    jean.call_api(&format!("PUT /rooms/{OPERATIONS}/send/m.reaction/1"), reaction).await;
+    let view = amina.fetch_json(&format!("{MESSAGES_PATH}/{order}")).await;
+    let local_users = &view["corrections"][0]["acknowledgements"]["local_users"];
+    assert_eq!(local_users, &json!(["jean"]), "the correction is not acknowledged");
+}
+
+#[tokio::test]
 async fn withdrawal_of_a_correction_restores_the_reactions_until_the_next_correction() {
     let deployment = Deployment::new(SINGLE_CAMP);
     let server = deployment.start_server("hq").await;

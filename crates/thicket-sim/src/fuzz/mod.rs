@@ -56,11 +56,13 @@ pub enum FuzzFailure {
     Simulation(#[from] SimulationError),
 }
 
-/// What the seeds of a campaign test.
-/// One seed in this many combines restarts, long messages and allowances at one node.
+/// Seeds from this one also draw short contacts and urgent texts in room changes. Lower seeds keep their cases, which tests name.
+pub const FIRST_EXTENDED_SEED: u64 = 100_000_000;
+/// One extended seed in this many combines restarts, long messages and allowances at one node.
 const SHORT_CONTACT_PERIOD: u64 = 16;
 const SHORT_CONTACT_REMAINDER: u64 = 5;
 
+/// What the seeds of a campaign test.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FuzzMode {
     Faults,
@@ -108,7 +110,7 @@ impl FuzzCase {
         let raw_text = scenario.workload.len() > 40 || rng.random_bool(0.8);
         if mode == FuzzMode::Faults {
             conditions::add_link_conditions(rng, &mut scenario);
-            if seed % SHORT_CONTACT_PERIOD == SHORT_CONTACT_REMAINDER {
+            if seed >= FIRST_EXTENDED_SEED && seed % SHORT_CONTACT_PERIOD == SHORT_CONTACT_REMAINDER {
                 conditions::add_short_contacts(rng, &mut scenario);
             }
         }

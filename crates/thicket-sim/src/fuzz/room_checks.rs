@@ -28,6 +28,8 @@ struct SentText {
     reachable_users: Vec<UserId>,
     /// The users who had left or were removed, each with the revision of that state.
     former_users: Vec<(UserId, u32)>,
+    /// The users whose removal the origin had known, and had ended with an invitation.
+    reinvited_users: Vec<UserId>,
 }
 
 /// An invitation of a user of another server to an existing private room.
@@ -43,6 +45,8 @@ struct SentExit {
     record: MessageId,
     /// The servers that were sent the record, and have not had their key replaced since.
     key_holders: BTreeSet<ServerId>,
+    /// The texts that were on their way to a user who left a direct room. Each invites that user again when it arrives.
+    crossing_ids: Vec<MessageId>,
 }
 
 #[derive(Default)]
@@ -58,6 +62,8 @@ pub(super) struct RoomChecker {
     entered_servers: BTreeSet<(RoomId, ServerId)>,
     exited_servers: BTreeSet<(RoomId, ServerId)>,
     exited_users: BTreeSet<(RoomId, UserId)>,
+    /// The removed users whom each server has invited again.
+    reinvited_users: BTreeMap<(RoomId, ServerId), Vec<UserId>>,
     /// The records that name an administrator at each server.
     promotions: BTreeMap<(RoomId, ServerId), Vec<MessageId>>,
 }
@@ -108,7 +114,12 @@ impl RoomChecker {
     pub fn record_change(&mut self, room: &Room, author: UserId, change: Change, record: Option<MessageId>) {
         let author = if room.is_private() { author } else { UserId { name: Arc::default(), ..author } };
         let exited_user = match change {
-            Change::Invite(user) => return self.record_entry(room.get_id(), &user),
+            Change::Invite(user) => {
+                if room.is_private() && room.is_removed(&user) {
+                    self.reinvited_users.entry((room.get_id(), author.server)).or_default().push(user.clone());
+                }
+                return self.record_entry(room.get_id(), &user);
+            }
             // In a private room a join cannot undo an exit, even one that the author's server has not heard of.
             Change::Join if !room.is_private() => return self.record_entry(room.get_id(), &author),
             Change::SetRole { user, role: Role::Administrator, is_granted: true } if record.is_some() => {
@@ -120,18 +131,18 @@ impl RoomChecker {
         };
         self.exited_servers.insert((room.get_id(), exited_user.server));
         self.exited_users.insert((room.get_id(), exited_user.clone()));
-        let exit = record.map(|record| SentExit { record, key_holders: room.list_servers() });
+        let exit = record.map(|record| SentExit { record, key_holders: room.list_servers(), crossing_ids: Vec::new() });
         self.final_exits.extend(exit.map(|exit| ((room.get_id(), exited_user), exit)));
     }
 
-    /// Ends the leave of the direct `room` that `user` has just made, if a text of the peer is on its way to that user.
+    /// Records the peer's texts that are on their way to `user`, who has just left the direct `room`.
     pub fn record_crossing_texts(&mut self, simulator: &Simulator, room: RoomId, user: &UserId) {
         let shown_ids = BTreeSet::from_iter(list_shown_messages(simulator, user.server).map(|(id, _)| id));
-        let is_crossing = |(id, text): (&MessageId, &SentText)| {
+        let is_crossing = |(id, text): &(&MessageId, &SentText)| {
             text.room == room && text.has_text && id.log.origin != user.server && !shown_ids.contains(id)
         };
-        if self.texts.iter().any(is_crossing) {
-            self.record_entry(room, user);
+        if let Some(exit) = self.final_exits.get_mut(&(room, user.clone())) {
+            exit.crossing_ids = self.texts.iter().filter(is_crossing).map(|(id, _)| *id).collect();
         }
     }
 
@@ -214,6 +225,7 @@ impl RoomChecker {
             needs_authority,
             servers: room.list_servers(),
             former_users,
+            reinvited_users: self.reinvited_users.get(&(room.get_id(), id.log.origin)).cloned().unwrap_or_default(),
         };
         self.texts.insert(id, text);
     }
@@ -315,7 +327,7 @@ impl RoomChecker {
         if !is_open && !room.has_server(server) {
             return Ok(());
         }
-        for ((_, user), SentExit { record, key_holders }) in
+        for ((_, user), SentExit { record, key_holders, crossing_ids }) in
             self.final_exits.iter().filter(|((other, _), _)| *other == id)
         {
             let is_present = match user.name.is_empty() {
@@ -342,6 +354,7 @@ impl RoomChecker {
             if is_present
                 && !is_unprovable
                 && !is_unreadable
+                && crossing_ids.iter().all(|&text| is_destroyed(simulator, text))
                 && !is_destroyed(simulator, *record)
                 && (!self.has_room_gap(id, gap_origins) || is_open)
             {
@@ -399,10 +412,18 @@ impl RoomChecker {
 
 /// Returns whether `server` knows `origin` only as a removed server of the signed room of `text`, because the later invitation
 /// is destroyed. That cannot be told from a removed server that runs modified software, so its removals have no effect there,
-/// and the texts that follow them are withheld.
+/// and `text` is withheld if it follows the removal of a user of `server`.
 fn follows_unprovable_removal(simulator: &Simulator, origin: ServerId, server: ServerId, text: &SentText) -> bool {
-    find_room(simulator, server, text.room).is_some_and(|room| {
-        let is_removed = |member: &MemberStatus| member.user.server == origin && room.is_removed(&member.user);
-        room.is_signed() && !room.has_server(origin) && room.list_members().iter().any(is_removed)
-    })
+    let [Some(origin_room), Some(room)] = [origin, server].map(|holder| find_room(simulator, holder, text.room)) else {
+        return false;
+    };
+    let removed_users = text.former_users.iter().map(|(user, _)| user).filter(|user| origin_room.is_removed(user));
+    // The origin's own join can survive without the invitation, which has the description.
+    let has_lost_invitation = !origin_room.has_server(origin) || origin_room.get_description().is_none();
+    let is_removed = |member: &MemberStatus| member.user.server == origin && room.is_removed(&member.user);
+    room.is_signed()
+        && has_lost_invitation
+        && !room.has_server(origin)
+        && room.list_members().iter().any(is_removed)
+        && removed_users.chain(&text.reinvited_users).any(|user| user.server == server && !room.is_removed(user))
 }

@@ -40,6 +40,7 @@ pub(super) struct RoomDriver<'a, 'b> {
     /// Each message that had text, with its room and its author, oldest first.
     pub sent_texts: Vec<(Order, UserId)>,
     pub relations: RelationChecker,
+    has_urgent_texts: bool,
 }
 
 pub(super) fn build_text(room: &Room, rng: &mut FuzzRng) -> Payload {
@@ -59,6 +60,7 @@ pub(super) fn run_room_changes(simulator: &mut Simulator, seed: u64) -> Result<(
         relation_rng: FuzzRng::seed_from_u64(!seed.rotate_left(32)),
         sent_texts: Vec::new(),
         relations: RelationChecker::default(),
+        has_urgent_texts: seed >= super::FIRST_EXTENDED_SEED,
     };
     for _ in 0..ACTION_COUNT {
         driver.advance_time(MIN_ACTION_INTERVAL_US.max(scenario.get_duration_us() / ACTION_COUNT))?;
@@ -228,7 +230,8 @@ impl RoomDriver<'_, '_> {
 
     fn send_text(&mut self, room: &Room, author: UserId) -> Result<(), SimulationError> {
         let payload = build_text(room, &mut self.rng);
-        let priority = if payload.bytes.len().is_multiple_of(4) { Priority::Urgent } else { Priority::Normal };
+        let is_urgent = self.has_urgent_texts && payload.bytes.len().is_multiple_of(4);
+        let priority = if is_urgent { Priority::Urgent } else { Priority::Normal };
         let draft =
             Draft { room: room.get_id(), kind: MessageKind::Text, priority, user: author.name.clone(), payload };
         let node = usize::from(author.server.0);

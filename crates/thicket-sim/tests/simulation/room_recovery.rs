@@ -4,7 +4,7 @@ use thicket_core::directory::{Access, Change, Description, Role, UserId};
 use thicket_core::{
     Delivery, Draft, Gap, MessageId, MessageKind, Priority, RoomId, SendError, ServerId, TimelineEntry,
 };
-use thicket_sim::fuzz::FuzzMode;
+use thicket_sim::fuzz::{FIRST_EXTENDED_SEED, FuzzMode};
 use thicket_sim::scenario::{self, NodeFault, Room};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
@@ -213,6 +213,11 @@ fn server_that_leaves_large_room_while_another_user_is_invited_misses_nothing() 
 #[test]
 fn fixed_room_fuzz_seeds_pass() {
     assert_seeds_pass(0..100, FuzzMode::Rooms);
+}
+
+#[test]
+fn fixed_room_fuzz_seeds_with_urgent_texts_pass() {
+    assert_seeds_pass(FIRST_EXTENDED_SEED..FIRST_EXTENDED_SEED + 100, FuzzMode::Rooms);
 }
 
 #[test]
