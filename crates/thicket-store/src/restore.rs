@@ -78,8 +78,6 @@ pub fn restore_backup(
         (_, Ok(count)) => return Err(OpenError::UnsentMessages { path, count }),
         (_, Err(cause)) => return Err(OpenError::ComparisonFailed { cause: cause.into() }),
     }
-    // An account in a backup is older than the loss that the restore repairs.
-    delete_add_requests(&restored).map_err(convert_error)?;
     let carry_over = |replaced| {
         let transaction = restored.unchecked_transaction()?;
         let is_current = carry_over_state(&replaced, &transaction, identity.id)?;
@@ -116,6 +114,9 @@ fn secure_restored_database(
     has_lost_nothing: bool,
 ) -> rusqlite::Result<()> {
     if !has_current_accounts {
+        // An account in a backup is older than the loss that the restore repairs. The deletion extends `access_history`, so it
+        // must follow the comparison with the replaced database.
+        delete_add_requests(restored)?;
         recovery::revoke_access(restored)?;
         carry_over_rooms(None, restored)?;
         recovery::begin_recovery(restored, false)?;
