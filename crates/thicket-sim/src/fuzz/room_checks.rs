@@ -242,11 +242,12 @@ impl RoomChecker {
                 };
                 if table.get_local_membership(&room, &user.name, AccountId::SHARED) == Some(Membership::Joined)
                     && room.list_members().iter().any(|member| member.user == *user && member.revision < *revision)
-                    && simulator.get_disk(node).contents.has_message(*id)
                     // The record of the exit may be destroyed.
                     && !list_origins_with_gaps(simulator).iter().any(|origin| [id.log.origin, user.server].contains(origin))
                     && (list_shown_messages(simulator, user.server).any(|(shown_id, _)| shown_id == *id)
-                        || text.is_urgent && simulator.call_node(node, has_preview).is_ok_and(|result| result == Some(true)))
+                        || text.is_urgent
+                            && simulator.get_disk(node).contents.has_message(*id)
+                            && simulator.call_node(node, has_preview).is_ok_and(|result| result == Some(true)))
                 {
                     return Err(format!(
                         "{user:?} can read message {id}, whose origin knew revision {revision}: {room:?}"

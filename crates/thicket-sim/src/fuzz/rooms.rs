@@ -183,7 +183,8 @@ impl RoomDriver<'_, '_> {
             {
                 self.checker.record_invitation(self.simulator, id, author.server, invitee.clone());
             }
-            let is_direct_leave = room.get_access() == Some(Access::Direct) && change == Change::Leave;
+            let is_direct_leave =
+                room.get_access() == Some(Access::Direct) && change == Change::Leave && record.is_some();
             self.checker.record_change(&room, author.clone(), change, record);
             if is_direct_leave {
                 self.checker.record_crossing_texts(self.simulator, id, &author);
