@@ -230,6 +230,12 @@ fn fixed_fuzz_seeds_pass() {
 }
 
 #[test]
+#[should_panic(expected = "unsent_count=3")]
+fn known_issue_unsent_count_stays_above_zero_after_faults_on_a_net() {
+    assert_seeds_pass(100_001_563..100_001_564, FuzzMode::Nets);
+}
+
+#[test]
 fn delivery_query_reaches_stations_in_both_directions_and_ends_without_a_dead_one() {
     // Server 4 feeds a second net, and server 7 has only a link to a station of that one.
     let mut scenario = build_nets(&[list_pairs(&[0, 3, 4]), list_pairs(&[4, 5, 6])], &[(0, 1), (1, 2), (6, 7)]);
