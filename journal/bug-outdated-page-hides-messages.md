@@ -1,13 +1,22 @@
-# An outdated or misplaced page hid messages
+# An outdated or misplaced page hid messages, or returned access
 
 **Found by** a model that reproduced the known limits on real processes.
 
-**How it showed.** A room lacked messages, or repeated them, without any warning.
+**How it showed.** A room lacked messages, or repeated them, without any warning. An outdated page of the accounts enabled a disabled user.
 
 **Cause.** A page's checksum covers neither its number nor its age.
 
-**Fix.** Each pass of the scan ends with an integrity check. A repair compares each table with its indexes, and checks the order of its rows.
+**Fix.** Temporary triggers keep the XOR of the hashes of each table's rows, in the same transaction. Each pass of the scan, each backup and
+each repair compares the tables with these digests and with their indexes, and each start compares the small tables. The repair of
+outdated accounts revokes access. If the page of the digests is outdated too, `change-count` shows it.
 
-**Cost.** Each pass reads the database a second time, in one snapshot. A page that agrees with every index is still not detected, which would need a checksum in its parent.
+**Failed attempts.** The first version compared only the indexes, and missed a changed column and a table without an index. A file with
+each page's checksum was rejected: it cannot change atomically with the database, and another SQLite program's checkpoint would have made
+intact pages look damaged. CRC-32 was rejected as the rows' hash, since two equal changes cancel in its XOR.
 
-**Tests.** `outdated_or_misplaced_page_is_found_and_repaired` in the store's `reconciliation.rs`.
+**Cost.** One more page in each transaction, and a hash of each changed row. Each pass, backup and upgrade reads the tables once more. An
+outdated page is served until the next start or the end of the pass. An outdated page of messages gives a notice of a disk loss unless
+the index names the lost ones.
+
+**Tests.** `outdated_or_misplaced_page_is_found_and_repaired`, `outdated_accounts_are_found_and_return_no_access` and
+`messages_that_are_missing_from_table_and_index_are_fetched_again` in the store's `reconciliation.rs`.

@@ -10,6 +10,6 @@
 
 **Failed attempts.** The first version could not repair a bad sector in the first page, because SQLite reads the header when it opens the file.
 
-**Cost.** A bad sector is repaired 10 minutes later than before. A database with more bad sectors than that, or with one in its write-ahead log, needs the operator.
+**Cost.** A bad sector is repaired 10 minutes later than before. A database with more bad sectors than that needs the operator.
 
 **Tests.** `failing_disk_is_not_taken_for_damage` and `bad_sector_is_repaired_once_it_has_lasted` in the server's `tests/disk_faults`.

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use thicket_core::StorageError;
-use thicket_store::repair::{ChangedRows, PageScan, PageSet, Repair, find_bad_pages, list_reports};
+use thicket_store::repair::{
+    BadPages, ChangedRows, PageScan, Repair, check_small_tables, find_bad_pages, list_reports,
+};
 use thicket_store::{OpenError, count_read_errors};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -31,7 +33,7 @@ pub(crate) struct PreparedRepair(Repair, ChangedRows);
 
 impl PreparedRepair {
     /// `changes` tracks the server's writes, if it is running.
-    pub async fn prepare(data_directory: PathBuf, changes: ChangedRows, bad_pages: PageSet) -> Result<Self> {
+    pub async fn prepare(data_directory: PathBuf, changes: ChangedRows, bad_pages: BadPages) -> Result<Self> {
         let count = list_reports(&data_directory).len();
         ensure!(
             count < MAX_DAMAGED_DATABASES,
@@ -60,17 +62,17 @@ pub(crate) fn is_damage(error: &anyhow::Error) -> bool {
 
 /// Returns the pages that the disk fails to read now, and in every attempt for [`BAD_PAGE_TIMEOUT`]. It returns as soon as
 /// there are none.
-pub(crate) async fn wait_for_bad_pages(data_directory: &Path, clock: &Clock) -> Result<PageSet> {
+pub(crate) async fn wait_for_bad_pages(data_directory: &Path, clock: &Clock) -> Result<BadPages> {
     let (deadline, mut candidates) = (Instant::now() + clock.convert_to_real(BAD_PAGE_TIMEOUT), None);
     loop {
         let (directory, is_first_attempt) = (data_directory.to_owned(), candidates.is_none());
         let pages = spawn_blocking(move || find_bad_pages(&directory, candidates)).await??;
-        if pages.is_empty() || !is_first_attempt && Instant::now() >= deadline {
+        if pages.count_pages() == 0 || !is_first_attempt && Instant::now() >= deadline {
             return Ok(pages);
         }
         if is_first_attempt {
             tracing::error!(
-                page_count = pages.len(),
+                page_count = pages.count_pages(),
                 "the disk fails to read pages; retrying before a repair gives them up"
             );
         }
@@ -90,7 +92,8 @@ pub(crate) async fn wait_for_repair(context: &ServerContext, mut earliest_start:
         }
         let bad_pages = wait_for_bad_pages(data_directory, clock).await.unwrap_or_default();
         error_count = count_read_errors();
-        let Some(cause) = context.readers.find_damage().or((!bad_pages.is_empty()).then_some("bad sectors")) else {
+        let Some(cause) = context.readers.find_damage().or((bad_pages.count_pages() > 0).then_some("bad sectors"))
+        else {
             earliest_start = Instant::now() + clock.convert_to_real(READ_RETRY_INTERVAL);
             continue;
         };
@@ -108,6 +111,8 @@ pub(crate) async fn wait_for_repair(context: &ServerContext, mut earliest_start:
 
 /// Reads every page again and again. The reader pool records any damage.
 pub(crate) async fn scan_database(context: ServerContext) -> Result<()> {
+    let readers = context.readers.clone();
+    spawn_blocking(move || readers.read(check_small_tables).ok()).await?;
     let (mut scan, mut interval) = (PageScan::default(), SCAN_BATCH_INTERVAL);
     loop {
         sleep(context.node.get_clock().convert_to_real(interval)).await;

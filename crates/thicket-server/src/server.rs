@@ -58,7 +58,7 @@ impl Server {
             Err(error) if is_damage(&error) || count_read_errors() > read_error_count => {
                 let bad_pages =
                     wait_for_bad_pages(&config.data_directory, &Clock::new(config.testing.time_scale)).await?;
-                if bad_pages.is_empty() && !is_damage(&error) {
+                if bad_pages.count_pages() == 0 && !is_damage(&error) {
                     return Self::start_parts(config).await;
                 }
                 tracing::error!(%error, "cannot start; copying what is readable");

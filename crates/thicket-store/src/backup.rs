@@ -7,10 +7,13 @@ use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 use crate::directory::{DATABASE_FILE_NAME, create_temporary_file, get_parent_directory, persist_file};
 use crate::error::is_read_error;
-use crate::integrity::{check_integrity, check_write_ahead_log, open_connection, reserve_page_trailer};
+use crate::integrity::digests::check_digests;
+use crate::integrity::{
+    check_change_count, check_integrity, check_write_ahead_log, open_connection, reserve_page_trailer,
+};
 use crate::reader::open_read_only;
 use crate::rows::{MESSAGE_COLUMNS, decode_message};
-use crate::{OpenError, schema};
+use crate::{OpenError, SCHEMA_VERSION, schema};
 
 /// Holds the last index page of each log and room while a table is compared with its indexes.
 const CHECK_CACHE_KIB: i32 = 8192;
@@ -39,6 +42,10 @@ pub(crate) fn copy_database(source_path: &Path, copy_path: &Path) -> Result<u64,
     check_write_ahead_log(source_path)?;
     let source = open_read_only(source_path).map_err(convert_error)?;
     let version = schema::check_version(&source, source_path)?;
+    // A backup may be in the data directory, beside the count of a later state.
+    if version == SCHEMA_VERSION && source_path.ends_with(DATABASE_FILE_NAME) {
+        check_change_count(&source, source_path)?;
+    }
     let run_check = |connection: &Connection, compares_indexes| {
         connection.pragma_update(None, "cache_size", -CHECK_CACHE_KIB)?;
         check_integrity(connection, compares_indexes)
@@ -55,6 +62,9 @@ pub(crate) fn copy_database(source_path: &Path, copy_path: &Path) -> Result<u64,
 
     let copy = open_connection(copy_path, OpenFlags::SQLITE_OPEN_READ_WRITE).map_err(convert_error)?;
     run_check(&copy, false).map_err(convert_error)?;
+    if version == SCHEMA_VERSION {
+        check_digests(&copy, |_| true).map_err(convert_error)?;
+    }
     // The messages are decoded from the current schema, and dropping the transaction undoes the upgrade.
     let transaction = copy.unchecked_transaction().map_err(convert_error)?;
     schema::apply_migrations(&transaction, version).and_then(|()| verify_messages(&transaction)).map_err(convert_error)

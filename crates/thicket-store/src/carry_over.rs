@@ -7,6 +7,7 @@ use thicket_core::{ServerId, get_followed_rooms_key, parse_log_state_key};
 
 use crate::client::rooms::carry_over_rooms;
 use crate::error::is_read_error;
+use crate::integrity::digests::{ACCESS_TABLES, is_outdated};
 use crate::list_roster_payloads;
 use crate::recovery;
 use crate::repair::request_state_repair;
@@ -19,7 +20,8 @@ use crate::table_copy::TableCopy;
 const REPLACED_TABLES: [&str; 6] =
     ["tokens", "room_members", "ended_memberships", "room_requests", "access_version", "access_history"];
 /// The tables whose rows in a later state supersede those of the backup with the same key.
-const MERGED_TABLES: [&str; 5] = ["started_logs", "account_data", "sent_messages", "repeated_keys", "expected_logs"];
+const MERGED_TABLES: [&str; 6] =
+    ["started_logs", "account_data", "sent_messages", "delivery_answers", "repeated_keys", "expected_logs"];
 
 /// Runs `step`, or undoes it and returns `None` if the replaced database is too damaged for it. Fails if the disk does.
 fn try_step<T>(restored: &Connection, step: impl FnOnce() -> Result<T>) -> Result<Option<T>> {
@@ -94,6 +96,7 @@ fn copy_later_accounts(replaced: &Connection, restored: &Connection) -> Result<b
     let last_change: (i64, i64) = restored.query_row(sql, [], |row| row.try_into())?;
     if !replaced.prepare("SELECT 1 FROM access_history WHERE version >= ? AND tag = ?")?.exists(last_change)?
         || last_change.1 == 0 && !has_common_past(replaced, restored)?
+        || ACCESS_TABLES.iter().any(|table| is_outdated(replaced, table) == Ok(true))
     {
         return Ok(false);
     }

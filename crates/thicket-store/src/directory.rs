@@ -2,8 +2,9 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
+use std::ops::{Deref, DerefMut};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE;
@@ -11,7 +12,10 @@ use rusqlite::{Connection, OpenFlags};
 use rustix::fs::FallocateFlags;
 use tempfile::NamedTempFile;
 
-use crate::integrity::{check_write_ahead_log, open_connection, reserve_log_index, reserve_page_trailer};
+use crate::integrity::{
+    ChangeCount, ChangeCountFile, check_change_count, check_write_ahead_log, open_connection, reserve_log_index,
+    reserve_page_trailer,
+};
 use crate::replacement::{complete_replacement, find_replacement};
 use crate::{OpenError, compact_log, recovery, schema};
 
@@ -121,14 +125,49 @@ pub(crate) fn use_reserved_space<T>(data_directory: &Path, open: impl FnOnce() -
     value
 }
 
-/// Opens a writing connection for a command. No repair or restore replaces the database until it is closed.
-pub(crate) fn open_command_connection(data_directory: &Path) -> Result<Connection, OpenError> {
-    let (command_lock, _opening_lock) = (lock_for_command(data_directory)?, lock_opening(data_directory)?);
-    let connection = open_database(data_directory, None)?;
-    // SAFETY: No callback of rusqlite has this name, and the returned pointer is not used.
-    let result = unsafe { connection.set_clientdata(c"thicket-command-lock", Some(command_lock)) };
-    result.map_err(|cause| OpenError::from_sqlite(&data_directory.join(DATABASE_FILE_NAME), cause))?;
-    Ok(connection)
+/// A writing connection for a command. No repair or restore replaces the database until it is dropped.
+#[derive(Debug)]
+pub struct CommandConnection {
+    connection: Connection,
+    database_path: PathBuf,
+    /// Declared last, so that the lock is released after the connection closes.
+    _command_lock: File,
+}
+
+impl CommandConnection {
+    pub(crate) fn open(data_directory: &Path) -> Result<Self, OpenError> {
+        let (_command_lock, _opening_lock) = (lock_for_command(data_directory)?, lock_opening(data_directory)?);
+        let (connection, database_path) =
+            (open_database(data_directory, None)?, data_directory.join(DATABASE_FILE_NAME));
+        Ok(Self { connection, database_path, _command_lock })
+    }
+}
+
+impl Deref for CommandConnection {
+    type Target = Connection;
+
+    fn deref(&self) -> &Connection {
+        &self.connection
+    }
+}
+
+impl DerefMut for CommandConnection {
+    fn deref_mut(&mut self) -> &mut Connection {
+        &mut self.connection
+    }
+}
+
+impl Drop for CommandConnection {
+    /// The commits are durable whether or not their count can be recorded.
+    fn drop(&mut self) {
+        if self.is_autocommit()
+            && self.total_changes() > 0
+            && let Ok(file) = ChangeCountFile::open(&self.database_path)
+            && let Ok(count) = ChangeCount::query(self)
+        {
+            file.write(count).and_then(|()| file.sync()).ok();
+        }
+    }
 }
 
 /// Opens the database for writing. Creates it only if `data_directory` holds no part of an earlier one.
@@ -188,12 +227,14 @@ pub(crate) fn open_existing_database(data_directory: &Path) -> Result<(Connectio
     // Closing a rejected database must not copy its write-ahead log into it.
     connection.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).map_err(convert_error)?;
     let version = schema::check_version(&connection, &path)?;
+    if version == schema::SCHEMA_VERSION {
+        check_change_count(&connection, &path)?;
+    }
     Ok((connection, version))
 }
 
 /// Builds the database under another name, so that a file at `path` without a schema always means damage.
 fn create_database(path: &Path) -> Result<(), OpenError> {
-    compact_log::DurableEnd::remove(path).map_err(|cause| OpenError::from_io(path, cause))?;
     let file = create_temporary_file(path)?;
     open_connection(file.path(), OpenFlags::SQLITE_OPEN_READ_WRITE)
         .and_then(|connection| {
@@ -218,6 +259,20 @@ pub(crate) fn enable_write_ahead_log(path: &Path) -> Result<(), OpenError> {
 /// Returns `.` for a bare file name.
 pub fn get_parent_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+pub(crate) fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    result.map(Some).or_else(|cause| if cause.kind() == io::ErrorKind::NotFound { Ok(None) } else { Err(cause) })
+}
+
+/// Creates `path` with the owner and the permissions of `database`.
+pub(crate) fn create_file_like(path: &Path, database: &fs::Metadata) -> io::Result<File> {
+    let file = File::options().write(true).create_new(true).mode(database.mode()).open(path)?;
+    // An administrator may have started this process.
+    if file.metadata()?.uid() != database.uid() {
+        fchown(&file, Some(database.uid()), Some(database.gid()))?;
+    }
+    Ok(file)
 }
 
 /// Creates an empty file beside `path`, private to its owner.

@@ -153,7 +153,7 @@ pub(crate) fn keep_roster_updates(connection: &Connection, payloads: &[Vec<u8>])
 /// Stores the consequences of what a repair has lost.
 pub(crate) fn secure_repaired_database(connection: &Connection, report: &RepairReport) -> Result<()> {
     let is_incomplete = |table| report.incomplete_tables.contains(table);
-    if is_incomplete("users") {
+    if is_incomplete("users") || report.has_outdated_access() && !report.is_rolled_back {
         // A new account must not inherit from a lost one with its name.
         // Its memberships have not ended, so a restore returns them.
         let memberships: Vec<(String, i64, i64)> = connection
@@ -173,8 +173,10 @@ pub(crate) fn secure_repaired_database(connection: &Connection, report: &RepairR
         let sql = "UPDATE access_version SET version = 1 + max(version, (SELECT coalesce(max(version), 0) FROM access_history))";
         connection.execute(sql, [])?;
     }
-    if report.is_rolled_back {
+    if report.has_outdated_access() {
         revoke_access(connection)?;
+    } else if report.outdated_tables.contains("tokens") {
+        revoke_all_tokens(connection)?;
     }
     if report.has_lost_rows("directory") {
         carry_over_rooms(None, connection)?;

@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
 
-use crate::compact_log::DurableEnd;
 use crate::directory::{enable_write_ahead_log, list_database_files, persist_file};
+use crate::integrity::ChangeCountFile;
 use crate::{DATABASE_FILE_NAME, OpenError};
 
 const REPLACEMENT_FILE_NAME: &str = "replacement.db";
@@ -68,7 +68,7 @@ pub(crate) fn complete_replacement(data_directory: &Path) -> Result<(), OpenErro
         for name in list_database_files(data_directory)? {
             fs::rename(data_directory.join(&name), archive_directory.join(&name))?;
         }
-        DurableEnd::remove(&data_directory.join(DATABASE_FILE_NAME))?;
+        ChangeCountFile::remove(&data_directory.join(DATABASE_FILE_NAME))?;
         sync_directories()?;
         fs::rename(archive_directory.join(REPLACEMENT_FILE_NAME), data_directory.join(DATABASE_FILE_NAME))?;
         sync_directories()

@@ -7,6 +7,7 @@ use rusqlite::OpenFlags;
 
 use crate::backup::copy_database;
 use crate::directory::{has_database, lock_directory, lock_opening, open_database, try_to_exclude_commands};
+use crate::integrity::digests::track_digests;
 use crate::integrity::open_connection;
 use crate::replacement::{REPLACED_PREFIX, create_archive_directory, create_copy_file, replace_database};
 use crate::{DATABASE_FILE_NAME, OpenError, recovery};
@@ -26,7 +27,7 @@ pub fn rewrite_upgraded_database(data_directory: &Path) -> Result<(), OpenError>
     let (_command_lock, copy) = (try_to_exclude_commands(data_directory)?, create_copy_file(data_directory)?);
     copy_database(&path, copy.path())?;
     open_connection(copy.path(), OpenFlags::SQLITE_OPEN_READ_WRITE)
-        .and_then(|connection| recovery::mark_rewritten(&connection))
+        .and_then(|connection| track_digests(&connection).and_then(|()| recovery::mark_rewritten(&connection)))
         .map_err(convert_error)?;
     let archive_directory = create_archive_directory(data_directory, REPLACED_PREFIX).map_err(convert_io_error)?;
     replace_database(data_directory, &archive_directory, copy)?;

@@ -18,6 +18,7 @@ use crate::directory::{
 };
 use crate::history::get_last_rank;
 use crate::identity::claim_database;
+use crate::integrity::{ChangeCount, ChangeCountFile};
 use crate::origin_ranks::OriginRanks;
 use crate::repair::{ChangedRows, lost_messages};
 use crate::replacement::remove_unfinished_copy;
@@ -53,6 +54,12 @@ pub struct SqliteStorage {
     unix_time_ms: u64,
     epoch_tag: i64,
     origin_ranks: OriginRanks,
+    server: Option<ServerId>,
+    /// `None` if it cannot be created, as on a full disk.
+    change_count_file: Option<ChangeCountFile>,
+    change_count: ChangeCount,
+    /// Set by a write that no other server can repeat, until [`Self::sync_change_count`].
+    needs_count_sync: bool,
     /// Declared last, so that the lock is released after the connection closes.
     _directory_lock: DirectoryLock,
 }
@@ -66,6 +73,10 @@ impl SqliteStorage {
         remove_unfinished_copy(data_directory);
         let epoch_tag = getrandom::u64().expect("the operating system has a random number generator") as i64;
         Ok(Self {
+            server: None,
+            change_count_file: ChangeCountFile::open(&data_directory.join(DATABASE_FILE_NAME)).ok(),
+            change_count: ChangeCount::default(),
+            needs_count_sync: false,
             connection,
             data_directory: data_directory.to_owned(),
             write_error: None,
@@ -83,7 +94,24 @@ impl SqliteStorage {
 
     /// Records that the database belongs to `identity`, or fails if it belongs to another server.
     pub fn claim_database(&mut self, identity: &ServerIdentity) -> Result<(), OpenError> {
+        self.server = Some(identity.id);
         claim_database(&self.connection, &self.data_directory.join(DATABASE_FILE_NAME), identity)
+    }
+
+    /// Ensures that a later loss of the committed own messages and changes of access is noticed, also after a power cut. It
+    /// precedes their confirmation to a client.
+    pub fn sync_change_count(&mut self) {
+        if std::mem::take(&mut self.needs_count_sync) {
+            // The commits are durable whether or not this succeeds.
+            drop(self.change_count_file.as_ref().map(ChangeCountFile::sync));
+        }
+    }
+
+    fn record_change_count(&mut self) {
+        if let Ok(count) = self.read(ChangeCount::query) {
+            self.needs_count_sync |= std::mem::replace(&mut self.change_count, count).access != count.access;
+            drop(self.change_count_file.as_ref().map(|file| file.write(count)));
+        }
     }
 
     /// Discards the open transaction, and checkpoints and truncates the write-ahead log. Dropping the store does the
@@ -333,6 +361,7 @@ impl Storage for SqliteStorage {
     }
 
     fn insert_message(&mut self, message: &Arc<Message>) -> Result<bool, StorageError> {
+        self.needs_count_sync |= self.server == Some(message.id.log.origin);
         self.write(|connection| {
             let mut statement = connection.prepare_cached(
                 "INSERT INTO messages
@@ -506,6 +535,9 @@ impl Storage for SqliteStorage {
     fn commit(&mut self) -> Result<(), StorageError> {
         if self.write_error.is_none() && !self.connection.is_autocommit() {
             self.write_error = self.execute_cached("COMMIT").err().map(|cause| self.convert_error(cause));
+            if self.write_error.is_none() {
+                self.record_change_count();
+            }
         }
         if self.write_error.is_none() && self.truncate_at.is_some_and(|time| time <= Instant::now()) {
             let (timeout, result) = (self.truncation_timeout, self.truncate_log(self.truncation_timeout));

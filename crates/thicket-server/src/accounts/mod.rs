@@ -24,7 +24,7 @@ pub(crate) use temporary_tokens::TemporaryTokens;
 use thicket_core::directory::{get_user_skeleton, normalize_user_name};
 use thicket_store::client::accounts::Device;
 use thicket_store::client::room_requests::{RoomAction, insert_request};
-use thicket_store::client::{accounts, open_shared_connection};
+use thicket_store::client::{CommandConnection, accounts, open_shared_connection};
 use thicket_store::list_roster_payloads;
 use thicket_store::rusqlite::{self, Connection, TransactionBehavior};
 
@@ -95,7 +95,7 @@ pub struct UserSummary {
 
 /// Edits the accounts in a server's data directory. A running server sees each change at once.
 pub struct Accounts {
-    connection: Connection,
+    connection: CommandConnection,
     server_name: String,
     roster: Roster,
     /// The existing users, once a user has been added.

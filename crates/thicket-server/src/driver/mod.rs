@@ -161,6 +161,7 @@ impl Driver {
         let final_rollback_count = self.node.get_storage().get_rollback_count();
         self.transmit_datagrams();
         self.publish_events();
+        self.node.get_storage_mut().sync_change_count();
         for (rollback_count, complete) in completions {
             // A later input of the batch may have failed, rolled this call back, and left a transaction that commits.
             complete(match &commit_result {

@@ -176,6 +176,8 @@ async fn tokens_are_revoked_after_disk_rollback_but_not_after_restore() {
             let (identity, policy) = (deployment.load_identity("field"), thicket_store::UnsentPolicy::Discard);
             thicket_store::restore_backup(&backup_path, &config.data_directory, &identity, policy).unwrap();
         } else {
+            // The whole directory goes back, so that only the neighbour can reveal it.
+            fs::remove_file(config.data_directory.join("change-count")).unwrap();
             fs::copy(&backup_path, config.data_directory.join(DATABASE_FILE_NAME)).unwrap();
         }
         let field = Server::start(config).await.unwrap();

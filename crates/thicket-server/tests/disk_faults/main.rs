@@ -74,6 +74,48 @@ async fn bad_sector_is_repaired_once_it_has_lasted() {
 }
 
 #[tokio::test]
+async fn bad_sector_in_log_is_repaired_once_it_has_lasted() {
+    let _turn = TURN.lock().await;
+    for (name, standard_log) in [("thicket.db-log", false), ("thicket.db-wal", true)] {
+        let (deployment, path) = create_stopped_server().await;
+        let mut config = thicket_server::config::ServerConfig { standard_log, ..deployment.load_config("hq") };
+        let (server, log_path) = (Server::start(config.clone()).await.unwrap(), path.with_file_name(name));
+        let measure_log = || fs::read(&log_path).unwrap().iter().rposition(|&byte| byte != 0).unwrap() as i64;
+        send_text(&server, "before").await.unwrap();
+        let bad_offset = (measure_log() / PAGE_BYTES + 1) * PAGE_BYTES;
+        while measure_log() < bad_offset + PAGE_BYTES {
+            send_text(&server, "after").await.unwrap();
+        }
+        (config.data_directory, config.testing.time_scale) = (deployment.get_path("crashed"), 1000.0);
+        fs::create_dir(&config.data_directory).unwrap();
+        for name in [DATABASE_FILE_NAME, name] {
+            fs::copy(path.with_file_name(name), config.data_directory.join(name)).unwrap();
+        }
+        server.stop().await.unwrap();
+        fail_reads(&config.data_directory.join(name), bad_offset..bad_offset + PAGE_BYTES);
+        let server = Server::start(config.clone()).await.unwrap();
+        assert_contains(&list_reports(&config.data_directory)[0].1, &["the last transactions were lost"]);
+        wait_until("the texts", async || read_texts(&server).starts_with(&["saved", "before"].map(String::from))).await;
+        server.stop().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn change_count_is_durable_before_a_send_is_confirmed() {
+    let (_turn, (deployment, path)) = (TURN.lock().await, create_stopped_server().await);
+    let server = deployment.start_server("hq").await;
+    let read_count = || {
+        let mut watch = WATCHED_SYNC.lock().unwrap();
+        watch.get_or_insert_with(|| (path.with_file_name("change-count"), Vec::new())).1.clone()
+    };
+    for _ in 0..3 {
+        let durable_count = read_count();
+        send_text(&server, "confirmed").await.unwrap();
+        assert_ne!(read_count(), durable_count);
+    }
+}
+
+#[tokio::test]
 async fn sends_after_failed_fsync_survive_crash() {
     for evicts_pages in [false, true] {
         assert_sends_after_failed_fsync_survive_crash(evicts_pages).await;

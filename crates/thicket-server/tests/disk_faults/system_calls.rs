@@ -23,6 +23,9 @@ static FAILING_READS: Mutex<Option<(u64, Range<i64>)>> = Mutex::new(None);
 /// A file whose next fsync fails, and its content on the disk.
 static FAILING_SYNC: Mutex<Option<(PathBuf, Vec<u8>)>> = Mutex::new(None);
 
+/// A file, and its content at its last fsync.
+pub static WATCHED_SYNC: Mutex<Option<(PathBuf, Vec<u8>)>> = Mutex::new(None);
+
 /// No file in this directory can be written.
 pub static FULL_DIRECTORY: OnceLock<PathBuf> = OnceLock::new();
 
@@ -49,7 +52,9 @@ unsafe extern "C" fn pread64(descriptor: c_int, buffer: *mut c_void, length: usi
     let fault = FAILING_READS.lock().unwrap().clone();
     // SAFETY: The caller passes a buffer of `length` bytes, and `IoSliceMut` has the layout of `iovec`.
     unsafe {
-        if fault.is_some_and(|(inode, offsets)| offsets.contains(&offset) && find_inode(descriptor) == Some(inode)) {
+        if fault.is_some_and(|(inode, offsets)| {
+            offsets.start < offset + length as i64 && offset < offsets.end && find_inode(descriptor) == Some(inode)
+        }) {
             *__errno_location() = EIO;
             return -1;
         }
@@ -59,10 +64,11 @@ unsafe extern "C" fn pread64(descriptor: c_int, buffer: *mut c_void, length: usi
 
 #[unsafe(no_mangle)]
 extern "C" fn fdatasync(descriptor: c_int) -> c_int {
-    let fault = FAILING_SYNC
-        .lock()
-        .unwrap()
-        .take_if(|(path, _)| find_inode(descriptor) == fs::metadata(path).ok().map(|file| file.ino()));
+    let is_file = |path: &Path| find_inode(descriptor) == fs::metadata(path).ok().map(|file| file.ino());
+    if let Some((path, content)) = WATCHED_SYNC.lock().unwrap().as_mut().filter(|(path, _)| is_file(path)) {
+        *content = fs::read(path).unwrap();
+    }
+    let fault = FAILING_SYNC.lock().unwrap().take_if(|(path, _)| is_file(path));
     // SAFETY: Neither function takes a pointer.
     let Some((path, content)) = fault else { return unsafe { fsync(descriptor) } };
     fs::File::options().write(true).open(path).unwrap().write_all_at(&content, 0).unwrap();

@@ -12,9 +12,7 @@ pub mod unread;
 
 use std::path::Path;
 
-use rusqlite::Connection;
-
-use crate::directory::open_command_connection;
+pub use crate::directory::CommandConnection;
 use crate::identity::claim_database;
 use crate::{DATABASE_FILE_NAME, OpenError, ServerIdentity};
 
@@ -22,8 +20,11 @@ use crate::{DATABASE_FILE_NAME, OpenError, ServerIdentity};
 /// Fails if it belongs to another server than `identity`.
 ///
 /// The server waits for each transaction on this connection, so keep them short.
-pub fn open_shared_connection(data_directory: &Path, identity: &ServerIdentity) -> Result<Connection, OpenError> {
-    let connection = open_command_connection(data_directory)?;
+pub fn open_shared_connection(
+    data_directory: &Path,
+    identity: &ServerIdentity,
+) -> Result<CommandConnection, OpenError> {
+    let connection = CommandConnection::open(data_directory)?;
     claim_database(&connection, &data_directory.join(DATABASE_FILE_NAME), identity)?;
     Ok(connection)
 }

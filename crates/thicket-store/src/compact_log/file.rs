@@ -11,7 +11,7 @@ use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use super::index::{LogIndex, get_segment_bytes, locate_segment};
 use super::record::{HEADER_BYTES, Record, Tail};
-use super::{DurableEnd, get_log_path, get_standard_log_path, has_standard_log, open_for_writing_or_reading};
+use super::{get_log_path, get_standard_log_path, has_standard_log, open_for_writing_or_reading};
 use crate::integrity::{FRAME_BYTES, FRAME_HEADER_BYTES, LOG_HEADER_BYTES, PAGE_BYTES, is_commit_frame};
 
 /// A larger transaction is appended as several records.
@@ -40,7 +40,6 @@ pub struct LogFile {
     is_committing: bool,
     /// Where the records start that this handle has appended up to `pending_tail` since its last fsync.
     unsynced_start: Option<u64>,
-    durable_end: Option<DurableEnd>,
 }
 
 impl LogFile {
@@ -48,7 +47,10 @@ impl LogFile {
         if has_standard_log(database_path) {
             return Err(io::ErrorKind::NotFound.into());
         }
-        let file = open_for_writing_or_reading(&get_log_path(database_path))?;
+        Self::from_file(open_for_writing_or_reading(&get_log_path(database_path))?, database_path)
+    }
+
+    pub fn from_file(file: File, database_path: &Path) -> io::Result<Self> {
         // Reading ahead would create large pages in the kernel's cache, which each commit then dirties whole.
         fadvise(&file, 0, None, Advice::Random).ok();
         let guard_path = get_standard_log_path(database_path);
@@ -66,7 +68,6 @@ impl LogFile {
             pending_tail: Tail::default(),
             is_committing: false,
             unsynced_start: None,
-            durable_end: DurableEnd::open(database_path)?,
         })
     }
 
@@ -146,9 +147,6 @@ impl LogFile {
         if index.tail == tail {
             index.synced_length = tail.offset;
         }
-        drop(index);
-        // The commit is durable whether or not this succeeds.
-        drop(self.durable_end.as_ref().map(|end| end.write((tail.offset, tail.checksum))));
         Ok(())
     }
 
@@ -160,7 +158,6 @@ impl LogFile {
     /// Must be durable, since a prefix of the old records would undo part of their checkpoint.
     fn truncate(&mut self) -> io::Result<()> {
         self.pending.clear();
-        self.durable_end.as_ref().map_or(Ok(()), DurableEnd::clear)?;
         self.file.set_len(0)?;
         *lock_index(&self.index) = LogIndex::default();
         self.file.sync_all()

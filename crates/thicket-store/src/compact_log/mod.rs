@@ -7,7 +7,6 @@
 //! that other SQLite programs never take it for an invalid one and delete it.
 
 mod delta;
-mod durable_end;
 mod file;
 mod index;
 mod methods;
@@ -16,16 +15,14 @@ mod record;
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 
-pub(crate) use durable_end::DurableEnd;
 pub(crate) use file::LogFile;
 pub(crate) use methods::open_log_file;
 pub(crate) use record::read_padded;
 
-use crate::directory::{lock_directory, lock_opening, open_database};
-use crate::integrity::{open_connection, read_file_page};
+use crate::directory::{create_file_like, ignore_absence, lock_directory, lock_opening, open_database};
+use crate::integrity::{convert_log_error, open_connection, read_file_page};
 use crate::replacement::{REPLACED_PREFIX, create_archive_directory};
 use crate::{DATABASE_FILE_NAME, FIRST_SCHEMA_VERSION, OpenError, schema};
 
@@ -61,8 +58,6 @@ pub fn set_log_format(data_directory: &Path, format: LogFormat) -> Result<bool, 
     let log_path = get_log_path(&database_path);
     remove_abandoned_log(data_directory)?;
     if log_path.exists() == (format == LogFormat::Compact) {
-        // The database works without it, as on a full disk.
-        drop(log_path.exists().then(|| DurableEnd::create(&database_path)));
         return Ok(true);
     }
     let connection = open_database(data_directory, Some(&directory_lock))?;
@@ -78,7 +73,6 @@ pub fn set_log_format(data_directory: &Path, format: LogFormat) -> Result<bool, 
             // After a power cut, frames in the abandoned log must not return.
             File::open(get_standard_log_path(&database_path))?.sync_all()?;
             create_file_like(&log_path, &fs::metadata(&database_path)?)?;
-            DurableEnd::create(&database_path).ok();
         } else {
             fs::remove_file(&log_path)?;
         }
@@ -87,17 +81,13 @@ pub fn set_log_format(data_directory: &Path, format: LogFormat) -> Result<bool, 
     convert_log().map(|()| true).map_err(|cause| OpenError::from_io(&log_path, cause))
 }
 
-fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    result.map(Some).or_else(|cause| if cause.kind() == io::ErrorKind::NotFound { Ok(None) } else { Err(cause) })
-}
-
 /// A backup may be made from a read-only medium.
 fn open_for_writing_or_reading(path: &Path) -> io::Result<File> {
     File::options().read(true).write(true).open(path).or_else(|_| File::open(path))
 }
 
 /// Returns whether SQLite's own log has content. A compact log beside it is then that of another database.
-fn has_standard_log(database_path: &Path) -> bool {
+pub(crate) fn has_standard_log(database_path: &Path) -> bool {
     fs::metadata(get_standard_log_path(database_path)).is_ok_and(|metadata| metadata.is_file() && metadata.len() > 0)
 }
 
@@ -118,7 +108,6 @@ pub(crate) fn remove_abandoned_log(data_directory: &Path) -> Result<(), OpenErro
     let database_path = data_directory.join(DATABASE_FILE_NAME);
     let log_path = get_log_path(&database_path);
     let remove_log = || {
-        DurableEnd::remove(&database_path)?;
         if fs::metadata(&log_path)?.len() > 0 {
             let archive_directory = create_archive_directory(data_directory, REPLACED_PREFIX)?;
             fs::rename(&log_path, get_log_path(&archive_directory.join(DATABASE_FILE_NAME)))?;
@@ -134,36 +123,26 @@ pub(crate) fn remove_abandoned_log(data_directory: &Path) -> Result<(), OpenErro
     }
 }
 
-fn create_file_like(path: &Path, database: &fs::Metadata) -> io::Result<File> {
-    let file = File::options().write(true).create_new(true).mode(database.mode()).open(path)?;
-    // An administrator may have started this process.
-    if file.metadata()?.uid() != database.uid() {
-        fchown(&file, Some(database.uid()), Some(database.gid()))?;
-    }
-    Ok(file)
-}
-
 /// Empties the log, if there is one, whose frames are all in the database at `database_path`.
 pub(crate) fn clear_log(database_path: &Path) -> io::Result<()> {
     ignore_absence(LogFile::open(database_path))?.map_or(Ok(()), |mut log| log.clear())
 }
 
-/// Fails if the valid records of the log end before what is known to have been durable.
+/// Fails if the valid records of the log end before what a later record says was durable.
 pub(crate) fn check_log(database_path: &Path) -> Result<(), OpenError> {
     let path = get_log_path(database_path);
     let scan_log = || -> io::Result<_> {
         if has_standard_log(database_path) {
             return Ok(None);
         }
-        let durable_end = DurableEnd::open(database_path)?.map(|end| end.read()).transpose()?.unwrap_or_default();
         let (length, has_later_record) =
             ignore_absence(File::open(&path))?.map_or(Ok((0, false)), |file| record::find_end(&file))?;
-        Ok((has_later_record || length < durable_end.0).then_some((length, durable_end)))
+        Ok(has_later_record.then_some(length))
     };
-    let scan_log = || scan_log().map_err(|cause| OpenError::from_io(&path, cause));
-    // A concurrent writer can overtake one scan, but has then completed the record or changed the durable end.
+    let scan_log = || scan_log().map_err(|cause| convert_log_error(&path, cause));
+    // A concurrent writer can overtake one scan, but has then completed the record.
     match scan_log()? {
-        Some(damage @ (offset, _)) if scan_log()? == Some(damage) => {
+        Some(offset) if scan_log()? == Some(offset) => {
             let cause = format!("{} is invalid at offset {offset}, before committed transactions", path.display());
             Err(OpenError::from_damage(database_path, cause))
         }

@@ -12,11 +12,12 @@ use std::{ptr, slice};
 
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
 use rusqlite::{Connection, OpenFlags};
+use rustix::io::Errno;
 
 use super::page::{PAGE_BYTES, Page, TRAILER_BYTES, has_valid_checksum, write_checksum};
 use super::wal::{FRAME_BYTES, FRAME_HEADER_BYTES};
-use crate::compact_log;
 use crate::error::create_damage_error;
+use crate::{OpenError, compact_log};
 
 const VFS_NAME: &CStr = c"thicket-checksum";
 pub const DATABASE_HEADER_BYTES: usize = 100;
@@ -28,6 +29,12 @@ static READ_ERROR_COUNT: AtomicU64 = AtomicU64::new(0);
 /// Counts the reads of any database that the disk has failed in this process.
 pub fn count_read_errors() -> u64 {
     READ_ERROR_COUNT.load(Ordering::Relaxed)
+}
+
+/// Counts `cause` if the disk has failed to read the write-ahead log at `path`.
+pub fn convert_log_error(path: &Path, cause: std::io::Error) -> OpenError {
+    READ_ERROR_COUNT.fetch_add(u64::from(Errno::from_io_error(&cause) == Some(Errno::IO)), Ordering::Relaxed);
+    OpenError::from_io(path, cause)
 }
 
 /// Calls `$method` of the default VFS's file within `$file`.

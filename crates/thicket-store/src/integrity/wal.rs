@@ -8,7 +8,9 @@ use std::io::{self, Read};
 use std::path::Path;
 
 use super::page::{PAGE_BYTES, Page, has_valid_checksum};
-use crate::{OpenError, compact_log};
+use super::vfs::convert_log_error;
+use crate::directory::ignore_absence;
+use crate::{LogFormat, OpenError, compact_log};
 
 const MAGIC_PREFIX: [u8; 3] = [0x37, 0x7f, 0x06];
 pub const HEADER_BYTES: usize = 32;
@@ -38,7 +40,7 @@ pub fn check_write_ahead_log(database_path: &Path) -> Result<(), OpenError> {
         {
             Ok(None)
         }
-        result => result.map(Some).map_err(|cause| OpenError::from_io(path, cause)),
+        result => result.map(Some).map_err(|cause| convert_log_error(path, cause)),
     };
     // A concurrent writer can overtake one scan, but has then completed the frame or changed the header.
     if let Some(damage) = scan_log()?
@@ -109,6 +111,15 @@ fn find_damage(path: &Path) -> io::Result<Damage> {
     }
 }
 
+/// Returns the file of the log that SQLite uses for the database at `database_path`, if there is one.
+pub fn open_log(database_path: &Path) -> io::Result<Option<(File, LogFormat)>> {
+    let standard_path = compact_log::get_standard_log_path(database_path);
+    if compact_log::has_standard_log(database_path) {
+        return Ok(Some((File::open(standard_path)?, LogFormat::Standard)));
+    }
+    Ok(ignore_absence(File::open(compact_log::get_log_path(database_path)))?.map(|file| (file, LogFormat::Compact)))
+}
+
 enum LogReader {
     Absent,
     Standard(File),
@@ -123,13 +134,14 @@ pub struct CommittedFrames {
 }
 
 impl CommittedFrames {
-    pub fn open(database_path: &Path) -> io::Result<Self> {
-        let standard_path = compact_log::get_standard_log_path(database_path);
-        let reader = match compact_log::LogFile::open(database_path) {
-            Err(cause) if cause.kind() != io::ErrorKind::NotFound => return Err(cause),
-            Ok(log) => LogReader::Compact(log.into()),
-            Err(_) if standard_path.is_file() => LogReader::Standard(File::open(standard_path)?),
-            Err(_) => LogReader::Absent,
+    /// `log` is the result of [`open_log`], or has a prefix of that file.
+    pub fn open(log: Option<(File, LogFormat)>, database_path: &Path) -> io::Result<Self> {
+        let reader = match log {
+            Some((file, LogFormat::Compact)) => {
+                LogReader::Compact(compact_log::LogFile::from_file(file, database_path)?.into())
+            }
+            Some((file, LogFormat::Standard)) => LogReader::Standard(file),
+            None => LogReader::Absent,
         };
         let (mut log, mut header, mut frame) =
             (Self { reader, page_numbers: Vec::new() }, [0; HEADER_BYTES], [0; FRAME_BYTES]);

@@ -28,9 +28,8 @@ use losses::find_losses;
 pub use lost_messages::list_unreported_losses;
 use lost_messages::{LostIds, delete_invalid_messages};
 use page_salvage::PageSalvage;
-pub use pages::PageSet;
 use pages::Pages;
-pub use read_errors::find_bad_pages;
+pub use read_errors::{BadPages, find_bad_pages};
 use reconciliation::reconcile_tables;
 pub(crate) use reconciliation::request_state_repair;
 pub use replay::report_repair;
@@ -38,11 +37,12 @@ use report::REPORT_FILE_NAME;
 pub use report::{RepairReport, list_reports};
 use rusqlite::{Connection, OpenFlags, Result};
 use salvage::salvage_key_range;
-pub use scan::PageScan;
+pub use scan::{PageScan, check_small_tables};
 use tempfile::NamedTempFile;
 
 use crate::directory::{exclude_commands, lock_directory, lock_opening};
-use crate::integrity::{check_write_ahead_log, open_connection, reserve_page_trailer};
+use crate::integrity::digests::{self, DIGEST_TABLE};
+use crate::integrity::{ChangeCount, check_write_ahead_log, open_connection, reserve_page_trailer};
 use crate::replacement::{DAMAGED_PREFIX, create_archive_directory, create_copy_file, replace_database};
 use crate::table_copy::TableCopy;
 use crate::{DATABASE_FILE_NAME, OpenError, SCHEMA_VERSION, schema};
@@ -61,10 +61,10 @@ pub struct Repair {
     target_file: NamedTempFile,
     /// The statements that create the triggers of `target`, once it has a schema.
     triggers: Option<String>,
-    /// The large tables that SQLite has read whole, and that agree with their indexes.
+    /// The large tables that SQLite has read whole, and that agree with their indexes and their digests.
     copied_tables: BTreeSet<&'static str>,
     invalid_messages: LostIds,
-    bad_pages: PageSet,
+    bad_pages: BadPages,
     command_lock: Option<File>,
 }
 
@@ -97,7 +97,7 @@ impl Repair {
     }
 
     /// Lets the repair give up the result of [`find_bad_pages`]. Any other read error makes it fail.
-    pub fn set_bad_pages(&mut self, pages: PageSet) {
+    pub fn set_bad_pages(&mut self, pages: BadPages) {
         self.bad_pages = pages;
     }
 
@@ -153,7 +153,9 @@ impl Repair {
             let mut copy = TableCopy::new(source, &self.target, table)?;
             let is_complete = salvage_key_range(&mut copy, 0..=last_key.unwrap_or(u32::MAX.into()))?;
             let check_table = || source.query_row(&format!("PRAGMA integrity_check({table})"), [], |row| row.get(0));
-            self.copied_tables.extend((is_complete && check_table() == Ok("ok".to_owned())).then_some(table));
+            let is_intact =
+                is_complete && check_table() == Ok("ok".to_owned()) && digests::is_outdated(source, table) != Ok(true);
+            self.copied_tables.extend(is_intact.then_some(table));
         }
         self.invalid_messages = delete_invalid_messages(&self.target)?;
         Ok(())
@@ -172,37 +174,68 @@ impl Repair {
         Ok(())
     }
 
+    /// Gives the tables of the copy their digests, and adds those that had another one to `report`.
+    fn reset_digests(&self, unreadable_tables: &BTreeSet<String>, report: &mut RepairReport) -> Result<()> {
+        let has_digests = !report.incomplete_tables.contains(DIGEST_TABLE);
+        if !has_digests {
+            self.target.execute(&format!("DELETE FROM {DIGEST_TABLE}"), [])?;
+        }
+        for table in digests::list_tables(&self.target)? {
+            // The server is stopped, so a large table that is known to be intact is not read again.
+            let is_intact = has_digests && self.invalid_messages.is_empty() && self.copied_tables.contains(&*table);
+            let has_changed = !is_intact && digests::reset_digest(&self.target, &table)?;
+            if has_changed && table != DERIVED_TABLE && !unreadable_tables.contains(&table) {
+                report.incomplete_tables.insert(table.clone());
+                report.outdated_tables.insert(table);
+            }
+        }
+        digests::track_digests(&self.target)
+    }
+
     fn complete_copy(&mut self, changes: ChangedRows) -> Result<RepairReport, OpenError> {
         let (path, target_path) = (self.data_directory.join(DATABASE_FILE_NAME), self.target_file.path().to_owned());
         let convert_error = |cause| OpenError::from_sqlite(&target_path, cause);
-        let is_rolled_back = match check_write_ahead_log(&path) {
-            Err(OpenError::Damaged { .. }) => true,
-            result => result.map(|()| false)?,
-        };
         let mut pages = Pages::open(&path, std::mem::take(&mut self.bad_pages))?;
+        let has_damaged_log = pages.has_bad_log
+            || match check_write_ahead_log(&path) {
+                Err(OpenError::Damaged { .. }) => true,
+                result => result.map(|()| false)?,
+            };
         let layout = Layout::read(&mut pages, &path)?;
         let has_first_copy = self.triggers.is_some();
         if has_first_copy { self.copy_changes(changes) } else { self.create_tables(layout.version) }
             .map_err(convert_error)?;
-        if is_rolled_back {
-            self.copied_tables.clear();
-        }
         let version = if has_first_copy { SCHEMA_VERSION } else { layout.version };
         let count_messages =
             |target: &Connection| target.query_row("SELECT count(*) FROM messages", [], |row| row.get::<_, i64>(0));
         let verified_count = count_messages(&self.target).map_err(convert_error)?;
-        let mut salvage =
-            PageSalvage { pages: &mut pages, layout: &layout, target: &self.target, target_path: &target_path };
+        let mut salvage = PageSalvage {
+            pages: &mut pages,
+            layout: &layout,
+            target: &self.target,
+            target_path: &target_path,
+            unreadable_tables: BTreeSet::new(),
+        };
+        let is_rolled_back = has_damaged_log
+            || layout.version == SCHEMA_VERSION
+                && salvage.copy_tables(|table| [DIGEST_TABLE, "recovery"].contains(&table), false)?.is_empty()
+                && ChangeCount::read_recorded(&path).exceeds(ChangeCount::query(&self.target).map_err(convert_error)?);
+        if is_rolled_back {
+            self.copied_tables.clear();
+        }
         let incomplete_tables = salvage.copy_tables(|table| !self.copied_tables.contains(table), is_rolled_back)?;
         let mut report = RepairReport { incomplete_tables, is_rolled_back, ..RepairReport::default() };
+        self.target.execute_batch(self.triggers.as_deref().unwrap_or_default()).map_err(convert_error)?;
+        schema::apply_migrations(&self.target, version).map_err(convert_error)?;
+        self.reset_digests(&salvage.unreadable_tables, &mut report).map_err(convert_error)?;
         let mut losses = find_losses(&mut salvage, &report)?;
         let mut reconcile_copy = || {
-            self.target.execute_batch(self.triggers.as_deref().unwrap_or_default())?;
-            schema::apply_migrations(&self.target, version)?;
             losses.messages.append(&mut self.invalid_messages);
             if count_messages(&self.target)? > verified_count {
                 losses.messages.append(&mut delete_invalid_messages(&self.target)?);
             }
+            // The index of the messages may be as outdated as their table.
+            losses.has_unknown_messages |= report.outdated_tables.contains("messages") && losses.messages.is_empty();
             reconcile_tables(&self.target, &losses, &mut report)?;
             self.target.execute_batch("COMMIT")
         };

@@ -23,6 +23,8 @@ pub(super) struct PageSalvage<'a> {
     /// Has the schema of `layout`, without its triggers.
     pub target: &'a Connection,
     pub target_path: &'a Path,
+    /// The tables that were found to have a page which is damaged, and not just outdated.
+    pub unreadable_tables: BTreeSet<String>,
 }
 
 impl PageSalvage<'_> {
@@ -72,6 +74,7 @@ impl PageSalvage<'_> {
             }
             Ok(())
         })?;
+        self.unreadable_tables.extend((!walk.is_complete).then(|| table.name.clone()));
         // So has a page whose last write the disk has lost.
         for index in self.layout.trees.iter().filter(|tree| tree.table == table.name && !tree.is_table()) {
             let mut entry_count = 0;

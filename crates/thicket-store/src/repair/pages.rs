@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, OpenFlags};
 
-use crate::OpenError;
-use crate::integrity::{CommittedFrames, PAGE_BYTES, Page, open_connection, read_file_page};
+use super::read_errors::BadPages;
+use crate::integrity::{CommittedFrames, PAGE_BYTES, Page, open_connection, open_log, read_file_page};
+use crate::{OpenError, get_parent_directory};
 
 /// Numbers of pages, which start at 1.
 pub type PageSet = BTreeSet<u32>;
@@ -47,13 +48,23 @@ pub(super) struct Pages {
     frames: HashMap<u32, u32>,
     /// The pages of `file` that the disk has failed to read for so long that they count as damaged.
     unreadable_pages: PageSet,
+    /// Whether the log ends at a bad sector.
+    pub has_bad_log: bool,
 }
 
 impl Pages {
-    pub fn open(path: &Path, unreadable_pages: PageSet) -> Result<Self, OpenError> {
-        let log = CommittedFrames::open(path).map_err(|cause| OpenError::from_io(path, cause))?;
+    pub fn open(path: &Path, bad_pages: BadPages) -> Result<Self, OpenError> {
+        let convert_error = |cause| OpenError::from_io(path, cause);
+        let (mut log, mut has_bad_log) = (open_log(path).map_err(convert_error)?, false);
+        if let Some((file, _)) = &mut log
+            && let Some(prefix) =
+                bad_pages.copy_readable_prefix(file, get_parent_directory(path)).map_err(convert_error)?
+        {
+            (*file, has_bad_log) = (prefix, true);
+        }
+        let log = CommittedFrames::open(log, path).map_err(convert_error)?;
         let frames = log.page_numbers.iter().copied().zip(0..).collect();
-        Ok(Self { file: PageFile::open(path)?, log, frames, unreadable_pages })
+        Ok(Self { file: PageFile::open(path)?, log, frames, unreadable_pages: bad_pages.database, has_bad_log })
     }
 
     pub fn count_pages(&self) -> u32 {

@@ -35,6 +35,9 @@ pub(super) fn reconcile_tables(connection: &Connection, losses: &Losses, report:
                  WHERE timeline.position = decoded_bodies.position AND has_text)",
         )?;
     }
+    if report.outdated_tables.contains("decoded_bodies") {
+        connection.execute("DELETE FROM decoded_bodies", [])?;
+    }
     if has_lost("timeline_marks") {
         connection
             .execute_batch("DELETE FROM timeline_marks; INSERT INTO timeline_marks SELECT * FROM marked_timeline")?;
@@ -43,7 +46,10 @@ pub(super) fn reconcile_tables(connection: &Connection, losses: &Losses, report:
         request_state_repair(connection, losses.has_unknown_messages)?;
     }
     // The table `recovery` may have asked for a replay.
-    if ["directory", "relations", "acknowledgements", "recovery"].into_iter().any(has_lost) {
+    if ["directory", "relations", "acknowledgements", "recovery"].into_iter().any(has_lost)
+        // An outdated page may have the text of a withdrawn message.
+        || report.outdated_tables.contains("messages")
+    {
         let sql = "UPDATE recovery SET replay_start = 0, replays_unshown = replays_unshown OR ?";
         connection.execute(sql, [has_lost("directory")])?;
     }

@@ -4,14 +4,17 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs};
 
+use crate::integrity::digests::ACCESS_TABLES;
 use crate::replacement::{DAMAGED_PREFIX, list_archive_directories};
 
 pub(super) const REPORT_FILE_NAME: &str = "report.txt";
 
 #[derive(Debug, Default)]
 pub struct RepairReport {
-    /// The tables of which a page could not be read, or that disagree with an index.
+    /// The tables of which a page could not be read, or that disagree with an index or with their digest.
     pub incomplete_tables: BTreeSet<String>,
+    /// Those of `incomplete_tables` whose pages are all intact, so that they may have rows which were deleted or changed.
+    pub outdated_tables: BTreeSet<String>,
     /// `None` if the lost messages are unknown, so that all messages are fetched again.
     pub lost_message_count: Option<usize>,
     /// Whether the last transactions were lost with the write-ahead log.
@@ -22,6 +25,12 @@ impl RepairReport {
     /// A checkpoint may have copied part of the transactions that were lost with the log, so any table can then be outdated.
     pub(crate) fn has_lost_rows(&self, table: &str) -> bool {
         self.is_rolled_back || self.incomplete_tables.contains(table)
+    }
+
+    /// Returns whether a password, an account or a membership that was taken away may have returned.
+    pub(crate) fn has_outdated_access(&self) -> bool {
+        self.is_rolled_back
+            || ACCESS_TABLES.iter().any(|&table| table != "tokens" && self.outdated_tables.contains(table))
     }
 }
 
@@ -36,11 +45,11 @@ impl fmt::Display for RepairReport {
             Some(count) => write!(formatter, "; {count} messages are fetched again")?,
             None => write!(formatter, "; all messages are fetched again")?,
         }
-        if self.is_rolled_back {
-            write!(
-                formatter,
-                "; the last transactions were lost, so every token is revoked and every password is locked"
-            )?;
+        if self.has_outdated_access() {
+            let cause = if self.is_rolled_back { "the last transactions" } else { "changes to the accounts" };
+            write!(formatter, "; {cause} were lost, so every token is revoked and every password is locked")?;
+        } else if self.outdated_tables.contains("tokens") {
+            write!(formatter, "; every token is revoked")?;
         }
         Ok(())
     }

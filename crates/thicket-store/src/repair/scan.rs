@@ -4,7 +4,15 @@ use std::collections::BTreeSet;
 
 use rusqlite::{Connection, Result};
 
+use super::{DERIVED_TABLE, LARGE_TABLES};
+use crate::integrity::digests::check_digests;
 use crate::integrity::{check_integrity, read_file_page};
+
+/// Fails if the accounts, the rooms or the protocol's state are outdated. A lost write shows once its page has left the kernel's
+/// cache, so most often at a start.
+pub fn check_small_tables(connection: &Connection) -> Result<()> {
+    check_digests(connection, |table| !LARGE_TABLES.contains(&table) && table != DERIVED_TABLE)
+}
 
 /// Verifies the pages of the database file, a few at a time.
 pub struct PageScan {
@@ -38,10 +46,13 @@ impl PageScan {
             }
         }
         // The write-ahead log may supersede a suspect page, or a checkpoint may have been writing it. Only a comparison of
-        // the tables with their indexes finds an intact page that is outdated or belongs at another offset.
+        // the tables with their indexes and digests finds an intact page that is outdated or belongs at another offset.
         if !suspect_pages.is_empty() || self.remaining_count == 0 {
             check_integrity(connection, self.remaining_count == 0)?;
             self.unused_pages.extend(suspect_pages);
+        }
+        if self.remaining_count == 0 {
+            check_digests(connection, |_| true)?;
         }
         Ok(self.remaining_count == 0)
     }

@@ -5,7 +5,7 @@ use std::path::Path;
 use rusqlite::Connection;
 
 use crate::OpenError;
-use crate::integrity::Page;
+use crate::integrity::{Page, digests};
 
 /// The version of the first release.
 pub const FIRST_SCHEMA_VERSION: u32 = 2;
@@ -33,6 +33,7 @@ const MIGRATIONS: [&[&str]; 3] = [
     &[
         // One script for each subject.
         include_str!("version_4/clients.sql"),
+        include_str!("version_4/integrity.sql"),
         include_str!("version_4/recovery.sql"),
         include_str!("version_4/repair.sql"),
     ],
@@ -58,11 +59,17 @@ pub(crate) fn check_version(connection: &Connection, path: &Path) -> Result<u32,
     Ok(version)
 }
 
-/// Upgrades a database from `version`, which is 0 for an empty one, in one transaction.
+/// Upgrades a database from `version`, which is 0 for an empty one, in one transaction, and prepares `connection` for writing.
 pub(crate) fn upgrade_schema(connection: &Connection, version: u32) -> rusqlite::Result<()> {
     let transaction = connection.unchecked_transaction()?;
     apply_migrations(&transaction, version)?;
-    transaction.commit()
+    if version < SCHEMA_VERSION {
+        digests::list_tables(connection)?
+            .iter()
+            .try_for_each(|table| digests::reset_digest(connection, table).map(drop))?;
+    }
+    transaction.commit()?;
+    digests::track_digests(connection)
 }
 
 /// Runs the scripts of the versions after `version` in the caller's transaction.

@@ -10,6 +10,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use tempfile::TempDir;
 use thicket_store::client::accounts::{insert_user, list_users};
+use thicket_store::repair::Repair;
 use thicket_store::{DATABASE_FILE_NAME, LogFormat, OpenError, set_log_format};
 
 use super::integrity::{count_verified_messages, tear_write};
@@ -119,35 +120,65 @@ fn flipped_bit_before_last_transaction_is_reported() {
     }
 }
 
+/// Returns a copy of the files of a running server, as a kill leaves them.
+fn copy_crashed_directory(source: &TempDir) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap).filter(|entry| entry.path().is_file()) {
+        fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
+    }
+    directory
+}
+
 #[test]
-fn log_that_has_lost_its_end_is_reported() {
-    let damages: [fn(&Path, usize); 3] = [
+fn log_that_has_lost_its_end_is_reported_and_repaired() {
+    let damages: [fn(&Path, Vec<u8>); 3] = [
         |path, _| fs::remove_file(path).unwrap(),
-        |path, length| fs::File::options().write(true).open(path).unwrap().set_len(length as u64 / 2).unwrap(),
-        |path, length| {
-            let mut log = fs::read(path).unwrap();
-            log[length - 1] ^= 1;
+        |path, log| fs::write(path, &log[..log.len() / 2]).unwrap(),
+        |path, mut log| {
+            log.iter_mut().rev().take(20).for_each(|byte| *byte ^= 1);
             fs::write(path, log).unwrap()
         },
     ];
-    for (index, damage_log) in damages.into_iter().enumerate() {
-        let (directory, mut storage) = create_compact_storage();
+    for (name, (source, mut storage)) in
+        [(LOG_FILE_NAME, create_compact_storage()), ("thicket.db-wal", create_storage())]
+    {
         (0..10).for_each(|sequence| commit_messages(&mut storage, sequence..sequence + 1));
-        damage_log(&directory.path().join(LOG_FILE_NAME), measure_log(&directory));
-        let result = thicket_store::create_backup(directory.path(), &directory.path().join("backup.db"));
-        assert!(matches!(result, Err(OpenError::Damaged { .. })), "damage {index}: {result:?}");
+        assert_eq!(count_verified_messages(&copy_crashed_directory(&source)).unwrap(), 10);
+        for (index, damage_log) in damages.into_iter().enumerate() {
+            let directory = copy_crashed_directory(&source);
+            let mut log = fs::read(directory.path().join(name)).unwrap();
+            log.truncate(log.iter().rposition(|&byte| byte != 0).unwrap() + 1);
+            damage_log(&directory.path().join(name), log);
+            let backup_result = thicket_store::create_backup(directory.path(), &directory.path().join("backup.db"));
+            for error in [backup_result.err(), SqliteStorage::open(directory.path()).err()] {
+                assert!(matches!(error, Some(OpenError::Damaged { .. })), "{name}, damage {index}: {error:?}");
+            }
+            assert!(Repair::begin(directory.path()).unwrap().finish(Default::default()).unwrap().is_rolled_back);
+            assert!(count_verified_messages(&directory).unwrap() < 10);
+        }
     }
 }
 
 #[test]
-#[should_panic(expected = "the truncation is not noticed")]
-fn known_issue_truncated_standard_log_is_not_noticed() {
-    let (directory, mut storage) = create_storage();
-    (0..10).for_each(|sequence| commit_messages(&mut storage, sequence..sequence + 1));
-    let (crashed, log) = (tempfile::tempdir().unwrap(), fs::read(directory.path().join("thicket.db-wal")).unwrap());
-    fs::copy(directory.path().join(DATABASE_FILE_NAME), crashed.path().join(DATABASE_FILE_NAME)).unwrap();
-    fs::write(crashed.path().join("thicket.db-wal"), &log[..log.len() / 2]).unwrap();
-    assert!(count_verified_messages(&crashed).is_err(), "the truncation is not noticed");
+fn lost_commit_of_a_command_is_reported() {
+    let (source, _storage) = create_compact_storage();
+    insert_user(&open_writer(source.path()), "amina", None).unwrap();
+    let directory = copy_crashed_directory(&source);
+    fs::write(directory.path().join(LOG_FILE_NAME), []).unwrap();
+    assert!(matches!(SqliteStorage::open(directory.path()), Err(OpenError::Damaged { .. })));
+}
+
+#[test]
+fn checkpoint_by_other_sqlite_program_is_no_loss() {
+    let (source, mut storage) = create_storage();
+    commit_messages(&mut storage, 0..10);
+    let directory = copy_crashed_directory(&source);
+    Connection::open(directory.path().join(DATABASE_FILE_NAME))
+        .unwrap()
+        .execute_batch("PRAGMA wal_checkpoint")
+        .unwrap();
+    assert!(!directory.path().join("thicket.db-wal").exists());
+    assert_eq!(count_verified_messages(&directory).unwrap(), 10);
 }
 
 #[test]

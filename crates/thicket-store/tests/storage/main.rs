@@ -16,7 +16,7 @@ mod upgrade;
 use std::sync::Arc;
 
 use thicket_core::{Delivery, LogId, Message, MessageId, MessageKind, Payload, Priority, RoomId, ServerId, Storage};
-use thicket_store::client::open_shared_connection;
+use thicket_store::client::{CommandConnection, open_shared_connection};
 use thicket_store::rusqlite::Connection;
 use thicket_store::timeline::{TimelineQuery, TimelineRow, read_rows};
 use thicket_store::{ServerIdentity, SqliteStorage, UnsentPolicy};
@@ -62,6 +62,6 @@ fn create_identity() -> ServerIdentity {
     ServerIdentity { id: LOG.origin, name: "north".to_owned(), coalition_key: Some([7; 32]) }
 }
 
-fn open_writer(data_directory: &std::path::Path) -> Connection {
+fn open_writer(data_directory: &std::path::Path) -> CommandConnection {
     open_shared_connection(data_directory, &create_identity()).unwrap()
 }

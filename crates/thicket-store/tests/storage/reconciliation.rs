@@ -5,9 +5,9 @@ use std::path::Path;
 
 use thicket_core::Gap;
 use thicket_store::DATABASE_FILE_NAME;
-use thicket_store::client::accounts::{find_user, insert_user};
+use thicket_store::client::accounts::{Device, find_token, find_user, insert_token, insert_user};
 use thicket_store::client::messages::{SentMessage, find_by_id, insert_sent_message, mark_forwarded};
-use thicket_store::repair::{PageScan, Repair, RepairReport, list_unreported_losses};
+use thicket_store::repair::{PageScan, Repair, RepairReport, check_small_tables, list_unreported_losses};
 use thicket_store::retention::{find_last_old_row, record_checkpoint};
 use thicket_store::timeline::{TimelineItem, get_cursor, is_cursor_valid};
 
@@ -161,17 +161,53 @@ fn repair_waits_for_command_that_has_database_open() {
     assert!(find_user(&open_writer(directory.path()), "amina").unwrap().is_some());
 }
 
-#[test]
-#[should_panic(expected = "the outdated page is not noticed")]
-fn known_issue_outdated_page_without_index_is_not_noticed() {
-    let directory = tempfile::tempdir().unwrap();
-    insert_user(&open_writer(directory.path()), "amina", None).unwrap();
-    let (old_bytes, offset) =
-        (fs::read(directory.path().join(DATABASE_FILE_NAME)).unwrap(), list_leaf_offsets(directory.path(), "users")[0]);
-    thicket_store::client::accounts::set_disabled(&open_writer(directory.path()), "amina", true).unwrap();
-    edit_database(directory.path(), |bytes| {
-        bytes[offset..][..PAGE_BYTES].copy_from_slice(&old_bytes[offset..][..PAGE_BYTES])
+/// Runs `change`, and then gives every leaf of `trees` its earlier content, as if the disk had lost those writes.
+fn lose_writes(directory: &Path, trees: &[&str], change: impl FnOnce(&mut SqliteStorage)) {
+    let old_bytes = fs::read(directory.join(DATABASE_FILE_NAME)).unwrap();
+    let offsets = Vec::from_iter(trees.iter().flat_map(|tree| list_leaf_offsets(directory, tree)));
+    let mut storage = SqliteStorage::open(directory).unwrap();
+    change(&mut storage);
+    storage.commit().and_then(|()| storage.close()).unwrap();
+    edit_database(directory, |bytes| {
+        offsets
+            .iter()
+            .for_each(|&offset| bytes[offset..][..PAGE_BYTES].copy_from_slice(&old_bytes[offset..][..PAGE_BYTES]))
     });
-    let result = PageScan::default().scan_pages(&open_writer(directory.path()), u32::MAX);
-    assert!(result.is_err(), "the outdated page is not noticed");
+}
+
+#[test]
+fn outdated_accounts_are_found_and_return_no_access() {
+    for table in ["users", "tokens"] {
+        let (directory, mut storage) = create_storage();
+        for name in ["amina", "omar"] {
+            storage.write(|connection| insert_user(connection, name, Some("hash"))).unwrap();
+            storage.write(|connection| insert_token(connection, name.as_bytes(), name, &Device::default())).unwrap();
+        }
+        storage.commit().and_then(|()| storage.close()).unwrap();
+        // Two equal changes must not cancel each other.
+        lose_writes(directory.path(), &[table], |storage| {
+            storage
+                .write(|connection| connection.execute_batch("UPDATE users SET is_disabled = 1; DELETE FROM tokens"))
+                .unwrap()
+        });
+        check_small_tables(&open_writer(directory.path())).unwrap_err();
+        assert_eq!(Vec::from_iter(repair_database(directory.path()).outdated_tables), [table]);
+        let connection = open_writer(directory.path());
+        let user = find_user(&connection, "amina").unwrap().unwrap();
+        assert_eq!(user.password_hash.unwrap() == "hash", table == "tokens");
+        assert!(find_token(&connection, b"amina").unwrap().is_none());
+        check_small_tables(&connection).unwrap();
+    }
+}
+
+#[test]
+fn messages_that_are_missing_from_table_and_index_are_fetched_again() {
+    let (directory, mut storage) = create_storage();
+    commit_messages(&mut storage, 0..3);
+    storage.close().unwrap();
+    lose_writes(directory.path(), &["messages", "messages_by_log"], |storage| commit_messages(storage, 3..4));
+    thicket_store::create_backup(directory.path(), &directory.path().join("backup.db")).unwrap_err();
+    PageScan::default().scan_pages(&open_writer(directory.path()), u32::MAX).unwrap_err();
+    assert_eq!(repair_database(directory.path()).lost_message_count, None);
+    PageScan::default().scan_pages(&open_writer(directory.path()), u32::MAX).unwrap();
 }

@@ -37,7 +37,7 @@ impl Fixture {
         storage.record_rollback(LOG, LOG, false).and_then(|_| storage.commit()).unwrap();
     }
 
-    fn restore(&self, backup_path: &Path) -> (RestoreSummary, Connection) {
+    fn restore(&self, backup_path: &Path) -> (RestoreSummary, CommandConnection) {
         let summary = restore_backup(backup_path, &self.data_directory, &create_identity(), UnsentPolicy::Discard);
         (summary.unwrap(), open_writer(&self.data_directory))
     }
