@@ -49,7 +49,9 @@ pub fn build_node_configs(
     let signed_rooms = scenario.list_configured_rooms().enumerate().filter(|(_, room)| room.signed);
     let roster = Arc::new(Roster {
         servers: public_keys.iter().map(build_entry).collect(),
-        rooms: signed_rooms.map(|(index, room)| Arc::new(build_signed_seed(index, room))).collect(),
+        rooms: signed_rooms
+            .map(|(index, room)| Arc::new(build_room_seed(RoomId::from_configured_index(index), room)))
+            .collect(),
         ..Roster::default()
     });
 
@@ -89,10 +91,10 @@ pub fn build_node_configs(
     Ok(configs)
 }
 
-/// Returns the roster's entry for the configured `room` at `index`. An unsigned room needs none.
-fn build_signed_seed(index: usize, room: &Room) -> RoomSeed {
+/// Returns the roster's entry for `room`. An unsigned room of the founding needs none.
+pub(crate) fn build_room_seed(id: RoomId, room: &Room) -> RoomSeed {
     RoomSeed {
-        id: RoomId::from_configured_index(index),
+        id,
         description: Description { name: room.name.clone(), access: Access::Open, is_urgent: false },
         servers: room.list_receivers(Priority::Urgent).map(|node| ServerId(node as u16)).collect(),
         version: 0,
@@ -100,7 +102,7 @@ fn build_signed_seed(index: usize, room: &Room) -> RoomSeed {
         administrators: BTreeSet::new(),
         is_restricted: false,
         unrestricted_version: None,
-        is_signed: true,
+        is_signed: room.signed,
         administering_servers: BTreeSet::new(),
     }
 }

@@ -180,6 +180,15 @@ impl DeliveryChecker {
         if is_due { PairStatus::Missing } else { PairStatus::Unreachable }
     }
 
+    /// Lists each acknowledged message with each member that does not show it.
+    pub(super) fn list_unshown_pairs(&self, context: &Context) -> impl Iterator<Item = (usize, usize)> {
+        let pairs = self
+            .incomplete_messages
+            .iter()
+            .flat_map(|&message| context.list_receivers(message).map(move |node| (message, node)));
+        pairs.filter(|&(message, node)| !self.visibility_by_message[message].current.contains(node))
+    }
+
     /// Returns whether no pair is [`PairStatus::Missing`].
     pub(super) fn is_complete(&mut self, context: &Context, final_components: &Components) -> bool {
         let later_messages = self.incomplete_messages.range(self.last_missing_message..);

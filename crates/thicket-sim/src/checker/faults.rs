@@ -162,9 +162,16 @@ impl<'a> FaultTimeline<'a> {
 
     /// Returns the network under the faults that are active at `time_s`. A one-way cut removes the whole link.
     fn build_network(&self, time_s: f64) -> Network<'a> {
+        self.build_period_network(&(time_s..time_s))
+    }
+
+    /// The same for the faults that are active throughout `period_s`.
+    pub(super) fn build_period_network(&self, period_s: &Range<f64>) -> Network<'a> {
         let mut network = Network::new(self.scenario);
         let faults = self.scenario.faults.iter().zip(&self.targets);
-        for (fault, target) in faults.filter(|(fault, _)| (fault.at_s..fault.get_end_s()).contains(&time_s)) {
+        for (fault, target) in
+            faults.filter(|(fault, _)| fault.at_s <= period_s.start && period_s.end < fault.get_end_s())
+        {
             match fault.kind {
                 FaultKind::CutLink { link, .. } => network.link_bps[link] = None,
                 FaultKind::Partition { ref nodes } => network.isolate_nodes(nodes),

@@ -168,10 +168,20 @@ impl<'a> Checker<'a> {
         self.context.violations.add_violation(kind, || example);
     }
 
-    /// Returns the nodes to which `node` has had a path without faults or fades throughout `period_s`.
-    pub(crate) fn list_reachable_nodes(&self, node: usize, period_s: &Range<f64>, is_spent: &[bool]) -> Vec<usize> {
-        let components = self.context.faults.find_fault_free_components(period_s, is_spent);
-        (0..self.context.scenario.nodes.len()).filter(|&other| components.are_connected(node, other)).collect()
+    /// Returns the components of the links that have no fault, and are not slow, throughout `period_s`.
+    pub(crate) fn find_fault_free_components(&self, period_s: &Range<f64>, is_spent: &[bool]) -> Components {
+        self.context.faults.find_fault_free_components(period_s, is_spent)
+    }
+
+    /// Returns the components under the faults that last throughout `period_s`.
+    pub(crate) fn find_possible_components(&self, period_s: &Range<f64>) -> Components {
+        self.context.faults.build_period_network(period_s).find_components()
+    }
+
+    /// Lists the ID of each acknowledged message with each member that does not show it.
+    pub(crate) fn list_unshown_messages(&self) -> impl Iterator<Item = (&str, usize)> {
+        let pairs = self.deliveries.list_unshown_pairs(&self.context);
+        pairs.map(|(message, node)| (self.context.messages.get_id(message), node))
     }
 
     /// Returns the violations found so far. Some kinds are found only by [`Self::finish`].

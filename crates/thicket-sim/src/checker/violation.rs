@@ -78,6 +78,8 @@ pub enum ViolationKind {
     HistoryNotRestored,
     /// An origin declared a message lost that a reachable node held. Reported by a driver that can read the disks.
     FalseGap,
+    /// A node's status denied a missing message, an unsent one or a cut. Reported by a driver that can read the disks.
+    FalseStatus,
     RedundancyExceeded,
     ArrivalWithoutOffer,
     ShownWithoutArrival,
@@ -94,7 +96,7 @@ impl ViolationKind {
     pub fn get_promise(self) -> Promise {
         match self {
             Self::NoReply | Self::SecondReply | Self::InvalidRecord | Self::ErrorWithoutFault => Promise::Saved,
-            Self::Undelivered | Self::WrongContent | Self::ShownToNonMember => Promise::Delivered,
+            Self::Undelivered | Self::WrongContent | Self::ShownToNonMember | Self::FalseStatus => Promise::Delivered,
             Self::Duplicate | Self::OutOfOrder => Promise::OrderedOnce,
             Self::MessageIdReused | Self::HistoryNotRestored | Self::FalseGap => Promise::LostDisks,
             Self::RedundancyExceeded | Self::ArrivalWithoutOffer | Self::ShownWithoutArrival => Promise::Crossings,

@@ -22,6 +22,36 @@ const MAX_PROBE_FRAME_COUNT: u64 = 120;
 /// Twice the design figure, since the fuzzer draws slower nets with longer preambles than real modems have.
 const MAX_IDLE_NET_UTILIZATION: f64 = 0.2;
 
+/// When a node last showed anything.
+pub(super) struct Progress {
+    last_progress_us: u64,
+    shown_count: usize,
+}
+
+impl Progress {
+    pub fn new(simulator: &Simulator) -> Self {
+        let scenario = simulator.get_scenario();
+        // An earlier phase has its own timeout, and may have taken longer than `PROGRESS_TIMEOUT_US` in total.
+        let last_progress_us = get_faults_end_us(scenario).max(scenario.get_duration_us()).max(simulator.get_time_us());
+        Self { last_progress_us, shown_count: 0 }
+    }
+
+    /// Returns whether the run's deadline has passed, or [`PROGRESS_TIMEOUT_US`] without progress.
+    pub fn check_timeout(&mut self, simulator: &Simulator) -> bool {
+        let (scenario, now_us) = (simulator.get_scenario(), simulator.get_time_us());
+        let timelines = (0..scenario.nodes.len()).map(|node| simulator.get_disk(node).contents.get_timeline());
+        if std::mem::replace(&mut self.shown_count, timelines.map(<[_]>::len).sum()) != self.shown_count {
+            self.last_progress_us = self.last_progress_us.max(now_us);
+        }
+        now_us >= scenario.get_deadline_us().min(self.last_progress_us + PROGRESS_TIMEOUT_US)
+    }
+}
+
+/// Returns when the last fault ends, or starts if it is permanent.
+pub(super) fn get_faults_end_us(scenario: &Scenario) -> u64 {
+    scenario.faults.iter().map(|fault| fault.get_end_us().unwrap_or(fault.get_start_us())).fold(0, u64::max)
+}
+
 /// Runs `simulator` until every message is delivered and the federation is idle, or until the first failure.
 pub fn run_to_convergence(mut simulator: Simulator) -> Result<CheckResult, FuzzFailure> {
     let idle_result = if run_until_complete(&mut simulator)? { run_until_idle(&mut simulator) } else { Ok(()) };
@@ -51,23 +81,13 @@ fn finish_run(mut simulator: Simulator) -> Result<CheckResult, FuzzFailure> {
 
 /// Returns `false` after a violation or a timeout.
 fn run_until_complete(simulator: &mut Simulator) -> Result<bool, SimulationError> {
-    let scenario = simulator.get_scenario();
-    let fault_times_us = scenario.faults.iter().map(|fault| fault.get_end_us().unwrap_or(fault.get_start_us()));
-    // The room changes have their own progress timeout, and may have taken longer than `PROGRESS_TIMEOUT_US` in total.
-    let mut last_progress_us = fault_times_us.fold(scenario.get_duration_us().max(simulator.get_time_us()), u64::max);
-    let mut shown_count = 0;
+    let mut progress = Progress::new(simulator);
     while !simulator.is_complete() {
         let now_us = simulator.get_time_us();
-        let deadline_us = scenario.get_deadline_us().min(last_progress_us + PROGRESS_TIMEOUT_US);
-        if now_us >= deadline_us || simulator.get_checker_mut().iter_violations().next().is_some() {
+        if progress.check_timeout(simulator) || simulator.get_checker_mut().iter_violations().next().is_some() {
             return Ok(false);
         }
         simulator.run_until_time(now_us + POLL_INTERVAL_US)?;
-        let timelines = (0..scenario.nodes.len()).map(|node| simulator.get_disk(node).contents.get_timeline());
-        let previous_count = std::mem::replace(&mut shown_count, timelines.map(<[_]>::len).sum());
-        if shown_count != previous_count {
-            last_progress_us = last_progress_us.max(now_us);
-        }
     }
     Ok(true)
 }
@@ -171,6 +191,9 @@ fn check_settled(simulator: &Simulator) -> Result<(), FuzzFailure> {
             ("missing_count", status.missing_count),
             ("unsent_count", status.unsent_count.unwrap_or_default()),
             ("is_catching_up", status.is_catching_up.into()),
+            ("is_disconnected", (!status.is_connected).into()),
+            ("unreachable_count", status.unreachable_servers.len() as u64),
+            ("lag", status.lag.is_some().into()),
             ("is_shedding", status.is_shedding.into()),
             ("storage_error", status.storage_error.is_some().into()),
         ] {
@@ -203,13 +226,14 @@ fn count_backbones(scenario: &Scenario) -> usize {
     (0..scenario.nodes.len()).filter(|&node| !(0..node).any(|other| components.are_connected(node, other))).count()
 }
 
-/// Checks that no timeline has a gap in the log of an origin that never lost its disk.
+/// Checks that no timeline has a gap in the log of an origin that never lost its disk and is not retired.
 fn check_gaps(simulator: &Simulator) -> Result<(), FuzzFailure> {
     let scenario = simulator.get_scenario();
     for (index, node) in scenario.nodes.iter().enumerate() {
         for entry in simulator.get_disk(index).contents.get_timeline() {
             if let TimelineEntry::Gap(gap) = entry
                 && count_disk_losses(scenario, gap.log.origin.0.into()) == 0
+                && !simulator.get_roster(index).servers[usize::from(gap.log.origin.0)].is_retired
             {
                 return Err(FuzzFailure::NotSettled(format!("node={} shows {gap:?} without a disk loss", node.name)));
             }
@@ -240,4 +264,22 @@ pub(super) fn has_permanent_outage(simulator: &Simulator) -> bool {
     let components = build_final_network(scenario).find_components();
     list_permanent_outages(scenario).any(|kind| !matches!(kind, FaultKind::CutLink { .. }))
         || !(0..scenario.nodes.len()).all(|node| components.are_connected(0, node))
+}
+
+/// Lists the nodes that are stopped for good, each with that time in seconds.
+pub(super) fn list_dead_nodes(scenario: &Scenario) -> impl Iterator<Item = (f64, usize)> {
+    scenario.faults.iter().filter(|fault| fault.duration_s.is_none()).filter_map(|fault| match fault.kind {
+        FaultKind::Node { node: NodeSelector::Index(node), fault: NodeFault::Kill } => Some((fault.at_s, node)),
+        _ => None,
+    })
+}
+
+/// Returns whether the nodes that run at the end are at least two, and have paths to each other.
+pub(super) fn are_live_nodes_connected(scenario: &Scenario) -> bool {
+    let dead_nodes = Vec::from_iter(list_dead_nodes(scenario).map(|(_, node)| node));
+    let mut network = build_final_network(scenario);
+    dead_nodes.iter().for_each(|&node| network.isolate_nodes(&[node]));
+    let components = network.find_components();
+    let live_nodes = Vec::from_iter((0..scenario.nodes.len()).filter(|node| !dead_nodes.contains(node)));
+    live_nodes.len() > 1 && live_nodes.iter().all(|&node| components.are_connected(live_nodes[0], node))
 }

@@ -10,6 +10,8 @@ mod relation_checks;
 mod relations;
 mod room_checks;
 mod rooms;
+mod roster;
+mod roster_checks;
 mod shrink;
 mod topology;
 mod workload;
@@ -50,6 +52,8 @@ pub enum FuzzFailure {
     MalformedFrames(u64),
     #[error("run-time rooms: {0}")]
     Rooms(String),
+    #[error("roster changes: {0}")]
+    Roster(String),
     #[error("panic: {0}")]
     Panic(String),
     #[error(transparent)]
@@ -61,6 +65,15 @@ pub const FIRST_EXTENDED_SEED: u64 = 100_000_000;
 /// One extended seed in this many combines restarts, long messages and allowances at one node.
 const SHORT_CONTACT_PERIOD: u64 = 16;
 const SHORT_CONTACT_REMAINDER: u64 = 5;
+/// From this seed on, one in `ROSTER_CHANGE_PERIOD` changes the roster, unless it changes rooms or has no faults.
+pub const FIRST_ROSTER_SEED: u64 = 200_000_000;
+const ROSTER_CHANGE_PERIOD: u64 = 4;
+
+fn has_roster_changes(seed: u64, mode: FuzzMode) -> bool {
+    seed >= FIRST_ROSTER_SEED
+        && seed.is_multiple_of(ROSTER_CHANGE_PERIOD)
+        && matches!(mode, FuzzMode::Faults | FuzzMode::Nets)
+}
 
 /// What the seeds of a campaign test.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,6 +127,9 @@ impl FuzzCase {
                 conditions::add_short_contacts(rng, &mut scenario);
             }
         }
+        if has_roster_changes(seed, mode) {
+            roster::add_death(rng, &mut scenario);
+        }
         Self {
             mode,
             scenario,
@@ -125,11 +141,17 @@ impl FuzzCase {
     pub fn run_case(&self, output_directory: Option<&Path>) -> Result<(), FuzzFailure> {
         let run_simulator = || {
             let mut simulator = Simulator::new(&self.scenario, self.options)?;
+            if self.options.seed >= FIRST_ROSTER_SEED {
+                simulator.enable_status_checks();
+            }
             if let Some(directory) = output_directory {
                 simulator.create_files(directory, true).map_err(SimulationError::from)?;
             }
             if self.mode == FuzzMode::Rooms || self.options.seed % ROOM_CHANGE_PERIOD == ROOM_CHANGE_PERIOD - 1 {
                 rooms::run_room_changes(&mut simulator, self.options.seed)?;
+            }
+            if has_roster_changes(self.options.seed, self.mode) {
+                roster::run_roster_changes(&mut simulator, self.options.seed)?;
             }
             match self.mode {
                 FuzzMode::Faults | FuzzMode::Rooms | FuzzMode::Nets => run_to_convergence(simulator).map(drop),

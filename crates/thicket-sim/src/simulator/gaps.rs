@@ -37,6 +37,11 @@ impl Simulator<'_> {
         }
     }
 
+    /// Returns [`Self::is_budget_spent`] for each link.
+    pub(super) fn list_spent_budgets(&self) -> Vec<bool> {
+        (0..self.scenario.links.len()).map(|link| self.is_budget_spent(link)).collect()
+    }
+
     /// Returns whether an end of link `index` has less than [`MIN_BUDGET_SHARE`] of its smaller allowance left.
     fn is_budget_spent(&self, index: usize) -> bool {
         let link = &self.scenario.links[index];
@@ -56,14 +61,10 @@ impl Simulator<'_> {
 
     fn check_holders(&mut self, origin: usize, gap: Gap, period_us: u64, is_checked: impl Fn(usize) -> bool) {
         let start_us = self.now_us.saturating_sub(period_us);
-        let is_spent = Vec::from_iter((0..self.scenario.links.len()).map(|link| self.is_budget_spent(link)));
+        let is_spent = self.list_spent_budgets();
         let period_s = convert_us_to_seconds(start_us)..convert_us_to_seconds(self.now_us);
-        for node in self
-            .get_checker_mut()
-            .list_reachable_nodes(origin, &period_s, &is_spent)
-            .into_iter()
-            .filter(|&node| is_checked(node))
-        {
+        let components = self.get_checker_mut().find_fault_free_components(&period_s, &is_spent);
+        for node in (0..self.hosts.len()).filter(|&node| components.are_connected(origin, node) && is_checked(node)) {
             let disk = self.get_disk(node);
             let is_recent =
                 |id| disk.recent_insertions.iter().any(|&(time_us, other)| other == id && time_us > start_us);

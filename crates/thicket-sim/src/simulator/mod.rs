@@ -13,8 +13,9 @@ mod healthy_path;
 mod nets;
 mod observations;
 mod receiver_wait;
-mod rekeying;
 mod rooms;
+mod roster;
+mod status_checks;
 mod text;
 mod totals;
 mod tree_history;
@@ -47,6 +48,7 @@ pub use figures::{SimulatorFigures, TailLink, add_to_trees};
 use healthy_path::HealthyPathChecker;
 use nets::{StationLink, replace_nets_by_links};
 use observations::Observation;
+use status_checks::StatusChecker;
 use text::TextCache;
 pub use totals::ProtocolTotals;
 pub use utilization::AirtimeSample;
@@ -137,6 +139,7 @@ enum EventSource {
     RoomReview,
     Action,
     ClientTimeout,
+    StatusSample,
 }
 
 type ArrivalFilter<'a> = Box<dyn FnMut(&mut Arrival) -> bool + 'a>;
@@ -170,6 +173,7 @@ pub struct Simulator<'a> {
     recorder: Recorder<'a>,
     delays: DelayTracer,
     healthy_paths: HealthyPathChecker<'a>,
+    status_checker: StatusChecker,
     /// Draws the seed of each node start.
     seed_rng: Xoshiro256PlusPlus,
     /// The counters of the nodes that were killed.
@@ -241,6 +245,7 @@ impl<'a> Simulator<'a> {
             recorder: Recorder::new(scenario, CheckerOptions { redundancy: options.redundancy, has_frames: true }),
             delays: DelayTracer::new(scenario),
             healthy_paths,
+            status_checker: StatusChecker::default(),
             seed_rng,
             stopped_totals: ProtocolTotals::default(),
             arrival_filter: None,
@@ -295,6 +300,7 @@ impl<'a> Simulator<'a> {
                 EventSource::RoomReview => self.process_room_review()?,
                 EventSource::Action => self.process_action()?,
                 EventSource::ClientTimeout => self.process_client_timeout(),
+                EventSource::StatusSample => self.check_statuses(),
             }
         }
         Ok(true)
@@ -405,6 +411,7 @@ impl<'a> Simulator<'a> {
             (self.remaining_lines.clone().next().map(get_action_us), EventSource::Action),
             (self.rooms.poll_timeout(), EventSource::RoomReview),
             (client_timeout_us, EventSource::ClientTimeout),
+            (self.status_checker.next_sample_us, EventSource::StatusSample),
         ];
         candidates.into_iter().filter_map(|(time_us, source)| Some((time_us?, source))).min()
     }

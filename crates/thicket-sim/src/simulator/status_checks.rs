@@ -1,0 +1,172 @@
+//! Compares each node's status with the faults and with the contents of all disks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use thicket_core::{MessageId, ServerId, Status, TimelineEntry};
+
+use super::Simulator;
+use crate::analysis::Components;
+use crate::checker::ViolationKind;
+use crate::scenario::{convert_seconds_to_us, convert_us_to_seconds};
+
+const SAMPLE_INTERVAL_S: f64 = 30.0;
+
+/// What a status denies. A node learns of each only after a while.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Omission {
+    /// The node is up to date, but holds this message back.
+    HeldMessage(MessageId),
+    /// The node is up to date, but lacks a message that its parents in all trees have.
+    SuppliedMessage(MessageId),
+    /// The node is up to date, but lacks a message whose origin reports nothing unsent, and has a path without faults to it.
+    ReachableMessage(MessageId),
+    /// There is no path to this server, which is not listed as unreachable.
+    Cut(ServerId),
+    /// There is a path without faults to this server, which is listed as unreachable.
+    Reconnection(ServerId),
+}
+
+impl Omission {
+    fn get_timeout_s(self) -> f64 {
+        match self {
+            Self::HeldMessage(_) => 150.0,
+            Self::SuppliedMessage(_) => 600.0,
+            Self::ReachableMessage(_) | Self::Reconnection(_) => 1800.0,
+            // This includes the longest interval between the probes of an idle link.
+            Self::Cut(_) => 3600.0,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct StatusChecker {
+    pub(super) next_sample_us: Option<u64>,
+    /// Since when each node has had each omission, in seconds.
+    start_times_s: BTreeMap<(usize, Omission), f64>,
+}
+
+struct Sample {
+    /// `None` for a node that is stopped, paused or without storage.
+    statuses: Vec<Option<Status>>,
+    /// The paths that had no fault since the last sample, and those that may have worked at some time in it.
+    fault_free_components: Components,
+    possible_components: Components,
+    /// Each acknowledged message, with each member that does not show it.
+    unshown_messages: Vec<(MessageId, usize)>,
+}
+
+impl Simulator<'_> {
+    /// Makes a false status a violation. It is off because it reads every node's status twice a minute, which slows large runs.
+    pub fn enable_status_checks(&mut self) {
+        self.status_checker.next_sample_us = Some(self.now_us);
+    }
+
+    pub(super) fn check_statuses(&mut self) {
+        self.status_checker.next_sample_us = Some(self.now_us + convert_seconds_to_us(SAMPLE_INTERVAL_S));
+        let (sample, now_s) = (self.take_sample(), convert_us_to_seconds(self.now_us));
+        self.check_unsent_counts(&sample, now_s);
+        let mut omissions = self.list_cut_omissions(&sample);
+        for &(id, node) in &sample.unshown_messages {
+            omissions.extend(self.list_message_omissions(&sample, id, node).map(|omission| (node, omission)));
+        }
+        let previous_times_s = std::mem::take(&mut self.status_checker.start_times_s);
+        for key @ (node, omission) in omissions {
+            let start_s = previous_times_s.get(&key).copied().unwrap_or(now_s);
+            self.status_checker.start_times_s.insert(key, start_s);
+            if now_s - start_s >= omission.get_timeout_s() {
+                self.report_false_status(node, format!("omits {omission:?} since t_s={start_s}"));
+            }
+        }
+    }
+
+    fn report_false_status(&mut self, node: usize, description: String) {
+        let example = format!("node={} t_ms={} {description}", self.scenario.nodes[node].name, self.now_us / 1000);
+        self.get_checker_mut().report_violation(ViolationKind::FalseStatus, example);
+    }
+
+    fn take_sample(&mut self) -> Sample {
+        let get_status = |node: usize| {
+            self.get_status(node)
+                .filter(|status| !self.hosts[node].condition.is_paused && status.storage_error.is_none())
+        };
+        let statuses = (0..self.hosts.len()).map(get_status).collect();
+        let now_s = convert_us_to_seconds(self.now_us);
+        let (period_s, is_spent) = (now_s - SAMPLE_INTERVAL_S..now_s, self.list_spent_budgets());
+        let checker = self.get_checker_mut();
+        let parse_id = |(id, node): (&str, usize)| (id.parse().expect("the simulator has formatted the ID"), node);
+        Sample {
+            statuses,
+            fault_free_components: checker.find_fault_free_components(&period_s, &is_spent),
+            possible_components: checker.find_possible_components(&period_s),
+            unshown_messages: checker.list_unshown_messages().map(parse_id).collect(),
+        }
+    }
+
+    /// An origin learns only later that a holder has lost its disk, so this ends at the first such loss.
+    fn check_unsent_counts(&mut self, sample: &Sample, now_s: f64) {
+        if self.scenario.faults.iter().any(|fault| fault.is_disk_loss() && fault.at_s <= now_s) {
+            return;
+        }
+        let mut counts = vec![0; self.hosts.len()];
+        for id in BTreeSet::from_iter(sample.unshown_messages.iter().map(|&(id, _)| id)) {
+            let origin = usize::from(id.log.origin.0);
+            let has_copy = |node| node != origin && self.get_disk(node).contents.has_message(id);
+            counts[origin] += u64::from(!(0..self.hosts.len()).any(has_copy));
+        }
+        for (node, (status, count)) in sample.statuses.iter().zip(counts).enumerate() {
+            if let Some(unsent_count) = status.as_ref().and_then(|status| status.unsent_count)
+                && unsent_count < count
+            {
+                self.report_false_status(
+                    node,
+                    format!("has unsent_count={unsent_count}, and the only copy of {count}"),
+                );
+            }
+        }
+    }
+
+    fn list_message_omissions(&self, sample: &Sample, id: MessageId, node: usize) -> impl Iterator<Item = Omission> {
+        let is_gap = |entry: &TimelineEntry| matches!(entry, TimelineEntry::Gap(gap) if gap.log == id.log && (gap.start..gap.end).contains(&id.sequence));
+        let status = sample.statuses[node].as_ref().filter(|status| {
+            let is_up_to_date = status.is_connected && !status.is_catching_up && status.lag.is_none();
+            is_up_to_date && !self.get_disk(node).contents.get_timeline().iter().any(is_gap)
+        });
+        let list_omissions = |status: &Status| {
+            let (origin, has_message) =
+                (usize::from(id.log.origin.0), |node| self.get_disk(node).contents.has_message(id));
+            let is_origin_listed = status.unreachable_servers.contains(&id.log.origin);
+            let mut parents = status.trees.iter().map(|tree| tree.parent.map(|link| status.links[link.0].peer));
+            let is_supplied = parents.all(|parent| parent.is_some_and(|parent| has_message(parent.0.into())));
+            let is_reachable = has_message(origin)
+                && sample.fault_free_components.are_connected(node, origin)
+                && sample.statuses[origin].as_ref().is_some_and(|status| status.unsent_count == Some(0));
+            [
+                has_message(node).then_some(Omission::HeldMessage(id)),
+                (is_supplied && !is_origin_listed).then_some(Omission::SuppliedMessage(id)),
+                (is_reachable && !is_origin_listed).then_some(Omission::ReachableMessage(id)),
+            ]
+        };
+        status.map(list_omissions).into_iter().flatten().flatten()
+    }
+
+    fn list_cut_omissions(&self, sample: &Sample) -> Vec<(usize, Omission)> {
+        let mut omissions = Vec::new();
+        for (node, status) in sample.statuses.iter().enumerate() {
+            let Some(status) = status else { continue };
+            for (other, entry) in self.get_roster(node).servers.iter().enumerate() {
+                let server = ServerId(other as u16);
+                let is_listed = status.unreachable_servers.contains(&server);
+                if is_listed && sample.fault_free_components.are_connected(node, other) {
+                    omissions.push((node, Omission::Reconnection(server)));
+                } else if !is_listed
+                    && status.is_connected
+                    && !entry.is_retired
+                    && !sample.possible_components.are_connected(node, other)
+                {
+                    omissions.push((node, Omission::Cut(server)));
+                }
+            }
+        }
+        omissions
+    }
+}
