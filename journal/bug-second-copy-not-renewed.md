@@ -17,10 +17,7 @@ neighbour had requested.
 **Test.** `all_offered_messages_are_renewed_after_restart_of_origin_and_disk_loss_of_holder` and
 `offered_message_is_renewed_at_other_neighbor_while_its_holder_is_silent`.
 
-**Still open.** A copy that the origin's parent has requested is not renewed when that parent dies (`known_issue_requested_copy_is_not_renewed_after_death_of_root`). Tracking such messages while all their recipients are
-unreachable fixed that case, but failed `heap_does_not_grow_while_peer_is_down_for_days`: an origin never learns of the delivery, so the ranges grew by 22 kB in three days. It was not kept.
+**Replaced.** That record left out the copies that a neighbour had requested. [A record of all copies](bug-requested-copy-not-renewed.md) has taken its place.
 
 **A regression.** The first version renewed a silent holder's copies over the fastest link. A model that retested it lost 49 kB of a daily 80 kB to a cut of 5 minutes, and its live messages were stranded. Offers now prefer
 a link without an allowance, a holder that is reachable over other links is not absent, and silence alone causes no copy over a metered link (`silence_of_holder_spends_no_allowance_on_old_copies`).
-
-**Also open.** A holder with a shorter retention fetches its expired copies again in a new session. That applied to the last 256 before, and now applies to all (`known_issue_copy_that_expired_at_its_holder_is_sent_again`).

@@ -55,6 +55,7 @@ impl Engine {
                 self.report_forwarded();
                 // This passes over the messages that neighbours have returned after a disk loss.
                 self.logs.list_own_logs().to_vec().into_iter().for_each(|log| self.save_forwarded_end(log));
+                self.review_second_copies(now, store);
                 self.replicator.offer_messages(&build_view!(self, now, store), self.admission.backlog.list_messages());
                 self.apply_replication_actions(now, store);
             }
@@ -67,6 +68,7 @@ impl Engine {
             }
             Timer::Audit => {
                 self.logs.age_logs(store, timer.get_interval_s());
+                self.replicator.copies.flush_durations();
                 self.broadcaster.audit_logs(&build_view!(self, now, store));
                 self.call_replicator(now, store, Replicator::audit_requests);
             }

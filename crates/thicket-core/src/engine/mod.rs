@@ -30,6 +30,7 @@ mod recovery;
 mod relations;
 mod replicating;
 mod rooms;
+mod second_copies;
 mod spreading;
 mod start;
 mod status;
@@ -245,7 +246,7 @@ impl Engine {
         self.update_shedding(now);
         self.events.extend(self.hints.take_dropped_count().map(Event::HintsDropped));
         self.decrypt_events();
-        self.replicator.save_state(&self.config, &self.logs, store);
+        self.replicator.save_state(&self.config, store);
         self.save_logs(store);
     }
 

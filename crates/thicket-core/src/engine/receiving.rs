@@ -116,7 +116,10 @@ impl Engine {
             (Record::Hello { .. }, true) | (_, false) => {}
             (Record::Optional { kind: EXPIRY_KIND, body }, _) => {
                 let (log, end) = decode_expiry(&body)?;
-                self.logs.record_remote_expiry(log, end);
+                match self.logs.find_log(log).filter(|&log| self.logs[log].is_own) {
+                    Some(log) => self.replicator.handle_expiry(&self.config, &self.logs, link, log, end),
+                    None => self.logs.record_remote_expiry(log, end),
+                }
             }
             (Record::Optional { kind, body }, _) => self.handle_health_record(now, link, kind, &body)?,
             (Record::LateFrame, _) => self.links[link].path.record_late_frame(),

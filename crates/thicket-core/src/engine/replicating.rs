@@ -51,8 +51,8 @@ impl Engine {
                     self.replicator.searches.start_repair(now, log, &missing);
                 }
                 Action::MarkForwarded(link, log, sequences) => {
-                    self.replicator.record_forwarded(&self.config, link, log, sequences.clone());
-                    self.record_forwarded(log, sequences);
+                    self.replicator.record_forwarded(link, log, sequences.clone());
+                    self.record_forwarded(store, Some(self.config.links[link.0].peer), log, sequences);
                 }
             }
         }
@@ -90,13 +90,6 @@ impl Engine {
         }
     }
 
-    pub(super) fn record_forwarded(&mut self, log: LogIndex, sequences: Range<u32>) {
-        if self.admission.backlog.remove_messages(log, sequences, true) {
-            self.report_forwarded();
-            self.save_forwarded_end(log);
-        }
-    }
-
     /// Reports the stored messages whose preceding lineage records are stored too.
     pub(super) fn report_forwarded(&mut self) {
         for (log, sequence) in self.admission.backlog.take_forwarded(&self.logs) {
@@ -127,6 +120,9 @@ impl Engine {
         let new_message = message.filter(|message| self.store_message(now, store, log, message, is_live));
         self.logs.add_coverage(log, sequences, &rooms);
         if let Some(message) = new_message {
+            if self.logs[log].is_own && message.kind != MessageKind::Lineage {
+                self.replicator.copies.add_message(self.config.links[link.0].peer, &message);
+            }
             if self.logs[log].extension.placement.last_stripe > 0
                 && self.links.get_active().iter().any(|&link| self.links[link].path.has_allowance_at_either_end())
             {
@@ -172,7 +168,7 @@ impl Engine {
             self.survey.record_message(now, message.id.log.origin, self.minute.saturating_sub(message.sent_minute));
         }
         if message.kind == MessageKind::DISK_LOSS {
-            self.replicator.handle_disk_loss(message.id.log.origin);
+            self.replicator.copies.mark_lost(message.id.log.origin);
         }
         self.show_or_hold(now, store, log, message);
         let tree = self.call_replicator(now, store, |replicator, view| {

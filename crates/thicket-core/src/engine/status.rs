@@ -55,7 +55,7 @@ impl Engine {
             is_catching_up: self.is_history_incomplete(now),
             missing_count,
             catch_up_remaining_s: self.catch_up.estimate_remaining_s(),
-            unsent_count: Some(self.admission.backlog.count_messages() + self.replicator.count_lost_copies(&self.logs)),
+            unsent_count: Some(self.admission.backlog.count_messages() + self.replicator.copies.count_unsent()),
             is_shedding: self.hints.is_shedding,
             storage_error: None,
             counters: NodeCounters {

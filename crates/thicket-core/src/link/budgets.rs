@@ -195,6 +195,11 @@ impl Links {
             || self[link].path.is_peer_paced.contains(&true) && !self.is_processed(link, self.get_last_position(link))
     }
 
+    /// Returns the larger spent share of the allowances of `link` and its modem, if either has one.
+    pub fn get_spent_share(&self, link: LinkId) -> Option<f64> {
+        self.list_allowances(link).into_iter().flatten().map(Allowance::get_spent_share).reduce(f64::max)
+    }
+
     /// Returns what is left of the smaller allowance of `link` and its modem, if either has one.
     pub fn get_remaining_budget_bytes(&self, link: LinkId) -> Option<u64> {
         self.list_allowances(link).into_iter().flatten().map(Allowance::get_remaining_bytes).min()

@@ -36,6 +36,7 @@ pub use scheduler::FrameContents;
 use scheduler::FrameFiller;
 use search::Searches;
 use second_copies::SecondCopies;
+pub use second_copies::{Audience, CopyReview, Presence, RenewalScope};
 use session::StreamTarget;
 pub use session::{ReceivedAnswer, Session, build_header, resolve_room};
 use subscriptions::SubscriptionKey;
@@ -45,8 +46,8 @@ pub use view::{Action, View};
 use crate::config::Config;
 use crate::link::{FrameBuilder, Links};
 use crate::log::{Log, LogIndex, Logs};
-use crate::message::{LinkId, Message, MessageId, RoomId, ServerId};
-use crate::range_set::{OPEN_END, RangeSet};
+use crate::message::{LinkId, Message, MessageId, RoomId};
+use crate::range_set::RangeSet;
 use crate::room_set::RoomSet;
 use crate::storage::{StorageError, Store, StoredState};
 use crate::time::Instant;
@@ -60,6 +61,7 @@ pub struct Replicator {
     idle_reassemblers: FxHashMap<LinkId, Reassembler>,
     pub searches: Searches,
     offers: Offers,
+    pub copies: SecondCopies,
     pauses: Pauses,
 }
 
@@ -70,8 +72,7 @@ impl Replicator {
         logs: &mut Logs,
         store: &mut Store,
     ) -> Result<Self, StorageError> {
-        let mut replicator = Self::default();
-        replicator.offers.copies = SecondCopies::load(stored, logs, store)?;
+        let mut replicator = Self { copies: SecondCopies::load(stored, logs, store)?, ..Self::default() };
         for (peer, mut reassembler) in Reassembler::load_all(stored)? {
             let links = Vec::from_iter((0..config.links.len()).filter(|&index| config.links[index].peer == peer));
             reassembler.end_session();
@@ -83,8 +84,8 @@ impl Replicator {
     }
 
     /// Writes the changed state into the open transaction.
-    pub fn save_state(&mut self, config: &Config, logs: &Logs, store: &mut Store) {
-        self.offers.copies.save_entries(logs, store);
+    pub fn save_state(&mut self, config: &Config, store: &mut Store) {
+        self.copies.save_entries(store);
         for (link, reassembler) in self.list_reassemblers() {
             reassembler.save_partials(store, config.links[link.0].peer);
         }
@@ -104,7 +105,7 @@ impl Replicator {
             peer.subscriptions.share_extent(view, &mut peer.session, log);
         }
         peer.session.send_record(LogRecord::Ready);
-        self.offers.start_session(view, &mut peer);
+        self.offers.start_session(view, &mut peer, &self.copies);
         self.peers.insert(link, peer);
     }
 
@@ -309,33 +310,31 @@ impl Replicator {
 
     /// Offers a neighbour those of `unsent`, each a log, a sequence number and a room, that nobody requests.
     pub fn offer_messages(&mut self, view: &View, unsent: impl Iterator<Item = (LogIndex, u32, RoomId)>) {
-        self.offers.offer_messages(view, &mut self.peers, unsent);
+        self.offers.offer_messages(view, &mut self.peers, &mut self.copies, unsent);
     }
 
     /// Records that the peer on `link` has stored `sequences` of this server's `log`.
-    pub fn record_forwarded(&mut self, config: &Config, link: LinkId, log: LogIndex, sequences: Range<u32>) {
-        let channel = self.peers.get(&link).and_then(|peer| peer.subscriptions.find_channel(log));
-        let mut streams = channel
-            .into_iter()
-            .flat_map(|channel| &channel.subscriptions)
-            .filter_map(|subscription| subscription.outgoing);
-        let is_child = streams.any(|stream| !stream.is_unfiltered);
-        self.offers.record_forwarded(link, config.links[link.0].peer, is_child, log, sequences);
+    pub fn record_forwarded(&mut self, link: LinkId, log: LogIndex, sequences: Range<u32>) {
+        self.offers.record_forwarded(link, log, sequences);
     }
 
-    /// Offers again what `Offer`s had placed at `server`, which has announced a disk loss.
-    pub fn handle_disk_loss(&mut self, server: ServerId) {
-        self.offers.copies.mark_lost(server);
+    /// Records that the text of this server's `log` below `end` has expired at the peer on `link`.
+    pub fn handle_expiry(&mut self, config: &Config, logs: &Logs, link: LinkId, log: LogIndex, end: u32) {
+        let (holder, id) = (config.links[link.0].peer, logs[log].id);
+        // The `Fetch` that follows is then declined.
+        if let Some((_, sequence)) = self.copies.find_probe(holder).filter(|probe| probe.0 == id && probe.1 < end)
+            && let Some(peer) = self.peers.get_mut(&link)
+        {
+            peer.subscriptions.get_channel(log).peer_holds.insert(sequence..sequence + 1);
+        }
+        self.copies.record_expiry(holder, id, end);
     }
 
-    /// Counts the forwarded messages of this server whose only known copy is lost, or at a neighbour that is gone.
-    pub fn count_lost_copies(&self, logs: &Logs) -> u64 {
-        self.offers
-            .copies
-            .list_lost(logs, true)
-            .values()
-            .map(|sequences| u64::from(sequences.count_below(OPEN_END)))
-            .sum()
+    /// Returns the sequence numbers of `log` at which a neighbour waits for the messages of `audience`.
+    pub fn find_requested(&self, view: &View, log: LogIndex, audience: &Audience) -> RangeSet {
+        let mut requested = RangeSet::default();
+        self.peers.values().for_each(|peer| requested.union_with(&offers::find_requested(view, peer, log, audience)));
+        requested
     }
 
     /// Asks the suppliers for the answers that they have deferred.

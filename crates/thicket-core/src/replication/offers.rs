@@ -4,22 +4,24 @@
 //! are all unreachable would thus die with its disk. So the origin sends one neighbour an `Offer` of what nobody
 //! requests. The reply also settles the messages whose acknowledgement was lost with a session or in a restart.
 //!
-//! That neighbour would not request such a message after a disk loss, so each new session repeats the last `Offer`s. A disk loses
-//! its latest writes first, so a `Fetch` for one of those shows that the others may be gone too.
+//! A neighbour does not request such a message after a disk loss, and may not notice the loss. So each new session offers it the
+//! last one again, and a `Fetch` of that shows that the others may be gone too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use super::peer::{Peer, Peers};
 use super::second_copies::SecondCopies;
+use super::tuning::{MAX_METERED_RENEWALS, MAX_RENEWAL_BUDGET_SHARE};
 use super::view::View;
+use super::{Audience, RenewalScope};
 use crate::log::LogIndex;
-use crate::message::{LinkId, RoomId, ServerId};
+use crate::message::{LinkId, RoomId};
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::wire::bits::{DecodeResult, check_below};
 use crate::wire::control::LogRecord;
 
-/// The limit on the messages that are offered and not yet stored, and on those that a new session offers again.
+/// The limit on the messages that are offered and not yet stored.
 const MAX_OFFERED_MESSAGES: usize = 256;
 
 /// Messages are identified by log and sequence number.
@@ -27,45 +29,23 @@ const MAX_OFFERED_MESSAGES: usize = 256;
 pub struct Offers {
     /// The messages that each link's session has had an `Offer` for, and has not confirmed.
     offered: BTreeMap<LinkId, BTreeSet<(LogIndex, u32)>>,
-    pub copies: SecondCopies,
 }
 
 impl Offers {
-    /// Records that `peer`, on `link`, has stored `sequences` of this server's `log`. It becomes their holder, unless it
-    /// has requested them for its rooms, as it does if it `is_child`.
-    pub fn record_forwarded(
-        &mut self,
-        link: LinkId,
-        peer: ServerId,
-        is_child: bool,
-        log: LogIndex,
-        sequences: Range<u32>,
-    ) {
-        let keys = (log, sequences.start)..(log, sequences.end);
-        let offered =
-            self.offered.get_mut(&link).into_iter().flat_map(|offered| offered.extract_if(keys.clone(), |_| true));
-        let offered = RangeSet::from_iter(offered.map(|(_, sequence)| sequence));
-        let renewed = self.copies.remove_messages(log, &sequences.into(), Some(peer));
-        self.copies.add_messages(Some(peer), log, &if is_child { renewed.get_intersection(&offered) } else { renewed });
-    }
-
-    /// Records that the peer on `link` lacks `sequences` of `log`, and becomes the holder of those that it was offered.
-    pub fn handle_fetch(&mut self, view: &View, link: LinkId, log: LogIndex, sequences: &RangeSet) {
-        let peer = view.config.links[link.0].peer;
-        if self.copies.has_confirmed(view.logs, peer, log, sequences) {
-            self.copies.mark_lost(peer);
+    /// Records that the peer on `link` has stored `sequences` of this server's `log`.
+    pub fn record_forwarded(&mut self, link: LinkId, log: LogIndex, sequences: Range<u32>) {
+        if let Some(offered) = self.offered.get_mut(&link) {
+            offered.extract_if((log, sequences.start)..(log, sequences.end), |_| true).for_each(drop);
         }
-        let offered = self.offered.get(&link).into_iter().flat_map(|offered| offered.range((log, 0)..(log + 1, 0)));
-        let offered = RangeSet::from_iter(offered.map(|&(_, sequence)| sequence));
-        self.copies.add_messages(Some(peer), log, &offered.get_intersection(sequences));
     }
 
-    /// Offers those of `unsent`, each a log, a sequence number and a room, that no neighbour requests, and then the messages whose
-    /// copies are lost.
+    /// Offers those of `unsent`, each a log, a sequence number and a room, that no neighbour requests, and then the messages that
+    /// need a new copy.
     pub fn offer_messages(
         &mut self,
         view: &View,
         peers: &mut Peers,
+        copies: &mut SecondCopies,
         unsent: impl Iterator<Item = (LogIndex, u32, RoomId)>,
     ) {
         let responsive = Vec::from_iter(peers.values().filter(|peer| view.links.is_responsive(peer.session.link)));
@@ -74,32 +54,39 @@ impl Offers {
         });
         let mut offered: BTreeSet<_> =
             unrequested.map(|(log, sequence, _)| (log, sequence)).take(MAX_OFFERED_MESSAGES).collect();
-        self.copies.update_holders(view);
-        let is_needed = !offered.is_empty() || !self.copies.list_lost(view.logs, true).is_empty();
+        let is_needed = !offered.is_empty() || copies.count_unsent() > 0;
         let links =
             responsive.iter().filter(|peer| is_needed && is_subscriber(view, peer)).map(|peer| peer.session.link);
         let is_unmetered = |link: LinkId| !view.links[link].path.has_allowance();
         let link = links.max_by_key(|&link| (is_unmetered(link), view.config.links[link.0].bps.to_bits()));
+        let Some((link, peer)) = link.and_then(|link| Some((link, peers.get_mut(&link)?))) else { return };
         // A silent holder may return, so its copies are not worth an allowance that live messages need.
-        for (log, lost) in self.copies.list_lost(view.logs, link.is_some_and(is_unmetered)) {
-            let batch = RangeSet::from_iter(lost.iter().flatten().take(MAX_OFFERED_MESSAGES - offered.len()));
+        let (scope, mut limit) = match view.links.get_spent_share(link) {
+            None => (RenewalScope::All, MAX_OFFERED_MESSAGES),
+            Some(..MAX_RENEWAL_BUDGET_SHARE) => (RenewalScope::Overdue, MAX_METERED_RENEWALS),
+            Some(_) => (RenewalScope::Required, MAX_METERED_RENEWALS),
+        };
+        limit = limit.min(MAX_OFFERED_MESSAGES - offered.len());
+        for (log, renewals) in copies.list_renewals(scope) {
+            let batch = RangeSet::from_iter(renewals.iter().flatten().take(limit));
+            limit -= batch.count_below(OPEN_END) as usize;
             let damaged = view.find_unstored(log, &batch);
-            self.copies.remove_messages(log, &damaged, None);
+            copies.remove_unstored(view.logs[log].id, &damaged);
             offered.extend(batch.get_difference(&damaged).iter().flatten().map(|sequence| (log, sequence)));
         }
-        let Some((link, peer)) = link.and_then(|link| Some((link, peers.get_mut(&link)?))) else { return };
         let previous = self.offered.entry(link).or_default();
         let added: Vec<_> = offered.difference(previous).copied().collect();
         *previous = offered;
         send_offers(view, peer, added);
     }
 
-    /// Repeats in a new session the last offers of the messages that no other neighbour has stored since.
-    pub fn start_session(&mut self, view: &View, peer: &mut Peer) {
+    /// Checks in a new session that the peer still has the copies that it has confirmed.
+    pub fn start_session(&mut self, view: &View, peer: &mut Peer, copies: &SecondCopies) {
         let link = peer.session.link;
-        let newest = self.copies.list_newest(view.config.links[link.0].peer);
-        let newest = newest.filter(|&(log, sequence)| sequence >= view.logs[log].state.expired_end);
-        let offered = BTreeSet::from_iter(newest.take(MAX_OFFERED_MESSAGES));
+        let probe = copies.find_probe(view.config.links[link.0].peer);
+        let probe = probe.and_then(|(log, sequence)| Some((view.logs.find_log(log)?, sequence)));
+        let offered =
+            BTreeSet::from_iter(probe.filter(|&(log, sequence)| sequence >= view.logs[log].state.expired_end));
         send_offers(view, peer, offered.iter().copied());
         self.offered.insert(link, offered);
     }
@@ -136,12 +123,31 @@ fn is_requested(view: &View, peer: &Peer, log: LogIndex, sequence: u32, room: Ro
             && peer.scheduler.list_unresolved(log).any(|sent| sent.contains(&sequence))
 }
 
+/// Returns the sequence numbers of `log` at which `peer` waits for the messages of `audience`.
+pub fn find_requested(view: &View, peer: &Peer, log: LogIndex, audience: &Audience) -> RangeSet {
+    let Some(channel) = peer.subscriptions.find_channel(log) else { return RangeSet::default() };
+    let unresolved = RangeSet::from_ranges(&Vec::from_iter(peer.scheduler.list_unresolved(log)));
+    let mut requested = channel.in_flight.get_intersection(&unresolved);
+    for replica in view.list_replicas() {
+        let rooms = channel.get_filter(view, replica);
+        if rooms.is_some_and(|rooms| rooms.matches_destination(audience.room, &audience.recipients)) {
+            requested.union_with(&channel.subscriptions[replica].pending);
+        }
+    }
+    requested.get_difference(&channel.peer_holds)
+}
+
 pub fn handle_offer(view: &View, peer: &mut Peer, log: LogIndex, sequences: &RangeSet) -> DecodeResult<()> {
     check_below("offered message count", sequences.count_below(OPEN_END), MAX_OFFERED_MESSAGES + 1)?;
     let missing = view.find_unstored(log, sequences);
     let stored = sequences.get_difference(&missing);
     if !stored.is_empty() {
         peer.send_named(view, log, |log| LogRecord::Have { log, sequences: stored });
+    }
+    // Without this, the origin would take the `Fetch` of an expired copy for a disk loss.
+    let expired_end = view.logs[log].state.expired_end;
+    if missing.count_below(expired_end) > 0 {
+        peer.session.send_expiry(view, log, expired_end);
     }
     if !missing.is_empty() {
         peer.send_fetch(view, log, missing);

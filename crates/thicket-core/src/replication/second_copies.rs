@@ -1,144 +1,384 @@
-//! The durable record of this server's messages that only an `Offer` has placed at a neighbour, their *holder*.
+//! The durable record of the neighbour that has stored each of this server's messages, its *holder*.
 //!
-//! A holder does not request such a message after a disk loss, and passes it on only when it is asked. The message therefore counts
-//! as unsent, and is offered again, if its holder has lost it or is gone.
+//! Until a recipient has a message, its holder may have the only copy beyond this server. If the holder loses its disk or is gone,
+//! the message therefore counts as unsent again. A reachable recipient requests it, and otherwise it is offered to another neighbour.
+//!
+//! An origin is not told of deliveries, so it tracks a message until its recipients have been reachable for [`DELIVERY_TIMEOUT_S`].
+//! The state has one range for each holder, log and audience, whatever the number of messages.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use super::tuning::HOLDER_TIMEOUT_S;
-use super::view::View;
+use serde::{Deserialize, Serialize};
+
+use super::tuning::*;
 use crate::log::{LogIndex, Logs};
-use crate::message::{LinkId, ServerId};
-use crate::range_set::RangeSet;
+use crate::message::{LogId, Message, RoomId, ServerId};
+use crate::range_set::{OPEN_END, RangeSet};
 use crate::storage::{StateKey, StorageError, Store, StoredState};
+use crate::time::Instant;
 
-/// The holder, or `None` if it has lost the messages, and their log.
-type EntryKey = (Option<ServerId>, LogIndex);
+/// Whom a message is for: the servers of `room`, and `recipients`.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Audience {
+    pub room: RoomId,
+    pub recipients: Vec<ServerId>,
+}
 
-#[derive(Default)]
+impl Audience {
+    fn matches(&self, message: &Message) -> bool {
+        self.room == message.room && self.recipients == message.addressing.recipients
+    }
+}
+
+/// The state of one other server, or the best state among those of an audience.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Presence {
+    /// The server is retired, or the audience has no other server.
+    Nonexistent,
+    Unreachable,
+    #[default]
+    Reachable,
+}
+
+/// The messages of one audience within `span`. If several neighbours take turns to confirm them, the spans overlap.
+#[derive(Serialize, Deserialize)]
 struct Entry {
-    /// Rises with each addition to any entry.
+    audience: Audience,
+    span: Range<u32>,
+    /// The message that the holder confirmed last, and a number that rises with each confirmation of any entry.
+    last_sequence: u32,
     revision: u64,
+    /// That of the audience, when this server was last connected.
+    presence: Presence,
+    /// For how long the audience has been reachable since `span` ended at `timed_end`.
+    reachable_s: f64,
+    timed_end: u32,
+    /// For how long the holder has been unreachable.
+    absent_s: f64,
+    #[serde(skip)]
+    unconfirmed: Option<Unconfirmed>,
+}
+
+/// The part of a span that no other neighbour has confirmed since its holder is gone.
+struct Unconfirmed {
     sequences: RangeSet,
+    /// From here on, `sequences` still includes the messages of other audiences.
+    scanned_end: u32,
+}
+
+impl Entry {
+    fn remove_below(&mut self, end: u32) {
+        self.span.start = self.span.start.max(end);
+        self.unconfirmed.iter_mut().for_each(|unconfirmed| unconfirmed.sequences.remove(0..end));
+    }
+
+    fn mark_unconfirmed(&mut self) {
+        self.unconfirmed.get_or_insert_with(|| Unconfirmed { sequences: self.span.clone().into(), scanned_end: 0 });
+    }
+
+    fn update_absence(&mut self, holder: Presence, is_informed: bool, elapsed_s: f64) {
+        if holder == Presence::Unreachable {
+            self.absent_s = (self.absent_s + elapsed_s).min(METERED_HOLDER_TIMEOUT_S);
+        } else if holder == Presence::Reachable && is_informed {
+            (self.absent_s, self.unconfirmed) = (0.0, None);
+        }
+    }
+
+    fn add_reachable_time(&mut self, elapsed_s: f64) {
+        if self.timed_end <= self.span.start {
+            (self.reachable_s, self.timed_end) = (0.0, self.span.end);
+        } else {
+            self.reachable_s += elapsed_s;
+        }
+        if self.reachable_s >= DELIVERY_TIMEOUT_S {
+            self.remove_below(self.timed_end);
+        }
+    }
+
+    /// Reads up to `read_limit` messages to find those of the audience, and subtracts their number from it.
+    fn scan_messages(&mut self, store: &mut Store, log: LogId, read_limit: &mut usize) {
+        self.mark_unconfirmed();
+        let Some(Unconfirmed { sequences, scanned_end }) = &mut self.unconfirmed else { return };
+        let unscanned = self.span.start.max(*scanned_end)..self.span.end;
+        if !unscanned.is_empty() && *read_limit > 0 {
+            let messages = store.read_messages(log, unscanned.clone(), *read_limit);
+            *read_limit -= messages.len();
+            *scanned_end =
+                messages.last().filter(|_| *read_limit == 0).map_or(unscanned.end, |last| last.id.sequence + 1);
+            let matching = messages.iter().filter(|message| self.audience.matches(message));
+            let matching = RangeSet::from_iter(matching.map(|message| message.id.sequence));
+            sequences.subtract(&RangeSet::from(unscanned.start..*scanned_end).get_difference(&matching));
+        }
+        self.span.start = sequences.get_first().map_or(self.span.end, |first| first.start);
+    }
+}
+
+/// The holder, or `None` if it has lost the messages or is retired, and their log.
+type GroupKey = (Option<ServerId>, LogId);
+
+/// What the rest of the node knows, for [`SecondCopies::review_entries`].
+pub struct CopyReview<'a> {
+    pub now: Instant,
+    pub is_connected: bool,
+    pub get_server_presence: &'a dyn Fn(ServerId) -> Presence,
+    pub get_audience_presence: &'a dyn Fn(&Audience) -> Presence,
+}
+
+/// Messages that need a new copy.
+struct Renewal {
+    log: LogIndex,
+    sequences: RangeSet,
+    /// Whether their holder has lost them and other servers wait for them, which justifies any airtime.
+    is_required: bool,
+    /// Whether their holder is unlikely to return soon.
+    is_overdue: bool,
+}
+
+/// Which renewals a link or a net can afford.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RenewalScope {
+    Required,
+    Overdue,
+    All,
 }
 
 #[derive(Default)]
 pub struct SecondCopies {
-    entries: BTreeMap<EntryKey, Entry>,
-    unsaved: BTreeSet<EntryKey>,
-    /// The holders whose links have been silent for [`HOLDER_TIMEOUT_S`], and that are not known to be reachable in another way.
-    absent_holders: BTreeSet<ServerId>,
+    groups: BTreeMap<GroupKey, Vec<Entry>>,
+    unsaved: BTreeSet<GroupKey>,
+    /// The groups in which only durations have changed. They are saved less often.
+    aged: BTreeSet<GroupKey>,
+    revision: u64,
+    reviewed_at: Option<Instant>,
+    /// For how long this run has lasted, and has been connected without a break.
+    running_s: f64,
+    connected_s: f64,
+    /// The results of the last review.
+    renewals: Vec<Renewal>,
+    unsent_count: u64,
 }
 
 impl SecondCopies {
     pub fn load(stored: &StoredState, logs: &mut Logs, store: &mut Store) -> Result<Self, StorageError> {
         let mut copies = Self::default();
         for key in stored.list_keys() {
-            if let StateKey::SecondCopies(holder, id) = key
-                && let Some(log) = logs.find_or_load_log(store, id)
-            {
-                let (revision, ranges): (u64, Vec<Range<u32>>) = stored.get_value(key)?.unwrap_or_default();
-                copies.entries.insert((holder, log), Entry { revision, sequences: RangeSet::from_ranges(&ranges) });
+            if let StateKey::HeldCopies(holder, log) = key {
+                copies.groups.insert((holder, log), stored.get_value(key)?.unwrap_or_default());
             }
+        }
+        copies.revision = copies.groups.values().flatten().map(|entry| entry.revision).max().unwrap_or(0);
+        for holder in BTreeSet::from_iter(copies.groups.keys().filter_map(|&(holder, _)| holder)) {
+            copies.find_probe(holder).map(|(log, _)| logs.find_or_load_log(store, log));
         }
         Ok(copies)
     }
 
-    pub fn save_entries(&mut self, logs: &Logs, store: &mut Store) {
-        for (holder, log) in std::mem::take(&mut self.unsaved) {
-            let key = StateKey::SecondCopies(holder, logs[log].id);
-            match self.entries.get(&(holder, log)) {
-                Some(entry) => store.put_value(key, &(entry.revision, Vec::from_iter(entry.sequences.iter()))),
-                None => store.delete_value(key),
+    pub fn save_entries(&mut self, store: &mut Store) {
+        for key in std::mem::take(&mut self.unsaved) {
+            self.aged.remove(&key);
+            match self.groups.get(&key) {
+                Some(entries) => store.put_value(StateKey::HeldCopies(key.0, key.1), entries),
+                None => store.delete_value(StateKey::HeldCopies(key.0, key.1)),
             }
         }
     }
 
-    pub fn add_messages(&mut self, holder: Option<ServerId>, log: LogIndex, sequences: &RangeSet) {
-        if !sequences.is_empty() {
-            let revision = self.entries.values().map(|entry| entry.revision.saturating_add(1)).max().unwrap_or(0);
-            let entry = self.entries.entry((holder, log)).or_default();
-            entry.revision = revision;
-            entry.sequences.union_with(sequences);
-            self.unsaved.insert((holder, log));
+    /// Makes the next [`Self::save_entries`] include the durations, so that they advance at a server that restarts often.
+    pub fn flush_durations(&mut self) {
+        self.unsaved.append(&mut self.aged);
+    }
+
+    /// Records that `holder` has stored `message`, of which no other copy is known.
+    pub fn add_message(&mut self, holder: ServerId, message: &Message) {
+        let audience = Audience { room: message.room, recipients: message.addressing.recipients.clone() };
+        let sequence = message.id.sequence;
+        self.extend_entry((Some(holder), message.id.log), audience, sequence..sequence + 1, Presence::Reachable);
+    }
+
+    fn extend_entry(&mut self, key: GroupKey, audience: Audience, span: Range<u32>, presence: Presence) {
+        self.revision += 1;
+        self.unsaved.insert(key);
+        let entries = self.groups.entry(key).or_default();
+        let previous = entries.extract_if(.., |entry| entry.audience == audience).next();
+        let (last_sequence, revision) = (span.end - 1, self.revision);
+        let (reachable_s, timed_end, absent_s, unconfirmed) = Default::default();
+        let mut entry =
+            Entry { audience, span, last_sequence, revision, presence, reachable_s, timed_end, absent_s, unconfirmed };
+        if let Some(previous) = previous {
+            if entry.span.start >= previous.timed_end {
+                (entry.reachable_s, entry.timed_end) = (previous.reachable_s, previous.timed_end);
+            }
+            entry.span = entry.span.start.min(previous.span.start)..entry.span.end.max(previous.span.end);
+            entry.presence = presence.min(previous.presence);
+        }
+        if key.0.is_none() {
+            entry.mark_unconfirmed();
+        }
+        entries.push(entry);
+    }
+
+    /// Records that `holder` has stored `sequences` of `log`, which makes it the holder of those whose holder is gone.
+    pub fn record_confirmation(&mut self, holder: ServerId, log: LogId, sequences: &RangeSet) {
+        let mut renewed = Vec::new();
+        for (&key, entries) in self.groups.iter_mut().filter(|(key, _)| key.1 == log) {
+            for entry in entries {
+                let Some(unconfirmed) = &mut entry.unconfirmed else { continue };
+                let common = unconfirmed.sequences.get_intersection(sequences);
+                if key.0 == Some(holder) {
+                    (entry.absent_s, entry.unconfirmed) = (0.0, None);
+                    self.unsaved.insert(key);
+                } else if !common.is_empty() {
+                    unconfirmed.sequences.subtract(&common);
+                    renewed.push((entry.audience.clone(), common.get_span(), entry.presence));
+                }
+            }
+        }
+        for (audience, span, presence) in renewed {
+            self.extend_entry((Some(holder), log), audience, span, presence);
         }
     }
 
-    /// Removes `sequences` of `log` from every entry but that of `kept_holder`. Returns those that it has removed.
-    pub fn remove_messages(&mut self, log: LogIndex, sequences: &RangeSet, kept_holder: Option<ServerId>) -> RangeSet {
-        let mut removed = RangeSet::default();
-        self.entries.retain(|&key, entry| {
-            if key.1 == log && (key.0.is_none() || key.0 != kept_holder) {
-                let common = sequences.get_intersection(&entry.sequences);
-                entry.sequences.subtract(&common);
-                removed.union_with(&common);
-                self.unsaved.extend((!common.is_empty()).then_some(key));
-            }
-            !entry.sequences.is_empty()
-        });
-        removed
+    /// Returns the message that `holder` confirmed last, of those that no recipient requests. A disk loses its latest writes
+    /// first, so a holder that still has this one has all.
+    pub fn find_probe(&self, holder: ServerId) -> Option<(LogId, u32)> {
+        let groups = self.groups.iter().filter(|(key, _)| key.0 == Some(holder));
+        let entries = groups.flat_map(|(key, entries)| entries.iter().map(|entry| (key.1, entry)));
+        let candidates = entries
+            .filter(|(_, entry)| entry.presence != Presence::Reachable && entry.span.contains(&entry.last_sequence));
+        candidates.max_by_key(|(_, entry)| entry.revision).map(|(log, entry)| (log, entry.last_sequence))
     }
 
-    /// Returns whether `holder` has confirmed one of `sequences` of `log`.
-    pub fn has_confirmed(&self, logs: &Logs, holder: ServerId, log: LogIndex, sequences: &RangeSet) -> bool {
-        let common = self.entries.get(&(Some(holder), log)).map(|entry| sequences.get_intersection(&entry.sequences));
-        common.is_some_and(|common| common.count_below(logs[log].state.forwarded_end) > 0)
+    /// Records that `holder` lacks `sequences` of `log`. If it has confirmed one of them, it may have lost the others too.
+    pub fn record_fetch(&mut self, holder: ServerId, log: LogId, sequences: &RangeSet) {
+        let is_lost =
+            |entry: &Entry| entry.span.contains(&entry.last_sequence) && sequences.contains(entry.last_sequence);
+        if self.groups.get(&(Some(holder), log)).is_some_and(|entries| entries.iter().any(is_lost)) {
+            self.mark_lost(holder);
+        }
+    }
+
+    /// Stops tracking the messages of `log` below `end` at `holder`, whose retention period has ended for them.
+    pub fn record_expiry(&mut self, holder: ServerId, log: LogId, end: u32) {
+        if let Some(entries) = self.groups.get_mut(&(Some(holder), log)) {
+            entries.iter_mut().for_each(|entry| entry.remove_below(end));
+            self.unsaved.insert((Some(holder), log));
+        }
     }
 
     pub fn mark_lost(&mut self, holder: ServerId) {
-        for (key, entry) in Vec::from_iter(self.entries.extract_if(.., |key, _| key.0 == Some(holder))) {
+        for (key, entries) in Vec::from_iter(self.groups.extract_if(.., |key, _| key.0 == Some(holder))) {
             self.unsaved.insert(key);
-            self.add_messages(None, key.1, &entry.sequences);
+            for entry in entries.into_iter().filter(|entry| !entry.span.is_empty()) {
+                self.extend_entry((None, key.1), entry.audience, entry.span, entry.presence);
+            }
         }
     }
 
-    /// Forgets the expired messages, and finds out which holders are absent.
-    pub fn update_holders(&mut self, view: &View) {
-        let is_expiring = |(&(_, log), entry): (&EntryKey, &Entry)| {
-            (entry.sequences.get_span().start < view.logs[log].state.expired_end).then_some(log)
-        };
-        for log in Vec::from_iter(self.entries.iter().filter_map(is_expiring)) {
-            self.remove_messages(log, &(0..view.logs[log].state.expired_end).into(), None);
+    /// Stops waiting for a new copy of `sequences` of `log`, which are no longer stored here.
+    pub fn remove_unstored(&mut self, log: LogId, sequences: &RangeSet) {
+        let entries = self.groups.iter_mut().filter(|(key, _)| key.1 == log).flat_map(|(_, entries)| entries);
+        for unconfirmed in entries.filter_map(|entry| entry.unconfirmed.as_mut()) {
+            unconfirmed.sequences.subtract(sequences);
         }
-        self.absent_holders.clear();
-        let tree = view.get_tree(view.logs.get_current(), 0);
-        let get_silence_s = |link: LinkId| view.links[link].get_silence_s(view.now);
-        for holder in BTreeSet::from_iter(self.entries.keys().filter_map(|&(holder, _)| holder)) {
-            let links = (0..view.config.links.len()).map(LinkId);
-            let silences_s = links.filter(|link| view.config.links[link.0].peer == holder).map(get_silence_s);
-            let (routes, is_in_subtree) = view.forest.find_suppliers(tree, holder);
-            let is_reachable = is_in_subtree && routes.into_iter().any(|link| get_silence_s(link) == 0.0);
-            match silences_s.reduce(f64::min) {
-                None if !is_reachable => self.mark_lost(holder),
-                Some(silence_s) if silence_s >= HOLDER_TIMEOUT_S && !is_reachable => {
-                    _ = self.absent_holders.insert(holder)
+    }
+
+    /// Forgets the delivered and the expired messages, and finds those that are unsent or need a new copy. `find_requested` returns
+    /// the sequence numbers of a log at which a neighbour waits for the messages of an audience.
+    pub fn review_entries(
+        &mut self,
+        review: &CopyReview,
+        logs: &mut Logs,
+        store: &mut Store,
+        find_requested: impl Fn(&Logs, &mut Store, LogIndex, &Audience) -> RangeSet,
+    ) {
+        let elapsed_s = self.reviewed_at.replace(review.now).map_or(0.0, |time| review.now.get_seconds_since(time));
+        self.connected_s = if review.is_connected { self.connected_s + elapsed_s } else { 0.0 };
+        self.running_s += elapsed_s;
+        let has_reports = self.connected_s >= REPORT_DELAY_S;
+        let is_informed = has_reports && self.running_s >= FIRST_REPORT_DELAY_S;
+        let holders = BTreeSet::from_iter(self.groups.keys().filter_map(|&(holder, _)| holder));
+        for holder in
+            holders.into_iter().filter(|&holder| (review.get_server_presence)(holder) == Presence::Nonexistent)
+        {
+            self.mark_lost(holder);
+        }
+        let (mut read_limit, mut unsent) = (MAX_COPY_SCAN_LENGTH, BTreeMap::<_, RangeSet>::new());
+        self.renewals.clear();
+        for (&key @ (holder, id), entries) in &mut self.groups {
+            let holder_presence = holder.map_or(Presence::Nonexistent, review.get_server_presence);
+            for entry in entries.iter_mut() {
+                let describe_entry =
+                    |entry: &Entry| (entry.span.clone(), entry.presence, entry.absent_s >= HOLDER_TIMEOUT_S);
+                let (description, durations) = (describe_entry(entry), (entry.reachable_s, entry.absent_s));
+                entry.remove_below(logs.find_log(id).map_or(0, |log| logs[log].state.expired_end));
+                entry.update_absence(holder_presence, is_informed, elapsed_s);
+                let presence = has_reports.then(|| (review.get_audience_presence)(&entry.audience));
+                let presence = presence.filter(|&presence| is_informed || presence != Presence::Reachable);
+                entry.presence = presence.unwrap_or(entry.presence);
+                // A server that is cut off cannot tell that from the end of its holder, and reports only what others wait for.
+                let needs_copy = entry.presence == Presence::Unreachable
+                    || entry.presence == Presence::Nonexistent && (holder.is_none() || is_informed);
+                if (holder.is_none() || entry.absent_s >= HOLDER_TIMEOUT_S) && (needs_copy || review.is_connected) {
+                    entry.scan_messages(store, id, &mut read_limit);
                 }
-                _ => {}
+                let mut is_requested = false;
+                if let Some(Unconfirmed { sequences, scanned_end }) = &entry.unconfirmed {
+                    if needs_copy {
+                        unsent.entry(id).or_default().union_with(sequences);
+                        let log = (self.renewals.len() < MAX_RENEWED_ENTRIES).then(|| logs.find_or_load_log(store, id));
+                        self.renewals.extend(log.flatten().map(|log| Renewal {
+                            log,
+                            sequences: sequences.get_intersection(&(0..*scanned_end).into()),
+                            is_required: holder.is_none() && entry.presence == Presence::Unreachable,
+                            is_overdue: holder.is_none() || entry.absent_s >= METERED_HOLDER_TIMEOUT_S,
+                        }));
+                    } else if let Some(log) = logs.find_log(id) {
+                        let requested = sequences.get_intersection(&find_requested(logs, store, log, &entry.audience));
+                        is_requested = !requested.is_empty();
+                        unsent.entry(id).or_default().union_with(&requested);
+                    }
+                }
+                if presence == Some(Presence::Reachable) && !is_requested {
+                    entry.add_reachable_time(elapsed_s);
+                }
+                self.unsaved.extend((describe_entry(entry) != description).then_some(key));
+                self.aged.extend(((entry.reachable_s, entry.absent_s) != durations).then_some(key));
             }
+            entries.retain(|entry| !entry.span.is_empty());
+        }
+        self.groups.retain(|_, entries| !entries.is_empty());
+        self.remove_oldest_group();
+        self.unsent_count = unsent.values().map(|sequences| u64::from(sequences.count_below(OPEN_END))).sum();
+    }
+
+    /// A server whose runs are too short to time a delivery starts a log in each. The number of those runs then stands for the time.
+    fn remove_oldest_group(&mut self) {
+        let is_reachable = |entry: &Entry| entry.presence == Presence::Reachable && entry.unconfirmed.is_none();
+        let groups = self.groups.iter().filter(|(_, entries)| entries.iter().all(is_reachable));
+        let oldest = groups.clone().min_by_key(|(_, entries)| entries.iter().map(|entry| entry.revision).max());
+        if let Some((&key, _)) = oldest.filter(|_| groups.count() > MAX_TIMED_GROUPS) {
+            self.groups.remove(&key);
+            self.unsaved.insert(key);
         }
     }
 
-    /// Returns the messages that need a new copy, without those that may still be in the backlog. Those of absent holders count only
-    /// if `includes_absent`.
-    pub fn list_lost(&self, logs: &Logs, includes_absent: bool) -> BTreeMap<LogIndex, RangeSet> {
-        let mut lost = BTreeMap::<_, RangeSet>::new();
-        for (&(holder, log), entry) in &self.entries {
-            if holder.is_none_or(|holder| includes_absent && self.absent_holders.contains(&holder)) {
-                let forwarded = (0..logs[log].state.forwarded_end).into();
-                lost.entry(log).or_default().union_with(&entry.sequences.get_intersection(&forwarded));
-            }
-        }
-        lost
-    }
-
-    /// Iterates over the messages at `holder`, from the one that it got last.
-    pub fn list_newest(&self, holder: ServerId) -> impl Iterator<Item = (LogIndex, u32)> {
-        let mut entries = Vec::from_iter(self.entries.iter().filter(|(key, _)| key.0 == Some(holder)));
-        entries.sort_by_key(|(_, entry)| entry.revision);
-        let list_messages = |(&(_, log), entry): (&EntryKey, &Entry)| {
-            Vec::from_iter(entry.sequences.iter()).into_iter().flatten().map(move |sequence| (log, sequence))
+    /// Returns the messages that needed a new copy at the last review.
+    pub fn list_renewals(&self, scope: RenewalScope) -> BTreeMap<LogIndex, RangeSet> {
+        let is_included = |renewal: &&Renewal| match scope {
+            RenewalScope::Required => renewal.is_required,
+            RenewalScope::Overdue => renewal.is_overdue,
+            RenewalScope::All => true,
         };
-        entries.into_iter().flat_map(list_messages).rev()
+        let mut renewals = BTreeMap::<_, RangeSet>::new();
+        for renewal in self.renewals.iter().filter(is_included) {
+            renewals.entry(renewal.log).or_default().union_with(&renewal.sequences);
+        }
+        renewals
+    }
+
+    /// Counts the messages whose only known copy was lost, or at a neighbour that was gone, at the last review.
+    pub fn count_unsent(&self) -> u64 {
+        self.unsent_count
     }
 }

@@ -117,10 +117,26 @@ pub const MAX_ACTIVE_TRANSFERS: usize = 8;
 /// A transfer that the peer has stopped requesting is forgotten after this time.
 pub const PAUSED_TRANSFER_TIMEOUT_S: f64 = 3600.0;
 
-// Offers
+// Second copies
 
-/// The messages that only an `Offer` has placed at a neighbour get another copy once that neighbour has been silent for this long.
-pub const HOLDER_TIMEOUT_S: f64 = 300.0;
+/// A message gets another copy once the neighbour that stored it has been unreachable for this long, which takes at least 40 s more
+/// to be noticed. Over a link with an allowance, the longer time applies.
+pub const HOLDER_TIMEOUT_S: f64 = 260.0;
+pub const METERED_HOLDER_TIMEOUT_S: f64 = 3600.0;
+/// Such copies are made while less than this share of the allowance is spent, and this many at a time.
+pub const MAX_RENEWAL_BUDGET_SHARE: f64 = 0.4;
+pub const MAX_METERED_RENEWALS: usize = 16;
+/// A message is taken to have reached a recipient when one has been reachable for this long in total.
+pub const DELIVERY_TIMEOUT_S: f64 = 1800.0;
+/// Beyond this many pairs of a holder and a log whose recipients are all reachable, the oldest is taken to be delivered.
+pub const MAX_TIMED_GROUPS: usize = 512;
+/// After a server has connected, the reports of unreachable servers are outdated for this long.
+pub const REPORT_DELAY_S: f64 = 45.0;
+/// After its start, a server may not yet have noticed an unreachable one for this long.
+pub const FIRST_REPORT_DELAY_S: f64 = 150.0;
+/// One review of the second copies reads at most this many messages, and renews those of this many logs and audiences.
+pub const MAX_COPY_SCAN_LENGTH: usize = 4096;
+pub const MAX_RENEWED_ENTRIES: usize = 64;
 
 // Searches
 

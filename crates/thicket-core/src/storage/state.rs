@@ -39,8 +39,10 @@ pub(crate) enum StateKey {
     LedgerNames,
     /// The fragments that have arrived from a neighbour.
     PartialMessage(ServerId, MessageId),
-    /// What `Offer`s have placed at a neighbour, or under `None` at one that has lost it.
-    SecondCopies(Option<ServerId>, LogId),
+    /// Its values are ignored.
+    Unused19,
+    /// The messages of this server that a neighbour has stored, or under `None` those that one has lost.
+    HeldCopies(Option<ServerId>, LogId),
 }
 
 impl StateKey {

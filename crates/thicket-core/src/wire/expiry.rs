@@ -1,4 +1,4 @@
-//! The optional record that says which part of a `Gap` has expired, and was not destroyed.
+//! The optional record that says which part of a `Gap` or a `Fetch` has expired, and was not destroyed.
 
 use super::bits::{BitReader, BitWriter, DecodeResult};
 use super::control::Record;

@@ -171,26 +171,77 @@ fn offered_message_is_renewed_at_other_neighbor_while_its_holder_is_silent() {
     }
 }
 
-/// Only the copies that an `Offer` has placed are renewed. This one was requested by the origin's parent, the root.
-#[test]
-#[should_panic(expected = "the origin has the only copy, and reports no unsent message")]
-fn known_issue_requested_copy_is_not_renewed_after_death_of_root() {
+/// Node 1 sends "order" to node 2, which is off for two hours. Its parent, the root 0, stores the only other copy.
+fn build_requested_copy() -> Scenario {
     let mut scenario = build_network(1200, (1..5).map(|leaf| (0, leaf)).chain([(1, 3), (3, 4), (4, 2)]));
     scenario.links[4..].iter_mut().for_each(|link| link.bps = 100);
     scenario.rooms.push(Room::new("pair".to_owned(), vec![1, 2]));
     scenario.add_node_fault(START_S, Some(7200.0), 2, NodeFault::Kill);
     scenario.add_room_message(SEND_S, 1, 2, Priority::Normal, "order");
     scenario.add_message(SEND_S + 30.0, 1, "later");
+    scenario
+}
+
+/// Stops node 1 for good at `time_s`, when it must report no unsent message, and expects node 2 to get "order".
+fn assert_origin_can_close(scenario: &Scenario, time_s: f64) {
+    let mut simulator = start_simulator(scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, time_s);
+    assert_eq!(get_unsent_count(&simulator, 1), 0);
+    simulator.stop_node(1);
+    run_until_second(&mut simulator, START_S + 14_400.0);
+    assert!(events.find_shown_time_s(2, "order").is_some(), "the message is lost");
+}
+
+#[test]
+fn requested_copy_is_renewed_after_death_of_root() {
+    for (death_s, restart_s) in [(120.0, None), (120.0, Some(60.0)), (120.0, Some(300.0)), (4500.0, None)] {
+        let mut scenario = build_requested_copy();
+        scenario.add_node_fault(SEND_S + death_s, None, 0, NodeFault::Kill);
+        restart_s.iter().for_each(|delay_s| scenario.add_node_fault(SEND_S + delay_s, Some(10.0), 1, NodeFault::Kill));
+        assert_origin_can_close(&scenario, SEND_S + death_s + 1500.0);
+    }
+}
+
+#[test]
+fn requested_copy_is_renewed_over_metered_link_after_an_hour() {
+    let mut scenario = build_requested_copy();
+    scenario.links[4].budget = Some(Budget { bytes: 200_000, window_s: 86_400.0 });
+    scenario.add_node_fault(SEND_S + 120.0, None, 0, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, SEND_S + 1800.0);
+    assert_eq!(get_unsent_count(&simulator, 1), 1);
+    assert_origin_can_close(&scenario, SEND_S + 5400.0);
+}
+
+#[test]
+fn cut_off_origin_counts_only_copies_whose_recipients_were_unreachable() {
+    let mut scenario = build_network(1200, (1..4).map(|leaf| (0, leaf)));
+    scenario.rooms.extend([vec![1, 2], vec![1]].map(|nodes| Room::new(format!("room{}", nodes.len()), nodes)));
+    scenario.add_node_fault(START_S, None, 2, NodeFault::Kill);
+    for (index, room) in [ALL_NODES_ROOM, 2, 3].repeat(5).into_iter().enumerate() {
+        scenario.add_room_message(SEND_S + index as f64, 1, room, Priority::Normal, &index.to_string());
+    }
+    scenario.add_cut(SEND_S + 120.0, 3000.0, 0);
+    scenario.add_node_fault(SEND_S + 1800.0, Some(10.0), 1, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    for (delay_s, expected_count) in [(100.0, 0), (1500.0, 5), (1811.0, 5), (3600.0, 0)] {
+        run_until_second(&mut simulator, SEND_S + delay_s);
+        assert_eq!(get_unsent_count(&simulator, 1), expected_count, "delay_s={delay_s}");
+    }
+}
+
+#[test]
+fn death_of_root_causes_no_copy_of_delivered_message() {
+    let mut scenario = build_requested_copy();
+    scenario.faults.clear();
     scenario.add_node_fault(SEND_S + 120.0, None, 0, NodeFault::Kill);
     let mut simulator = start_simulator(&scenario);
     let events = EventLog::attach_to(&mut simulator);
-    run_until_second(&mut simulator, SEND_S + 1800.0);
+    run_until_second(&mut simulator, SEND_S + 3600.0);
     let id = events.find_shown_id(1).unwrap();
-    let has_copy = [3, 4].iter().any(|&node| simulator.get_disk(node).contents.has_message(id));
-    assert!(
-        has_copy || get_unsent_count(&simulator, 1) > 0,
-        "the origin has the only copy, and reports no unsent message"
-    );
+    assert_eq!([2, 3, 4].map(|node| simulator.get_disk(node).contents.has_message(id)), [true, false, false]);
+    assert_eq!(get_unsent_count(&simulator, 1), 0);
 }
 
 #[test]
@@ -213,8 +264,7 @@ fn silence_of_holder_spends_no_allowance_on_old_copies() {
 }
 
 #[test]
-#[should_panic(expected = "the copy has crossed its link again")]
-fn known_issue_copy_that_expired_at_its_holder_is_sent_again() {
+fn copy_that_expired_at_its_holder_is_not_sent_again() {
     let mut scenario = build_root_with_unreachable_members("order");
     scenario.links[0].bps = 1300;
     scenario.add_message(SEND_S + 100.0, 0, "later");

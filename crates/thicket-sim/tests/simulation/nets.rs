@@ -230,9 +230,8 @@ fn fixed_fuzz_seeds_pass() {
 }
 
 #[test]
-#[should_panic(expected = "unsent_count=3")]
-fn known_issue_unsent_count_stays_above_zero_after_faults_on_a_net() {
-    assert_seeds_pass(100_001_563..100_001_564, FuzzMode::Nets);
+fn holder_on_net_is_not_absent_while_its_link_is_cut() {
+    [100_001_563, 100_002_167].into_iter().for_each(|seed| assert_seeds_pass(seed..seed + 1, FuzzMode::Nets));
 }
 
 #[test]

@@ -215,6 +215,10 @@ impl Allowance {
         (FRAME_BUDGET_SHARE * self.budget_bytes - self.get_window_bytes()) as u64
     }
 
+    pub fn get_spent_share(&self) -> f64 {
+        self.get_window_bytes() / self.budget_bytes
+    }
+
     /// Returns the bytes that traffic which nobody waits for may take.
     pub fn get_spare_bytes(&self) -> f64 {
         SPARE_BUDGET_SHARE * self.budget_bytes - self.get_window_bytes()

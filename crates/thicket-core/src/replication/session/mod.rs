@@ -83,14 +83,19 @@ impl Session {
     pub fn send_gaps(&mut self, view: &View, log: LogIndex, sequences: &RangeSet) {
         let expired_end = view.logs[log].get_known_expired_end();
         if view.logs.is_retired(log) && sequences.count_below(expired_end) > 0 {
-            self.name_log(view, log);
-            self.actions.push(Action::SendExpiry(self.link, log, expired_end));
-            self.queued_record_count += 1;
+            self.send_expiry(view, log, expired_end);
         }
         for ranges in Vec::from_iter(sequences.iter()).chunks(MAX_QUERY_RANGES) {
             let name = self.name_log(view, log);
             self.send_record(LogRecord::Gap { log: name, sequences: RangeSet::from_ranges(ranges) });
         }
+    }
+
+    /// Tells the peer that the text of `log` below `end` has expired.
+    pub fn send_expiry(&mut self, view: &View, log: LogIndex, end: u32) {
+        self.name_log(view, log);
+        self.actions.push(Action::SendExpiry(self.link, log, end));
+        self.queued_record_count += 1;
     }
 
     /// Returns the position in the control stream of the last record, for `Links::is_processed`.

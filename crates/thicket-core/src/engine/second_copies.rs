@@ -1,0 +1,71 @@
+//! Tells the record of second copies who has stored this server's messages, and who can be reached.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use super::Engine;
+use crate::log::LogIndex;
+use crate::message::{MessageId, RoomId, ServerId};
+use crate::replication::{Audience, CopyReview, Presence, View};
+use crate::storage::Store;
+use crate::time::Instant;
+
+impl Engine {
+    /// Records that a neighbour has stored `sequences` of this server's `log`. Without `holder`, their copies are not renewed.
+    pub(super) fn record_forwarded(
+        &mut self,
+        store: &mut Store,
+        holder: Option<ServerId>,
+        log: LogIndex,
+        sequences: Range<u32>,
+    ) {
+        if let Some(holder) = holder {
+            let (id, copies) = (self.logs[log].id, &mut self.replicator.copies);
+            copies.record_confirmation(holder, id, &sequences.clone().into());
+            for sequence in self.admission.backlog.list_unstored(log, sequences.clone()) {
+                let message = store.read_message(MessageId { log: id, sequence });
+                message.iter().for_each(|message| copies.add_message(holder, message));
+            }
+        }
+        if self.admission.backlog.remove_messages(log, sequences, true) {
+            self.report_forwarded();
+            self.save_forwarded_end(log);
+        }
+    }
+
+    pub(super) fn review_second_copies(&mut self, now: Instant, store: &mut Store) {
+        let unreachable = self.reachability.list_unreachable_servers();
+        let (index_end, is_connected) = (self.get_server_index_end(), self.is_connected(now));
+        let servers = (0..index_end).map(|index| ServerId(index as u16));
+        let retired = BTreeSet::from_iter(servers.clone().filter(|&server| self.logs.is_server_retired(server)));
+        let get_server_presence = |server| match unreachable.binary_search(&server) {
+            _ if server == self.config.server || retired.contains(&server) => Presence::Nonexistent,
+            Ok(_) => Presence::Unreachable,
+            Err(_) => Presence::Reachable,
+        };
+        let get_audience_presence = |Audience { room, recipients }: &Audience| {
+            let federation = &self.config.federation;
+            let members = match (self.directory.get_table().get_room(*room), room.get_configured_index()) {
+                _ if *room == RoomId::FEDERATION => servers.clone().collect(),
+                (Some(room), _) => Vec::from_iter(room.list_servers()),
+                (None, index) => index.and_then(|index| federation.get_rooms().get(index)).cloned().unwrap_or_default(),
+            };
+            let is_urgent_only = |server| {
+                federation
+                    .get_configured_rooms(server)
+                    .is_some_and(|rooms| rooms.contains_urgent(*room) && !rooms.contains(*room))
+            };
+            let members = members.into_iter().filter(|&server| !is_urgent_only(server));
+            members.chain(recipients.iter().copied()).map(get_server_presence).max().unwrap_or(Presence::Nonexistent)
+        };
+        let (get_server_presence, get_audience_presence) = (&get_server_presence, &get_audience_presence);
+        let review = CopyReview { now, is_connected, get_server_presence, get_audience_presence };
+        let mut copies = std::mem::take(&mut self.replicator.copies);
+        copies.review_entries(&review, &mut self.logs, store, |logs, store, log, audience| {
+            let (minute, config, links, forest) = (self.minute, &*self.config, &self.links, &self.forest);
+            let view = View { now, minute, config, links, logs, forest, messages: store.into() };
+            self.replicator.find_requested(&view, log, audience)
+        });
+        self.replicator.copies = copies;
+    }
+}

@@ -1,0 +1,26 @@
+# A copy that a parent had requested was not renewed after that parent's death
+
+**Found by** a model that reproduced the known bugs on real processes.
+
+**How it showed.** A message to a camp that was off had one copy beyond its origin, at the root of its tree. The root closed for good, the origin reported nothing
+unsent and was closed too, and the message was lost. With only metered links, the copies of a silent holder were never renewed either.
+
+**Cause.** The origin remembered the holder only of the messages that an `Offer` had placed.
+
+**Fix.** It records the holder of every message that leaves its backlog or returns after a disk loss (`replication/second_copies.rs`). An entry is one range for a holder, a log and an
+audience, so its size does not depend on the number of messages. The exact messages are read from the store only when their holder is gone. [protocol.md](../docs/protocol.md#second-copies) has the rules.
+
+**Options that were rejected.**
+
+- Exact ranges of the messages whose recipients are unreachable. This was written, and failed `heap_does_not_grow_while_peer_is_down_for_days` with 22 kB in three days.
+- Counting everything that a silent holder has confirmed. A camp with one link would report its whole history as unsent in every cut, and each death of a relay would send that history again.
+
+**Limits.** No record tells an origin of a delivery. It takes a message as delivered when a recipient has been reachable for 30 minutes, and does not know of a member that has
+switched to urgent messages at run time. A camp that is cut off cannot tell its parent's death from the cut, so it counts only the messages whose recipients were already
+unreachable. Messages from before the upgrade are not tracked.
+
+**Cost.** One small state value is written with each confirmation. When a holder is gone, the messages of rooms without another reachable server cross one more link,
+among them the retained history of rooms that only this server has.
+
+**Test.** `requested_copy_is_renewed_after_death_of_root`, `requested_copy_is_renewed_over_metered_link_after_an_hour`, `cut_off_origin_counts_only_copies_whose_recipients_were_unreachable` and
+`death_of_root_causes_no_copy_of_delivered_message`.
