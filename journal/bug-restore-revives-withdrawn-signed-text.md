@@ -8,6 +8,6 @@
 
 **Fix.** A server records each withdrawal that it has verified, and a restore carries that over.
 
-**Cost.** About 20 stored bytes for each withdrawal in a signed room. A server that has never verified the withdrawal still ignores it.
+**Cost.** About 20 stored bytes for each withdrawal in a signed room. Other servers rely on a [confirmation](bug-withdrawal-ignored-after-key-replacement.md).
 
-**Tests.** `verified_withdrawal_applies_after_key_replacement_and_restore` in `directory/tests/signed.rs`.
+**Tests.** `verified_withdrawal_applies_after_retirement_and_restore` in `directory/tests/confirmations.rs`.

@@ -281,7 +281,7 @@ impl Directory {
     /// Reports that the chat message `plaintext` has been shown for the first time.
     pub fn handle_shown_message(&mut self, now: Instant, store: &mut Store, plaintext: &Message) {
         if plaintext.kind == MessageKind::WITHDRAWAL && self.is_signed(plaintext.room) {
-            self.record_verified_withdrawal(now, store, plaintext);
+            self.handle_shown_withdrawal(now, store, plaintext);
         }
         let Some(room) = self.table.get_room(plaintext.room).filter(|room| room.is_private()) else { return };
         let (origin, rank) = (plaintext.id.log.origin, plaintext.get_rank());

@@ -14,6 +14,7 @@ mod accounts;
 mod authority;
 mod changes;
 mod comparison;
+mod confirmations;
 mod decryption;
 mod direct;
 mod enclosures;
@@ -79,7 +80,7 @@ pub(crate) enum Action {
     /// Store `message` of another origin as if a neighbour had sent it. Show `plaintext` as history, unless its log has yet to
     /// release it and it is from after this server's first invitation.
     Store { message: Arc<Message>, plaintext: Arc<Message>, precedes_entry: bool },
-    /// Show a gap in place of this stored message, whose key may be destroyed.
+    /// Show a gap in place of this stored message, whose key or whose proof of authority may be destroyed.
     ReportUnreadable(MessageId),
     /// Store and apply this withdrawal of another origin. Show it only if its target is shown.
     Withdraw(Arc<Message>),
@@ -118,6 +119,7 @@ pub(crate) struct Directory {
     refill_logs: Option<BTreeSet<LogId>>,
     /// The direct rooms that a local user has opened since this start, and not left since.
     opened_direct_rooms: BTreeSet<RoomId>,
+    sent_confirmations: BTreeMap<RoomId, confirmations::SentConfirmations>,
     held_messages: held::HeldMessages,
     member_starts: member_starts::MemberStarts,
     /// The rooms that have [`room::RoomExtension::unserved_invitees`].

@@ -10,7 +10,7 @@ use super::persistence::{EntryKey, put_entry};
 use super::receiving::Pass;
 use super::record::Record;
 use super::{Action, Directory, Outgoing, Room};
-use crate::message::{Delivery, Message, MessageId, MessageKind, Priority, RoomId};
+use crate::message::{Delivery, MessageId, MessageKind, Priority, RoomId};
 use crate::storage::Store;
 use crate::time::Instant;
 
@@ -20,7 +20,7 @@ pub(super) const KEY_REQUEST_DELAY_S: f64 = 600.0;
 const GRANT_REQUEST_DELAY_S: f64 = 10.0;
 /// An answer may be as useless as the grant that it replaces, so the requests for one origin and hint are limited.
 const MAX_UNANSWERED_REQUESTS: usize = 4;
-/// A message is reported as a gap after this long without its key.
+/// A message is reported as a gap after this long without its key, or without the proof of its authority.
 const UNREADABLE_TIMEOUT_S: f64 = 6.0 * 3600.0;
 /// The same if its log has an earlier gap, which has probably had the key.
 const DESTROYED_KEY_TIMEOUT_S: f64 = 120.0;
@@ -88,6 +88,8 @@ impl Directory {
         let mut pending = PendingMessage::new(request_at);
         if hint < FIRST_ROOM_HINT && follows_gap(store, id) {
             pending.report_at = now.add_seconds(DESTROYED_KEY_TIMEOUT_S);
+        } else if matches!(obstacle, Obstacle::Authority(_)) {
+            pending.report_at = now.add_seconds(UNREADABLE_TIMEOUT_S);
         }
         self.pending_messages.entry((hint, id)).or_insert(pending);
         self.key_request_at = self.key_request_at.min(request_at).min(pending.report_at);
@@ -138,27 +140,34 @@ impl Directory {
         })
     }
 
-    /// Reports the messages for this server whose key is overdue. One whose key still arrives is shown then.
+    /// Reports the messages for this server whose key or authority is overdue. One for which that still arrives is shown then.
     fn report_unreadable_messages(&mut self, now: Instant, store: &mut Store) {
+        let mut due_keys = Vec::new();
         for (&(hint, id), pending) in &mut self.pending_messages {
             // After a restart, the first request has the earlier deadline.
-            let is_due = pending.report_at <= now
-                || pending.request_at <= now && pending.report_at != Instant::NEVER && follows_gap(store, id);
-            if !is_due {
-                continue;
+            let is_key_overdue =
+                hint < FIRST_ROOM_HINT && pending.request_at <= now && pending.report_at != Instant::NEVER;
+            if pending.report_at <= now || is_key_overdue && follows_gap(store, id) {
+                pending.report_at = Instant::NEVER;
+                due_keys.push((hint, id));
             }
-            pending.report_at = Instant::NEVER;
-            let is_expected = |message: &Message| {
-                let room = self.table.get_room(message.room).filter(|room| room.has_server(self.server));
-                message.addressing.recipients.contains(&self.server)
-                    || id.log.origin == self.server
-                    || room.is_some_and(|room| !room.precedes_entry(self.server, message))
+        }
+        for (hint, id) in due_keys {
+            let Some(message) = store.read_message(id) else { continue };
+            let room = self.table.get_room(message.room).filter(|room| room.has_server(self.server));
+            let is_expected = message.addressing.recipients.contains(&self.server)
+                || id.log.origin == self.server
+                || room.is_some_and(|room| !room.precedes_entry(self.server, &message));
+            let is_missing = match hint {
+                ..FIRST_ROOM_HINT => message.kind.has_text(),
+                ROSTER_HINT | REQUEST_HINT => false,
+                // A text that can be opened waits only because it may not be due here.
+                _ => {
+                    message.kind == MessageKind::WITHDRAWAL
+                        || message.kind.has_text() && self.open_message(&message).is_none()
+                }
             };
-            if hint < FIRST_ROOM_HINT
-                && store.read_message(id).is_some_and(|message| message.kind.has_text() && is_expected(&message))
-            {
-                self.actions.push_back(Action::ReportUnreadable(id));
-            }
+            self.actions.extend((is_expected && is_missing).then_some(Action::ReportUnreadable(id)));
         }
     }
 

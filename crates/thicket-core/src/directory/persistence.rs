@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rand_chacha::ChaCha12Rng;
 use serde::{Deserialize, Serialize};
 
+use super::confirmations::SentConfirmations;
 use super::keys::PairwiseKeys;
 use super::marks::MarkKind;
 use super::member_starts::MemberStarts;
@@ -31,13 +32,14 @@ pub(super) enum EntryKey {
     Room(RoomId),
     PendingMessage(u8, MessageId),
     RoomExtension(RoomId),
-    /// Present once the oversized records and the direct rooms' leaves of an earlier release are converted.
+    /// Present once the oversized records, the direct rooms' leaves and the withdrawals of an earlier release are converted.
     Converted,
     RefillLogs,
     AnnouncedSeed(RoomId),
     EarlyStart(RoomId, ServerId),
     /// A private key that the server had before, by its public key. Servers without the update go on encrypting for it.
     ReplacedPrivateKey(Key),
+    SentConfirmations(RoomId),
 }
 
 /// `None` deletes the entry.
@@ -56,6 +58,7 @@ struct StoredDirectory {
     pending_messages: Vec<(u8, MessageId)>,
     member_starts: MemberStarts,
     replaced_private_keys: Vec<Key>,
+    sent_confirmations: BTreeMap<RoomId, SentConfirmations>,
 }
 
 impl StoredDirectory {
@@ -85,6 +88,9 @@ impl StoredDirectory {
                 }
                 EntryKey::ReplacedPrivateKey(_) => {
                     stored.replaced_private_keys.push(decode_value(&value).ok_or_else(describe_error)?)
+                }
+                EntryKey::SentConfirmations(id) => {
+                    stored.sent_confirmations.insert(id, decode_value(&value).ok_or_else(describe_error)?);
                 }
                 EntryKey::RoomExtension(id) => extensions.push((id, decode_value(&value).ok_or_else(describe_error)?)),
             }
@@ -224,6 +230,7 @@ impl Directory {
             unauthorized_exits: Default::default(),
             refill_logs: stored.refill_logs.take().or(stored.is_closed.then(BTreeSet::new)),
             opened_direct_rooms: Default::default(),
+            sent_confirmations: std::mem::take(&mut stored.sent_confirmations),
             held_messages: Default::default(),
             member_starts: std::mem::take(&mut stored.member_starts),
             unserved_rooms,
@@ -239,6 +246,7 @@ impl Directory {
             let records = store.storage.read_legacy_records(config.server)?;
             directory.replace_oversized_records(now, store, records);
             directory.import_direct_leaves(now, store);
+            directory.import_verified_withdrawals(store);
             put_entry(store, &EntryKey::Converted, Some(&()));
         }
         for room in directory.table.clone().list_rooms().filter(|room| room.local.subscription.is_some()) {

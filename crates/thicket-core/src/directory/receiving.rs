@@ -119,6 +119,10 @@ impl Directory {
         let mut new_keys = Vec::new();
         // A request for the invitation behind an exit notice would get another such notice.
         let is_exit_notice = matches!(&record, Some(Record::Grant(grant, _)) if grant.epoch == UNUSABLE_EPOCH);
+        let confirmed_withdrawals = match &record {
+            Some(Record::Confirmation(_, withdrawals)) => withdrawals.clone(),
+            _ => Vec::new(),
+        };
         let (mut room, state) = match record {
             Some(Record::Grant(mut grant, state)) => {
                 // Whoever has stolen a replaced key must not choose the key for later messages.
@@ -175,6 +179,7 @@ impl Directory {
             && !envelope.wrapped_keys.is_empty()
             && !is_exit_notice;
         let mut obstacle = self.apply_private_record(now, &mut room, message, &state, pass);
+        obstacle = obstacle.or(self.apply_confirmation(&mut room, message, Some(&secret), &confirmed_withdrawals));
         // The exits behind a key can be in this record, or in an earlier part of its state.
         let is_unauthorized = |(id, _): (MessageId, bool)| {
             id == message.id || is_continuation && id.log == message.id.log && id.sequence < message.id.sequence
@@ -359,6 +364,14 @@ impl Directory {
             Some(Record::Withdrawal(withdrawal)) if origin != self.server => {
                 return self.accept_withdrawal(origin, withdrawal);
             }
+            Some(Record::Confirmation(id, withdrawals)) if id.is_created() || id.is_seeded() => {
+                let mut room = self.copy_room(id);
+                if self.verify_public_record(message, &room)? {
+                    let obstacle = self.apply_confirmation(&mut room, message, None, &withdrawals);
+                    self.save_room(now, store, room);
+                    return obstacle.map_or(Ok(()), Err);
+                }
+            }
             Some(_) if !pass.is_first() => {}
             Some(Record::KeyRequest { fingerprint, message: id }) if origin != self.server => {
                 let entry = self.roster.get_server(origin);
@@ -404,6 +417,14 @@ impl Directory {
         Ok(())
     }
 
+    /// Returns whether the unencrypted record `message` is authentic, and can be about `room`.
+    fn verify_public_record(&self, message: &Message, room: &Room) -> Result<bool, Obstacle> {
+        let is_public =
+            !room.is_private() && !room.id.has_flag(RoomId::ENCRYPTED_FLAG) && message.room == RoomId::FEDERATION;
+        Ok(is_public
+            && self.verify_message(message, room.id, None).select_delivery(message, Delivery::InOrder)?.is_some())
+    }
+
     fn apply_public_record(
         &mut self,
         now: Instant,
@@ -413,11 +434,7 @@ impl Directory {
         state: &RoomState,
         attachments: &[Attachment],
     ) -> Result<(), Obstacle> {
-        let is_public =
-            !room.is_private() && !room.id.has_flag(RoomId::ENCRYPTED_FLAG) && message.room == RoomId::FEDERATION;
-        if !is_public
-            || self.verify_message(message, room.id, None).select_delivery(message, Delivery::InOrder)?.is_none()
-        {
+        if !self.verify_public_record(message, &room)? {
             return Ok(());
         }
         let (origin, mut difference) = (message.id.log.origin, state.get_difference(&room.state));

@@ -108,6 +108,9 @@ impl Directory {
             let is_due = has_outdated_server || room.local.unsent.members.iter().any(is_negative);
             self.deadlines.insert((now.add_seconds(if is_due { 0.0 } else { ANSWER_DELAY_S }), room.id));
         }
+        if !is_closed && !self.list_unconfirmed_withdrawals(store, room).is_empty() {
+            self.deadlines.insert((now, room.id));
+        }
     }
 
     /// Binds each new invitation to the account that has its name, and reports each user whom the room cannot reach.
@@ -242,6 +245,7 @@ impl Directory {
             if !(room.is_private() && self.table.are_private_rooms_closed) {
                 self.accept_overdue_exits(now, &mut room);
                 self.send_deferred_records(&mut room, Priority::Normal);
+                self.send_confirmations(store, &mut room);
                 self.save_room(now, store, room);
             }
         }

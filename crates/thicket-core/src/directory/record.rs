@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::comparison::StateDigest;
+use super::confirmations::WithdrawalIds;
 use super::frontier::Frontier;
 use super::keys::{Epoch, RoomKey};
 use super::state::RoomState;
@@ -43,6 +44,8 @@ pub(super) enum Record {
     /// Unencrypted and to every server: a copy of the origin's withdrawal of another server's message in an open room. A server
     /// that joins later fetches only the end of each log, which may have the target and not the withdrawal.
     Withdrawal(Arc<Message>),
+    /// Sent like a part of the signed room's state: the origin has verified these withdrawals before their key was replaced.
+    Confirmation(RoomId, Vec<WithdrawalIds>),
 }
 
 /// What an inviter tells the room's servers, so that the invitee gets every message from then on.

@@ -21,8 +21,9 @@ impl Message {
 }
 
 impl Directory {
-    /// Sends every server a copy of this server's new withdrawal `id`, if it needs a [`Record::Withdrawal`].
-    pub fn announce_withdrawal(&mut self, store: &mut Store, id: MessageId) {
+    /// Records this server's new withdrawal `id` as verified, and sends every server a copy if it needs a [`Record::Withdrawal`].
+    pub fn announce_withdrawal(&mut self, now: Instant, store: &mut Store, id: MessageId) {
+        self.record_verified_withdrawal(now, store, id);
         let is_foreign = |message: &Arc<Message>| {
             !message.addressing.is_encrypted()
                 && message.get_target().is_some_and(|target| target.log.origin != self.server)

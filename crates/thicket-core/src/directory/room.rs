@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::confirmations::WithdrawalIds;
 use super::frontier::Frontier;
 use super::history::UnservedInvitee;
 use super::keys::RoomKey;
 use super::marks::{Mark, MarkKind};
 use super::state::{Member, RoomState};
 use super::{Access, AccountId, Description, Membership, Role, RoomSeed, UserId};
-use crate::message::{LogId, MessageId, RoomId, ServerId};
+use crate::message::{LogId, RoomId, ServerId};
 
 /// It is above every random tag.
 const FIRST_OVERRIDE_TAG: u64 = 1 << 21;
@@ -86,8 +87,8 @@ pub(super) struct RoomExtension {
     pub lost_roles: BTreeSet<(UserId, Role)>,
     /// In a signed room, the local administrators whose appointment a restore has carried over without its record.
     pub unproven_administrators: BTreeSet<UserId>,
-    /// In a signed room, each withdrawal that this server has verified, with its target.
-    pub verified_withdrawals: BTreeSet<(MessageId, MessageId)>,
+    /// In a signed room, each withdrawal that this server has verified, or that another server has confirmed.
+    pub verified_withdrawals: BTreeSet<WithdrawalIds>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -257,15 +257,8 @@ impl Directory {
         for (index, part) in parts.into_iter().enumerate() {
             let mut part_attachments = Vec::from_iter((index > 0).then_some(Attachment::Continuation));
             part_attachments.extend_from_slice(if index == last_index { attachments } else { &[] });
-            let outgoing = if room.is_private() {
-                let draft = build_record_draft(room.id, &Record::Private(part), &part_attachments, priority);
-                self.encrypt_for_room(room, draft, true, is_answer)
-            } else {
-                let record = Record::Public(room.id, part);
-                let draft = build_record_draft(RoomId::FEDERATION, &record, &part_attachments, priority);
-                Outgoing::new(room.id, draft, Vec::new(), None)
-            };
-            self.actions.push_back(Action::Send(outgoing));
+            let record = if room.is_private() { Record::Private(part) } else { Record::Public(room.id, part) };
+            self.send_record(room, &record, &part_attachments, priority, is_answer);
         }
         // The record of a removal that a restore has carried over may be destroyed, and its server is no recipient now.
         for server in unsent.list_known_servers() {
@@ -276,6 +269,28 @@ impl Directory {
         }
         // It is cleared last, because it also selects the recipients.
         room.local.unsent = RoomState::default();
+    }
+
+    /// Sends `record` to the servers of a private `room`, and otherwise to every server.
+    pub(super) fn send_record(
+        &mut self,
+        room: &mut Room,
+        record: &Record,
+        attachments: &[Attachment],
+        priority: Priority,
+        is_answer: bool,
+    ) {
+        let outgoing = if room.is_private() {
+            self.encrypt_for_room(room, build_record_draft(room.id, record, attachments, priority), true, is_answer)
+        } else {
+            Outgoing::new(
+                room.id,
+                build_record_draft(RoomId::FEDERATION, record, attachments, priority),
+                Vec::new(),
+                None,
+            )
+        };
+        self.actions.push_back(Action::Send(outgoing));
     }
 
     /// Returns `draft` for all servers of the private room `room`, after sending the key to those that may lack it.

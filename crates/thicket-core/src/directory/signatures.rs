@@ -31,6 +31,7 @@ pub(super) enum Verdict {
     /// The roster does not say yet whether this seeded room is signed.
     UnknownRoom,
     /// The origin has withdrawn another server's message, and is not known to have had an administrator of this room.
+    /// Or the key of a withdrawal is outdated, and no server has confirmed it.
     Unauthorized(RoomId),
     Unsigned,
 }
@@ -98,6 +99,20 @@ impl Directory {
         let Some(signature) = &message.addressing.signature else { return Verdict::Unsigned };
         let (origin, bytes) = (message.id.log.origin, encode_signed_fields(message, room, secret));
         self.classify_key(origin, |key| verify_bytes(key, &bytes, signature))
+    }
+
+    /// Returns whether a replaced or retired key has signed `message`, even one of this server. Takes the arguments of
+    /// [`Self::sign_message`].
+    pub(super) fn has_outdated_signature(&self, message: &Message, room: RoomId, secret: Option<&Secret>) -> bool {
+        let (origin, bytes) = (message.id.log.origin, encode_signed_fields(message, room, secret));
+        let retired_key =
+            self.roster.get_server(origin).filter(|entry| entry.is_retired).map(|entry| &entry.public_key);
+        let mut keys = self.roster.list_replaced_keys(origin).chain(retired_key);
+        message
+            .addressing
+            .signature
+            .as_ref()
+            .is_some_and(|signature| keys.any(|key| verify_bytes(key, &bytes, signature)))
     }
 
     /// Returns the verdict for the key of `origin` that satisfies `is_signer`.

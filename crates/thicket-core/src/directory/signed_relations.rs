@@ -52,16 +52,6 @@ impl Directory {
         Some(self.classify_key(peer, is_peer_key))
     }
 
-    /// Records the shown withdrawal `plaintext`, so that it still applies after its key is replaced and this server is restored.
-    /// Also retries the tombstones that have waited for it.
-    pub(super) fn record_verified_withdrawal(&mut self, now: Instant, store: &mut Store, plaintext: &Message) {
-        let mut room = self.copy_room(plaintext.room);
-        room.extension.verified_withdrawals.extend(plaintext.get_target().map(|target| (plaintext.id, target)));
-        self.stale_hints.insert(Obstacle::Authority(room.id).get_hint());
-        self.save_room(now, store, room);
-        self.retry_pending_messages(now, store, |_| false);
-    }
-
     /// Keeps the stored `tombstone` of a signed room pending until a withdrawal proves it.
     pub fn defer_tombstone(&mut self, now: Instant, store: &mut Store, tombstone: &Message) {
         self.add_pending_message(now, store, tombstone.id, Obstacle::Authority(tombstone.room));
@@ -86,10 +76,9 @@ impl Directory {
                     state.extension.verified_withdrawals.contains(&(message.id, target))
                 });
                 match self.verify_message(message, room, secret) {
-                    Verdict::Valid if !is_authorized => Verdict::Unauthorized(room),
-                    Verdict::Outdated if was_verified => Verdict::Outdated,
+                    Verdict::Valid if !is_authorized && !was_verified => Verdict::Unauthorized(room),
                     // An erasure cannot be undone, and a replaced key may be stolen.
-                    Verdict::Outdated => Verdict::Unsigned,
+                    Verdict::Outdated if !was_verified => Verdict::Unauthorized(room),
                     verdict => verdict,
                 }
             }

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod concurrency;
+mod confirmations;
 mod grants;
 mod invitations;
 mod recovery;

@@ -26,7 +26,7 @@ impl Engine {
             let is_withdrawal = draft.kind == MessageKind::WITHDRAWAL;
             let id = self.send_message(now, store, draft, Some(target))?;
             if is_withdrawal {
-                self.directory.announce_withdrawal(store, id);
+                self.directory.announce_withdrawal(now, store, id);
                 self.publish_written(now, store);
             }
             return Ok(id);

@@ -93,6 +93,25 @@ impl Cluster {
         self.wipe_server(index);
     }
 
+    /// Restarts server `index` with `private_key`, and gives every server the roster with that key.
+    pub fn replace_key(&mut self, index: usize, private_key: Key) {
+        let roster = Arc::make_mut(&mut self.roster);
+        roster.replaced_keys.push((ServerId(index as u16), roster.servers[index].public_key));
+        roster.servers[index].public_key = derive_public_key(&private_key);
+        roster.servers[index].version += 1;
+        self.servers[index].private_key = private_key;
+        self.restart_server(index);
+        self.edit_roster(|_| {});
+    }
+
+    pub fn restart_server(&mut self, index: usize) {
+        let server =
+            self.start_server(index, self.servers[index].private_key, self.servers[index].store.storage.clone());
+        let Server { received, skipped, shown, .. } = std::mem::replace(&mut self.servers[index], server);
+        let server = &mut self.servers[index];
+        (server.received, server.skipped, server.shown) = (received, skipped, shown);
+    }
+
     /// Restores `backup` over the readable disk of server `index`, and synchronizes all servers.
     pub fn restore_server(&mut self, index: usize, mut backup: MemoryStorage) {
         let replaced = self.servers[index].store.storage.load_directory_entries().ok();
@@ -145,6 +164,11 @@ impl Cluster {
                     if is_new {
                         server.directory.handle_shown_message(self.now, &mut *server.store, &message);
                         server.shown.push((message, delivery));
+                    }
+                }
+                Action::Show(message, delivery) if message.kind == MessageKind::WITHDRAWAL => {
+                    if server.store.storage.show_message(&message, delivery).unwrap() {
+                        server.directory.handle_shown_message(self.now, &mut *server.store, &message);
                     }
                 }
                 Action::Show(message, delivery) if message.kind == MessageKind::Directory => {

@@ -209,7 +209,13 @@ fn private_room_takes_no_unencrypted_text_before_its_invitation() {
 
 impl Cluster {
     /// Makes the server of `author` send a message of `kind` about `target`, without checking that it may.
-    fn force_relation(&mut self, author: &str, room: RoomId, kind: MessageKind, target: MessageId) -> Arc<Message> {
+    pub(super) fn force_relation(
+        &mut self,
+        author: &str,
+        room: RoomId,
+        kind: MessageKind,
+        target: MessageId,
+    ) -> Arc<Message> {
         let UserId { server, name: user } = get_user(author);
         let outgoing = self.call_directory(server.0.into(), |directory, now, store| {
             let draft = Draft { room, kind, priority: Priority::Normal, user, payload: Payload::default() };
@@ -270,22 +276,6 @@ fn text_does_not_wait_for_author_name_in_unauthorized_withdrawal() {
     assert_eq!(cluster.servers[2].shown[0].1, Delivery::InOrder);
 }
 
-#[test]
-fn verified_withdrawal_applies_after_key_replacement_and_restore() {
-    let mut cluster = Cluster::new();
-    let room = cluster.create_signed_room(Access::Open, &["jean@1", "jean@2"]);
-    let order = cluster.send_text("amina@0", room, "cross the river").unwrap().id;
-    let backup = cluster.servers[1].store.storage.clone();
-    let withdrawal = cluster.force_relation("amina@0", room, MessageKind::WITHDRAWAL, order);
-    cluster.call_directory(1, |directory, now, store| directory.handle_shown_message(now, store, &withdrawal));
-    cluster.edit_roster(|roster| {
-        roster.replaced_keys.push((ServerId(0), roster.servers[0].public_key));
-        roster.servers[0] = RosterServer { public_key: derive_public_key(&[99; 32]), version: 1, is_retired: false }
-    });
-    cluster.restore_server(1, backup);
-    assert_eq!([1, 2].map(|index| cluster.can_decrypt(index, &withdrawal)), [true, false]);
-}
-
 /// A receiver cannot tell such a text from one that an unmodified server accepted before it heard of the restriction.
 #[test]
 #[should_panic(expected = "the text of a user without a role is shown")]
@@ -335,22 +325,6 @@ fn known_issue_text_is_withheld_if_a_removed_origins_new_invitation_is_destroyed
     cluster.send_text("jean@2", room, "later").unwrap();
     (0..5).for_each(|_| cluster.synchronize_servers(&[1, 2]));
     assert_eq!(cluster.list_texts(1), ["later"], "the text that follows the removal is withheld");
-}
-
-#[test]
-#[should_panic(expected = "the withdrawal is ignored")]
-fn known_issue_withdrawal_that_arrives_after_its_key_is_replaced_is_ignored() {
-    let mut cluster = Cluster::new();
-    let room = cluster.create_signed_room(Access::Open, &["jean@1"]);
-    let order = cluster.send_text("amina@0", room, "cross the river").unwrap().id;
-    let withdrawal = cluster.force_relation("amina@0", room, MessageKind::WITHDRAWAL, order);
-    cluster.edit_roster(|roster| {
-        roster.replaced_keys.push((ServerId(0), roster.servers[0].public_key));
-        roster.servers[0] = RosterServer { public_key: derive_public_key(&[99; 32]), version: 1, is_retired: false }
-    });
-    cluster.synchronize_all();
-    assert_eq!(cluster.list_texts(1), ["cross the river"]);
-    assert!(cluster.can_decrypt(1, &withdrawal), "the withdrawal is ignored");
 }
 
 #[test]

@@ -1,0 +1,150 @@
+//! Keeps the withdrawals of a signed room valid after the key that signed them is replaced or retired.
+//!
+//! That key may be stolen, so its signature erases nothing. A server that has verified such a withdrawal earlier, and has the
+//! authority to withdraw its target, therefore sends a *confirmation* under its own present key.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use super::keys::{Envelope, Secret};
+use super::pending::Obstacle;
+use super::persistence::{EntryKey, put_entry};
+use super::record::{Record, encode_value};
+use super::state::get_digest_prefix;
+use super::{Directory, Room};
+use crate::message::{Message, MessageId, MessageKind, Priority, ServerId};
+use crate::storage::Store;
+use crate::time::Instant;
+
+/// This many withdrawals fit in a record.
+const MAX_CONFIRMED_WITHDRAWALS: usize = 200;
+
+/// The ID of a withdrawal, and that of its target.
+pub(super) type WithdrawalIds = (MessageId, MessageId);
+
+/// The withdrawals of one room that this server has confirmed.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct SentConfirmations {
+    /// The result of [`Directory::compute_confirmation_scope`] at the time.
+    scope: u64,
+    withdrawals: BTreeSet<WithdrawalIds>,
+}
+
+impl Room {
+    /// Returns whether `server` has the authority to withdraw `target`.
+    pub(super) fn may_withdraw(&self, server: ServerId, target: MessageId) -> bool {
+        target.log.origin == server || self.is_administering_server(server)
+    }
+}
+
+impl Directory {
+    /// Records the stored withdrawal `id` as verified, if its room is signed.
+    pub(super) fn record_verified_withdrawal(&mut self, now: Instant, store: &mut Store, id: MessageId) {
+        let Some((plaintext, _)) = store.read_message(id).and_then(|message| self.open_message(&message)) else {
+            return;
+        };
+        if self.is_signed(plaintext.room) {
+            let mut room = self.copy_room(plaintext.room);
+            room.extension.verified_withdrawals.extend(plaintext.get_target().map(|target| (id, target)));
+            self.review_room(now, store, room);
+        }
+    }
+
+    /// Handles the first display of the withdrawal `plaintext` in a signed room, and retries the tombstones that have waited for it.
+    pub(super) fn handle_shown_withdrawal(&mut self, now: Instant, store: &mut Store, plaintext: &Message) {
+        // A server accepts its own earlier keys, but cannot tell their thief's messages from those that its disk has lost.
+        let room = self.copy_room(plaintext.room);
+        if plaintext.id.log.origin != self.server || !self.is_withdrawal_outdated(store, &room, plaintext.id) {
+            self.record_verified_withdrawal(now, store, plaintext.id);
+        }
+        self.stale_hints.insert(Obstacle::Authority(room.id).get_hint());
+        self.retry_pending_messages(now, store, |_| false);
+    }
+
+    /// Records the withdrawals that an earlier release has shown as verified.
+    pub(super) fn import_verified_withdrawals(&mut self, store: &mut Store) {
+        let seeds = self.roster.rooms.iter().filter(|seed| seed.is_signed).map(|seed| seed.id);
+        let created_rooms = self.table.list_rooms().filter(|room| room.is_signed()).map(|room| room.id);
+        for id in BTreeSet::from_iter(seeds.chain(created_rooms)) {
+            let history = store.run_operation(|storage| storage.read_room_history(id, usize::MAX));
+            let withdrawals = history.iter().filter(|message| message.kind == MessageKind::WITHDRAWAL);
+            let find_ids = |message: &Arc<Message>| Some((message.id, self.open_message(message)?.0.get_target()?));
+            let mut room = self.copy_room(id);
+            room.extension.verified_withdrawals.extend(withdrawals.filter_map(find_ids));
+            if !room.extension.verified_withdrawals.is_empty() {
+                put_entry(store, &EntryKey::RoomExtension(id), Some(&room.extension));
+                self.table.insert_room(room);
+            }
+        }
+    }
+
+    /// Returns whether the withdrawal `id` of `room` is stored, and its key is replaced or retired.
+    fn is_withdrawal_outdated(&self, store: &mut Store, room: &Room, id: MessageId) -> bool {
+        let may_be_outdated =
+            self.roster.get_server(id.log.origin).is_some_and(|entry| entry.version > 0 || entry.is_retired);
+        may_be_outdated.then(|| store.read_message(id)).flatten().is_some_and(|message| {
+            let decrypted = Envelope::parse(&message).and_then(|envelope| self.decrypt_message(&message, &envelope));
+            self.has_outdated_signature(&message, room.id, decrypted.as_ref().map(|(_, secret)| secret))
+        })
+    }
+
+    /// Returns a digest that changes with this server's key and with the recipients of a confirmation in `room`.
+    fn compute_confirmation_scope(&self, room: &Room) -> u64 {
+        let recipients = room.state.list_servers().into_iter().filter(|_| room.is_private());
+        let recipients = Vec::from_iter(recipients.map(|server| (server, room.state.count_exits(server))));
+        get_digest_prefix(Sha256::new_with_prefix(encode_value(&(self.pairwise_keys.get_own_public_key(), recipients))))
+    }
+
+    /// Lists the withdrawals of `room` that [`Self::send_confirmations`] would confirm.
+    pub(super) fn list_unconfirmed_withdrawals(&self, store: &mut Store, room: &Room) -> Vec<WithdrawalIds> {
+        let sent =
+            self.sent_confirmations.get(&room.id).filter(|sent| sent.scope == self.compute_confirmation_scope(room));
+        let is_unconfirmed = |ids @ (id, target): &WithdrawalIds| {
+            room.may_withdraw(self.server, *target)
+                && sent.is_none_or(|sent| !sent.withdrawals.contains(ids))
+                && self.is_withdrawal_outdated(store, room, *id)
+        };
+        room.extension.verified_withdrawals.iter().copied().filter(is_unconfirmed).collect()
+    }
+
+    pub(super) fn send_confirmations(&mut self, store: &mut Store, room: &mut Room) {
+        let withdrawals = self.list_unconfirmed_withdrawals(store, room);
+        if withdrawals.is_empty() {
+            return;
+        }
+        for chunk in withdrawals.chunks(MAX_CONFIRMED_WITHDRAWALS) {
+            self.send_record(room, &Record::Confirmation(room.id, chunk.to_vec()), &[], Priority::Normal, false);
+        }
+        let scope = self.compute_confirmation_scope(room);
+        let sent = self.sent_confirmations.entry(room.id).or_default();
+        if std::mem::replace(&mut sent.scope, scope) != scope {
+            sent.withdrawals.clear();
+        }
+        sent.withdrawals.extend(withdrawals);
+        put_entry(store, &EntryKey::SentConfirmations(room.id), Some(sent));
+    }
+
+    /// Accepts the `withdrawals` that the authentic `record`, which is encrypted with `secret` if that is given, confirms.
+    /// Returns what those wait for that its origin is not known to have the authority for.
+    pub(super) fn apply_confirmation(
+        &mut self,
+        room: &mut Room,
+        record: &Message,
+        secret: Option<&Secret>,
+        withdrawals: &[WithdrawalIds],
+    ) -> Option<Obstacle> {
+        if withdrawals.is_empty() || !room.is_signed() || self.has_outdated_signature(record, room.id, secret) {
+            return None;
+        }
+        let (authorized, unauthorized): (Vec<_>, Vec<_>) =
+            withdrawals.iter().copied().partition(|&(_, target)| room.may_withdraw(record.id.log.origin, target));
+        if authorized.iter().any(|ids| !room.extension.verified_withdrawals.contains(ids)) {
+            room.extension.verified_withdrawals.extend(authorized);
+            self.mark_hints_stale(room);
+        }
+        (!unauthorized.is_empty()).then_some(Obstacle::Authority(room.id))
+    }
+}

@@ -1,0 +1,110 @@
+//! Withdrawals in signed rooms whose key is replaced or retired.
+
+use super::*;
+
+const ACCESSES: [Access; 2] = [Access::Open, Access::InviteOnly];
+
+impl Cluster {
+    /// Returns a signed room of the servers 0 to 2, and a withdrawal by `author` of its own text, which only `informed` have.
+    fn create_withdrawal(access: Access, author: &str, informed: &[usize]) -> (Self, RoomId, MessageId) {
+        let mut cluster = Self::new();
+        let room = cluster.create_signed_room(access, &["jean@1", "jean@2"]);
+        let order = cluster.send_text(author, room, "cross the river").unwrap().id;
+        cluster.synchronize_all();
+        let withdrawal = cluster.force_relation(author, room, MessageKind::WITHDRAWAL, order);
+        cluster.synchronize_servers(informed);
+        (cluster, room, withdrawal.id)
+    }
+
+    fn is_shown(&mut self, index: usize, id: MessageId) -> bool {
+        self.servers[index].store.storage.is_shown(id).unwrap()
+    }
+}
+
+#[test]
+fn withdrawal_that_arrives_after_its_key_is_replaced_applies() {
+    for access in ACCESSES {
+        let (mut cluster, _, withdrawal) = Cluster::create_withdrawal(access, "jean@2", &[2]);
+        cluster.replace_key(2, [99; 32]);
+        cluster.synchronize_all();
+        assert!(cluster.is_shown(1, withdrawal), "{access:?}");
+
+        // The second replacement outdates the first confirmation.
+        cluster.replace_key(2, [98; 32]);
+        (0..2).for_each(|index| cluster.wipe_server(index));
+        (0..2).for_each(|_| cluster.synchronize_all());
+        assert!(cluster.is_shown(1, withdrawal), "{access:?}");
+
+        let message_count = cluster.messages.len();
+        (0..3).for_each(|index| cluster.restart_server(index));
+        cluster.synchronize_servers(&[2]);
+        assert_eq!(cluster.messages.len(), message_count, "{access:?}");
+    }
+}
+
+#[test]
+fn administering_server_confirms_withdrawal_of_retired_server() {
+    for access in ACCESSES {
+        let (mut cluster, _, withdrawal) = Cluster::create_withdrawal(access, "jean@2", &[0, 2]);
+        cluster.edit_roster(|roster| roster.servers[2].is_retired = true);
+        cluster.pass_whole_log(1, 2);
+        assert!(!cluster.is_shown(1, withdrawal), "{access:?}");
+        cluster.synchronize_servers(&[0, 1]);
+        assert!(cluster.is_shown(1, withdrawal), "{access:?}");
+    }
+}
+
+#[test]
+fn later_invitee_gets_withdrawal_whose_key_is_replaced() {
+    let (mut cluster, room, withdrawal) = Cluster::create_withdrawal(Access::InviteOnly, "jean@2", &[0, 1, 2]);
+    cluster.replace_key(2, [99; 32]);
+    cluster.synchronize_all();
+    cluster.invite_user("amina@0", room, "jean@3");
+    (0..2).for_each(|_| cluster.synchronize_all());
+    assert!(cluster.is_shown(3, withdrawal));
+}
+
+#[test]
+fn thief_of_replaced_key_withdraws_nothing() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_signed_room(Access::Open, &["jean@1", "jean@2"]);
+    let order = cluster.send_text("amina@0", room, "cross the river").unwrap().id;
+    cluster.synchronize_all();
+    let mut thief = cluster.start_server(0, cluster.servers[0].private_key, cluster.servers[0].store.storage.clone());
+    cluster.replace_key(0, [99; 32]);
+    std::mem::swap(&mut cluster.servers[0], &mut thief);
+    let forgery = cluster.force_relation("amina@0", room, MessageKind::WITHDRAWAL, order).id;
+    // Neither the stolen key nor a server without authority can confirm it.
+    for index in [0, 2] {
+        cluster.call_directory(index, |directory, _, _| {
+            let record = record::Record::Confirmation(room, vec![(forgery, order)]);
+            directory.send_record(&mut directory.copy_room(room), &record, &[], Priority::Normal, false);
+        });
+    }
+    cluster.servers[0] = thief;
+    cluster.synchronize_all();
+    assert_eq!([0, 1, 2].map(|index| cluster.is_shown(index, forgery)), [false; 3]);
+}
+
+#[test]
+fn verified_withdrawal_applies_after_retirement_and_restore() {
+    let (mut cluster, _, withdrawal) = Cluster::create_withdrawal(Access::Open, "amina@0", &[0]);
+    let backup = cluster.servers[1].store.storage.clone();
+    cluster.synchronize_servers(&[0, 1]);
+    // A retired server's confirmation has no effect.
+    cluster.edit_roster(|roster| roster.servers[0].is_retired = true);
+    cluster.restore_server(1, backup);
+    assert_eq!([1, 2].map(|index| cluster.is_shown(index, withdrawal)), [true, false]);
+}
+
+/// No server can tell this withdrawal from that of [`thief_of_replaced_key_withdraws_nothing`].
+#[test]
+#[should_panic(expected = "the withdrawal is ignored")]
+fn known_issue_withdrawal_is_ignored_if_only_administering_server_loses_disk_and_key() {
+    let (mut cluster, _, withdrawal) = Cluster::create_withdrawal(Access::Open, "amina@0", &[0]);
+    cluster.wipe_server(0);
+    cluster.replace_key(0, [99; 32]);
+    (0..30).for_each(|_| cluster.synchronize_all());
+    assert_eq!(cluster.servers[1].unreadable_ids, [withdrawal]);
+    assert!(cluster.is_shown(1, withdrawal), "the withdrawal is ignored");
+}
