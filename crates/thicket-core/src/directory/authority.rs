@@ -5,7 +5,7 @@
 
 use super::marks::{Mark, MarkKind};
 use super::state::{Member, RoomState};
-use super::{Directory, Role, Room, UserId};
+use super::{Directory, Room, UserId};
 use crate::message::{LogId, MessageId, RoomId, ServerId};
 use crate::time::Instant;
 
@@ -86,14 +86,6 @@ impl Room {
         difference.list_server_members(server).filter_map(find_exit).collect()
     }
 
-    /// Accepts an appointment at `own_server` in `state`, which another server with authority has sent, as the proof for all of
-    /// its administrators. Authority belongs to a server.
-    pub(super) fn confirm_appointments(&mut self, own_server: ServerId, state: &RoomState) {
-        if state.list_server_members(own_server).any(|member| member.has_grant(Role::Administrator)) {
-            self.extension.unproven_administrators.clear();
-        }
-    }
-
     /// Without a named administrator every member is one. If that holds before or after the change to `state`, this marks
     /// the room's servers there, so that what one of them changes during its own removal still takes effect.
     pub(super) fn mark_administering_servers(&self, state: &mut RoomState) {
@@ -132,6 +124,14 @@ impl Room {
         let own_members = difference.members.iter().filter(|member| member.user.server == origin);
         let permitted = RoomState { members: own_members.map(select_marks).collect(), ..RoomState::default() };
         std::mem::replace(difference, permitted) != *difference
+    }
+
+    /// Returns whether `change` has a mark that `server` may not set without authority.
+    pub(super) fn needs_authority(&self, server: ServerId, change: &RoomState) -> bool {
+        let is_self_reported = |member: &Member| {
+            member.marks.iter().all(|mark| member.user.server == server && self.is_self_reported(&member.user, mark))
+        };
+        !change.marks.is_empty() || !change.members.iter().all(is_self_reported)
     }
 
     /// Returns whether the server of `user` may set `mark` without an administrator.

@@ -147,9 +147,11 @@ impl Directory {
     /// If the state needs several records, all but the last have a key of their own. The room's keys then follow every exit.
     fn send_grant(&mut self, room: &Room, grant: Grant, servers: &[ServerId], priority: Priority) {
         let Grant { key, other_keys, state, attachments } = grant;
+        let mut attachments = attachments.to_vec();
+        room.attach_certificates(self.server, state.description.is_some(), &mut attachments);
         let mut parts = Vec::from_iter(split_state(state).into_iter().map(|part| (part, Vec::new())));
-        let (last_part, mut last_attachments) = (parts.pop().expect("a state has a part").0, attachments.to_vec());
-        if !attachments.is_empty() && encode_value(&(&last_part, attachments)).len() > MAX_PART_BYTES {
+        let (last_part, mut last_attachments) = (parts.pop().expect("a state has a part").0, attachments);
+        if !last_attachments.is_empty() && encode_value(&(&last_part, &last_attachments)).len() > MAX_PART_BYTES {
             // A first part wraps a key, which leaves too little space.
             parts.extend(parts.is_empty().then(Default::default));
             parts.push((RoomState::default(), std::mem::take(&mut last_attachments)));

@@ -2,7 +2,7 @@
 //!
 //! A room's state is a set of marks (`marks`, `state`) that its servers exchange in records (`record`). An open room's
 //! records go to every server. A private room's go to its servers only, encrypted like its text (`keys`). In a
-//! signed room both also carry their origin's signature (`signatures`, `authority`).
+//! signed room both also carry their origin's signature (`signatures`, `authority`, `certificates`).
 //!
 //! The layers below know nothing of this. A message of a small room names its recipients, so no relay has state for that
 //! room. For a large room, the directory has its server *subscribe*, and the trees then filter by the room's ID.
@@ -12,6 +12,7 @@
 
 mod accounts;
 mod authority;
+mod certificates;
 mod changes;
 mod comparison;
 mod confirmations;

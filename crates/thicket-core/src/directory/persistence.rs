@@ -13,7 +13,7 @@ use super::member_starts::MemberStarts;
 use super::pending::{KEY_REQUEST_DELAY_S, PendingMessage};
 use super::record::{decode_value, encode_value};
 use super::state::Member;
-use super::{Access, Action, Directory, Role, Room, RoomTable, Roster, UserId, legacy};
+use super::{Access, Action, Directory, Room, RoomTable, Roster, UserId, legacy};
 use crate::config::{Config, Key};
 use crate::derive_public_key;
 use crate::message::{LogId, MessageId, RoomId, ServerId};
@@ -104,10 +104,7 @@ impl StoredDirectory {
     fn take_table(&mut self, server: ServerId) -> RoomTable {
         let mut table = RoomTable::new(server);
         table.are_private_rooms_closed = self.is_closed;
-        for mut room in std::mem::take(&mut self.rooms).into_values() {
-            room.extension.unproven_administrators.retain(|user| user.server == server);
-            table.insert_room(room);
-        }
+        std::mem::take(&mut self.rooms).into_values().for_each(|room| table.insert_room(room));
         table
     }
 }
@@ -139,17 +136,9 @@ pub fn carry_over_entries(
         let mut room = restored.rooms.remove(&id).unwrap_or_else(|| Room::new(id));
         // The records of these marks may not have left the server, so they are sent again.
         let mut unsent = later.state.get_difference(&room.state);
-        // If the record of an appointment is destroyed, no other server accepts what that administrator does, except as a
-        // member of a private room.
-        let is_unproven = |member: &&Member| {
-            id.has_flag(RoomId::SIGNED_FLAG)
-                && member.has_role(Role::Administrator)
-                && !room.is_administering_server(member.user.server)
-                && !(room.is_private() && room.has_server(member.user.server))
-        };
-        let unproven_users =
-            Vec::from_iter(later.state.list_users().filter(is_unproven).map(|member| member.user.clone()));
-        room.extension.unproven_administrators.extend(unproven_users);
+        if !later.extension.certificates.is_empty() {
+            room.extension.certificates.clone_from(&later.extension.certificates);
+        }
         room.extension.verified_withdrawals.extend(&later.extension.verified_withdrawals);
         room.extension.lost_roles.extend(later.extension.lost_roles.iter().cloned());
         room.extension.inherited_frontier.merge(&later.extension.inherited_frontier);

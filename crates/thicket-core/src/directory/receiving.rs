@@ -178,6 +178,8 @@ impl Directory {
             && state.description.is_none()
             && !envelope.wrapped_keys.is_empty()
             && !is_exit_notice;
+        let certified_state = self.verify_certificates(&room, origin, &attachments);
+        self.merge_private_state(&mut room, message, false, certified_state);
         let mut obstacle = self.apply_private_record(now, &mut room, message, &state, pass);
         obstacle = obstacle.or(self.apply_confirmation(&mut room, message, Some(&secret), &confirmed_withdrawals));
         // The exits behind a key can be in this record, or in an earlier part of its state.
@@ -194,6 +196,7 @@ impl Directory {
             return Err(obstacle);
         } else if obstacle.is_none() && !matches!(pass, Pass::Replay(_)) {
             attachments.iter().for_each(|attachment| self.apply_attachment(&mut room, message, attachment));
+            self.store_certificates(&mut room, &attachments);
             if self.follows_disk_loss(&attachments) {
                 self.bind_invitees(store, &mut room, &state);
             }
@@ -247,9 +250,6 @@ impl Directory {
         self.merge_private_state(room, message, state.description.is_some(), difference);
         if is_leave_new {
             self.cancel_recovered_leave(room);
-        }
-        if obstacle.is_none() && origin != self.server {
-            room.confirm_appointments(self.server, state);
         }
         if pass == Pass::Held {
             return obstacle;
@@ -437,7 +437,11 @@ impl Directory {
         if !self.verify_public_record(message, &room)? {
             return Ok(());
         }
-        let (origin, mut difference) = (message.id.log.origin, state.get_difference(&room.state));
+        let origin = message.id.log.origin;
+        let certified_state = self.verify_certificates(&room, origin, attachments);
+        room.state.merge(&certified_state);
+        self.review_new_roles(store, &mut room, &certified_state, false);
+        let mut difference = state.get_difference(&room.state);
         difference
             .description
             .take_if(|description| description.access != Access::Open || room.id.get_creator() != Some(origin));
@@ -446,8 +450,8 @@ impl Directory {
             .then_some(Obstacle::Authority(room.id));
         room.state.merge(&difference);
         self.review_new_roles(store, &mut room, &difference, self.follows_disk_loss(attachments));
-        if obstacle.is_none() && origin != self.server {
-            room.confirm_appointments(self.server, state);
+        if obstacle.is_none() {
+            self.store_certificates(&mut room, attachments);
         }
         room.local.has_skipped_messages |= self.has_lost_subscription(&difference);
         self.save_room(now, store, room);

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::certificates::Certificate;
 use super::comparison::StateDigest;
 use super::confirmations::WithdrawalIds;
 use super::frontier::Frontier;
 use super::keys::{Epoch, RoomKey};
-use super::state::RoomState;
+use super::state::{Member, RoomState};
 use crate::message::{LogId, MAX_USER_NAME_BYTES, Message, MessageId, RoomId, ServerId};
 
 const FIRST_TYPE: u8 = 0x40;
@@ -75,6 +76,8 @@ pub(super) enum Attachment {
     /// The newest log that the origin knew of the server whose user it invites or appoints. If that server has lost a disk, this
     /// shows whether the change is from after the loss.
     KnownLog(LogId),
+    /// What proves the origin's authority in a signed room, and then any certificate that it issues.
+    Certificates(Vec<Certificate>),
 }
 
 impl Record {
@@ -100,11 +103,19 @@ impl Record {
         let (Self::Public(_, state) | Self::Private(state) | Self::Grant(_, state)) = &record else {
             return Some((record, attachments));
         };
-        let user_names = state.members.iter().map(|member| &*member.user.name);
-        let mut names = user_names.chain(state.description.iter().map(|description| description.name.as_str()));
-        let are_names_valid = names.all(|name| name.len() <= MAX_USER_NAME_BYTES && !name.contains(char::is_control));
-        drop(names);
+        let are_names_valid = state.members.iter().all(Member::has_valid_name)
+            && state.description.iter().all(|description| is_valid_name(&description.name));
         are_names_valid.then_some((record, attachments))
+    }
+}
+
+fn is_valid_name(name: &str) -> bool {
+    name.len() <= MAX_USER_NAME_BYTES && !name.contains(char::is_control)
+}
+
+impl Member {
+    pub fn has_valid_name(&self) -> bool {
+        is_valid_name(&self.user.name)
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::certificates::Certificate;
 use super::confirmations::WithdrawalIds;
 use super::frontier::Frontier;
 use super::history::UnservedInvitee;
@@ -85,8 +86,8 @@ pub(super) struct RoomExtension {
     pub entry: Option<(Frontier, u32)>,
     /// In an open room, the roles of local users that may be those of an earlier account with their name.
     pub lost_roles: BTreeSet<(UserId, Role)>,
-    /// In a signed room, the local administrators whose appointment a restore has carried over without its record.
-    pub unproven_administrators: BTreeSet<UserId>,
+    /// In a signed room, the chain that proves this server's invitation or appointment.
+    pub certificates: Vec<Certificate>,
     /// In a signed room, each withdrawal that this server has verified, or that another server has confirmed.
     pub verified_withdrawals: BTreeSet<WithdrawalIds>,
 }
@@ -234,11 +235,7 @@ impl Room {
         let is_named = |member: &Member| member.has_role(Role::Administrator);
         match self.get_access() {
             _ if self.is_seeded() => self.is_seeded_administrator(user),
-            _ if self.extension.lost_roles.contains(&(user.clone(), Role::Administrator))
-                || self.extension.unproven_administrators.contains(user) =>
-            {
-                false
-            }
+            _ if self.extension.lost_roles.contains(&(user.clone(), Role::Administrator)) => false,
             Some(Access::Open) if self.state.list_users().any(is_named) => self.find_user(user).is_some_and(is_named),
             Some(Access::Open) => self.id.get_creator() == Some(user.server) && !self.is_removed(user),
             Some(Access::InviteOnly) => self.find_user(user).is_some_and(|member| {

@@ -10,8 +10,8 @@ use rustc_hash::FxBuildHasher;
 use super::grants::select_exits;
 use super::keys::{Encryption, derive_epoch};
 use super::marks::MarkKind;
-use super::record::{Attachment, Record};
-use super::splitting::split_state;
+use super::record::{Attachment, Record, encode_value};
+use super::splitting::{MAX_PART_BYTES, split_state};
 use super::state::{Member, RoomState};
 use super::{Access, Action, Directory, Plan, Room, RoomError};
 use crate::message::{Draft, Hint, HintKind, Message, MessageId, MessageKind, Priority, RoomId, ServerId};
@@ -179,6 +179,7 @@ impl Directory {
         if room.is_seeded() || state.description.as_ref().is_some_and(|description| description.access == Access::Open)
         {
             let difference = state.get_difference(&room.state);
+            attachments.extend(self.issue_certificate(&room, &state));
             self.review_new_roles(store, &mut room, &difference, true);
             room.apply_own_state(state);
             self.update_subscription(now, &mut room, true);
@@ -193,6 +194,7 @@ impl Directory {
         room.local.unsent.merge(&difference);
         let history = if is_new { None } else { self.plan_history(store, &room, &difference) };
         attachments.extend(history.iter().flat_map(|history| history.build_attachment()));
+        attachments.extend(self.issue_certificate(&room, &state));
         let is_answer = !is_new && self.is_answer(&room, &room.local.unsent);
         if !is_new {
             attachments.extend(self.record_direct_leave(store, &mut room, &difference));
@@ -252,11 +254,16 @@ impl Directory {
         let (mut state, mut change) = (room.state.clone(), unsent.clone());
         state.merge(&unsent);
         change.add_remaining_administrators(&state);
-        let (is_answer, parts) = (self.is_answer(room, &change), split_state(change));
+        let mut attachments = attachments.to_vec();
+        room.attach_certificates(self.server, room.needs_authority(self.server, &change), &mut attachments);
+        let (is_answer, mut parts) = (self.is_answer(room, &change), split_state(change));
+        if !attachments.is_empty() && encode_value(&(parts.last(), &attachments)).len() > MAX_PART_BYTES {
+            parts.push(RoomState::default());
+        }
         let last_index = parts.len() - 1;
         for (index, part) in parts.into_iter().enumerate() {
             let mut part_attachments = Vec::from_iter((index > 0).then_some(Attachment::Continuation));
-            part_attachments.extend_from_slice(if index == last_index { attachments } else { &[] });
+            part_attachments.extend_from_slice(if index == last_index { &attachments } else { &[] });
             let record = if room.is_private() { Record::Private(part) } else { Record::Public(room.id, part) };
             self.send_record(room, &record, &part_attachments, priority, is_answer);
         }

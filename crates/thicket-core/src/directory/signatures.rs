@@ -86,7 +86,7 @@ impl Directory {
     /// `message` is otherwise complete. It belongs to `room`, and is encrypted with `secret` if that is given.
     pub(super) fn sign_message(&self, message: &mut Message, room: RoomId, secret: Option<&Secret>) {
         let bytes = encode_signed_fields(message, room, secret);
-        message.addressing.signature = Some(Box::new(sign_bytes(self.pairwise_keys.get_own_private_key(), &bytes)));
+        message.addressing.signature = Some(Box::new(self.sign_bytes(&bytes)));
     }
 
     /// Takes the arguments of [`Self::sign_message`].
@@ -97,8 +97,15 @@ impl Directory {
             return Verdict::Valid;
         }
         let Some(signature) = &message.addressing.signature else { return Verdict::Unsigned };
-        let (origin, bytes) = (message.id.log.origin, encode_signed_fields(message, room, secret));
-        self.classify_key(origin, |key| verify_bytes(key, &bytes, signature))
+        self.verify_bytes(message.id.log.origin, &encode_signed_fields(message, room, secret), signature)
+    }
+
+    pub(super) fn sign_bytes(&self, bytes: &[u8]) -> Signature {
+        sign_bytes(self.pairwise_keys.get_own_private_key(), bytes)
+    }
+
+    pub(super) fn verify_bytes(&self, signer: ServerId, bytes: &[u8], signature: &Signature) -> Verdict {
+        self.classify_key(signer, |key| verify_bytes(key, bytes, signature))
     }
 
     /// Returns whether a replaced or retired key has signed `message`, even one of this server. Takes the arguments of

@@ -1,5 +1,6 @@
 //! Privacy, membership and recovery of rooms.
 
+mod certificates;
 mod cluster;
 mod concurrency;
 mod confirmations;

@@ -104,6 +104,15 @@ impl Cluster {
         self.edit_roster(|_| {});
     }
 
+    /// Makes server `index` one that a server of 3ade0ca has invited or appointed.
+    pub fn delete_certificates(&mut self, index: usize, room: RoomId) {
+        self.call_directory(index, |directory, now, store| {
+            let mut room = directory.copy_room(room);
+            room.extension.certificates.clear();
+            directory.save_room(now, store, room);
+        });
+    }
+
     pub fn restart_server(&mut self, index: usize) {
         let server =
             self.start_server(index, self.servers[index].private_key, self.servers[index].store.storage.clone());

@@ -60,42 +60,13 @@ fn invitation_of_wire_version_6_goes_to_the_present_account() {
 }
 
 #[test]
-fn carried_over_appointment_gives_no_power_until_its_record_returns() {
-    for (access, is_destroyed) in
-        [(Access::Open, true), (Access::InviteOnly, true), (Access::Open, false), (Access::InviteOnly, false)]
-    {
-        let mut cluster = Cluster::new();
-        let room = cluster.create_signed_room(access, &["jean@2"]);
-        let (backup, message_count) = (cluster.servers[1].store.storage.clone(), cluster.messages.len());
-        if access == Access::InviteOnly {
-            cluster.invite_user("amina@0", room, "jean@1");
-        }
-        cluster.appoint_administrator("amina@0", room, "jean@1");
-        cluster.pass_whole_log(1, 0);
-        cluster.change_room("jean@1", room, Change::Join).unwrap();
-        if access == Access::InviteOnly {
-            cluster.invite_user("jean@1", room, "amina@1");
-            cluster.change_room("amina@1", room, Change::Join).unwrap();
-        }
-        cluster.appoint_administrator("jean@1", room, "amina@1");
-        if is_destroyed {
-            cluster.messages.truncate(message_count);
-            cluster.wipe_server(0);
-        }
-        cluster.restore_server(1, backup);
-        let administrators =
-            ["jean@1", "amina@1"].map(|user| cluster.get_room(1, room).is_administrator(&get_user(user)));
-        assert_eq!(administrators, [!is_destroyed; 2], "{access:?}");
-    }
-}
-
-#[test]
 fn removal_whose_authority_never_arrives_becomes_a_leave() {
     let mut cluster = Cluster::new();
     let room = cluster.create_signed_room(Access::InviteOnly, &["amina@1", "jean@1"]);
     cluster.invite_user("amina@0", room, "jean@2");
     cluster.appoint_administrator("amina@0", room, "jean@2");
     cluster.pass_whole_log(2, 0);
+    cluster.delete_certificates(2, room);
     cluster.change_room("jean@2", room, Change::Join).unwrap();
     cluster.change_room("jean@2", room, Change::Remove(get_user("jean@1"))).unwrap();
     cluster.send_text("jean@2", room, "later").unwrap();
@@ -249,23 +220,4 @@ fn known_issue_recovered_leave_undoes_opening_of_direct_room_before_a_restart() 
         Some(Membership::Joined),
         "the older leave has undone the opening"
     );
-}
-
-#[test]
-#[should_panic(expected = "the restored member gets no text")]
-fn known_issue_member_of_signed_room_whose_invitation_is_destroyed_gets_no_text() {
-    let mut cluster = Cluster::new();
-    let room = cluster.create_signed_room(Access::InviteOnly, &["jean@2"]);
-    let (backup, message_count) = (cluster.servers[1].store.storage.clone(), cluster.messages.len());
-    cluster.invite_user("amina@0", room, "jean@1");
-    cluster.pass_whole_log(1, 0);
-    cluster.change_room("jean@1", room, Change::Join).unwrap();
-    cluster.messages.truncate(message_count);
-    cluster.wipe_server(0);
-    cluster.restore_server(1, backup);
-    (0..8).for_each(|_| cluster.synchronize_all());
-    cluster.send_text("jean@2", room, "order").unwrap();
-    cluster.synchronize_all();
-    let is_joined = cluster.get_membership(1, room, "jean@1") == Some(Membership::Joined);
-    assert!(!is_joined || cluster.list_texts(1) == ["order"], "the restored member gets no text");
 }

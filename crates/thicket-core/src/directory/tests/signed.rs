@@ -19,7 +19,7 @@ impl Cluster {
     }
 
     /// Makes server `index` send the result of `edit`, without the checks of a plan.
-    fn force_change(&mut self, index: usize, id: RoomId, edit: impl FnOnce(&mut state::RoomState)) {
+    pub(super) fn force_change(&mut self, index: usize, id: RoomId, edit: impl FnOnce(&mut state::RoomState)) {
         self.call_directory(index, |directory, now, store| {
             let mut room = directory.copy_room(id);
             let mut state = room.state.clone();
@@ -106,6 +106,7 @@ fn change_that_overtakes_its_authors_promotion_takes_effect_with_it() {
     let promotion = Change::SetRole { user: get_user("jean@1"), role: Role::Administrator, is_granted: true };
     cluster.change_room("amina@0", room, promotion).unwrap();
     cluster.synchronize_servers(&[0, 1]);
+    cluster.delete_certificates(1, room);
     cluster.change_room("jean@1", room, Change::SetRestricted(true)).unwrap();
     cluster.synchronize_servers(&[1, 2]);
     assert!(!cluster.get_room(2, room).is_restricted());
@@ -135,6 +136,7 @@ fn text_waits_for_earlier_removal_that_lacks_authority() {
     let promotion = Change::SetRole { user: get_user("jean@2"), role: Role::Administrator, is_granted: true };
     cluster.change_room("amina@0", room, promotion).unwrap();
     cluster.synchronize_servers(&[0, 2]);
+    cluster.delete_certificates(2, room);
     cluster.change_room("jean@2", room, Change::Join).unwrap();
     cluster.change_room("jean@2", room, Change::Remove(get_user("jean@1"))).unwrap();
     cluster.send_text("jean@2", room, "later").unwrap();
@@ -308,23 +310,6 @@ fn known_issue_modified_server_keeps_authority_after_demotion() {
     cluster.force_change(1, room, |state| state.marks.add(MarkKind::RESTRICTED, 1));
     cluster.synchronize_all();
     assert!(!cluster.get_room(0, room).is_restricted(), "the change of a former administrator takes effect");
-}
-
-#[test]
-#[should_panic(expected = "the text that follows the removal is withheld")]
-fn known_issue_text_is_withheld_if_a_removed_origins_new_invitation_is_destroyed() {
-    let mut cluster = Cluster::new();
-    let room = cluster.create_signed_room(Access::InviteOnly, &["amina@1", "jean@1", "jean@2"]);
-    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@2"))).unwrap();
-    cluster.synchronize_all();
-    cluster.invite_user("amina@0", room, "jean@2");
-    cluster.appoint_administrator("amina@0", room, "jean@2");
-    cluster.pass_whole_log(2, 0);
-    cluster.change_room("jean@2", room, Change::Join).unwrap();
-    cluster.change_room("jean@2", room, Change::Remove(get_user("jean@1"))).unwrap();
-    cluster.send_text("jean@2", room, "later").unwrap();
-    (0..5).for_each(|_| cluster.synchronize_servers(&[1, 2]));
-    assert_eq!(cluster.list_texts(1), ["later"], "the text that follows the removal is withheld");
 }
 
 #[test]
