@@ -97,22 +97,13 @@ pub(crate) struct Plan {
     pub(super) state: RoomState,
     pub(super) author: Arc<str>,
     pub(super) priority: Priority,
-    /// Whether the author has asked for a direct room, which may exist already.
-    pub(super) opens_direct_room: bool,
     /// The newest known log of [`Self::find_target_server`].
     pub known_log: Option<LogId>,
 }
 
 impl Plan {
     fn new(room: Room, author: &Arc<str>) -> Self {
-        Self {
-            state: room.state.clone(),
-            room,
-            author: author.clone(),
-            priority: Priority::Normal,
-            opens_direct_room: false,
-            known_log: None,
-        }
+        Self { state: room.state.clone(), room, author: author.clone(), priority: Priority::Normal, known_log: None }
     }
 
     pub fn get_room(&self) -> RoomId {
@@ -199,7 +190,6 @@ impl Directory {
         };
         let mut plan = Plan::new(self.copy_room(id), author);
         plan.state.description.get_or_insert(description);
-        plan.opens_direct_room = access == Access::Direct;
         if access == Access::Open {
             plan.room.local.has_history = true;
             plan.join_server(self.server);

@@ -1,12 +1,30 @@
 //! A text in a direct room ends a leave that its sender did not know of, as it ends one that the sender knew of.
 
-use super::marks::MarkKind;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::marks::{Mark, MarkKind};
 use super::record::Attachment;
 use super::state::RoomState;
 use super::{Access, Directory, Room};
-use crate::message::Message;
+use crate::message::{LogId, Message};
 use crate::storage::Store;
 use crate::time::Instant;
+
+/// The last minute in which a server has written in a room, and the logs with its messages of that minute.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct LastTexts {
+    minute: u32,
+    logs: BTreeSet<LogId>,
+}
+
+impl LastTexts {
+    fn includes_text(&self, text: &Message) -> bool {
+        text.sent_minute < self.minute || text.sent_minute == self.minute && self.logs.contains(&text.id.log)
+    }
+}
 
 impl Directory {
     pub(super) fn has_own_leave(&self, room: &Room, state: &RoomState) -> bool {
@@ -14,18 +32,28 @@ impl Directory {
             && state.list_server_members(self.server).any(|member| member.marks.has_active(&[MarkKind::LEFT]))
     }
 
-    /// If `difference` has the local user's leave of the direct `room`, records which of the peer's messages precede it.
+    /// If `difference` has the local user's leave of the direct `room`, records which messages precede it.
     pub(super) fn record_direct_leave(
-        &mut self,
+        &self,
         store: &mut Store,
         room: &mut Room,
         difference: &RoomState,
-    ) -> Option<Attachment> {
+    ) -> Vec<Attachment> {
         if !self.has_own_leave(room, difference) {
-            return None;
+            return Vec::new();
         }
-        self.opened_direct_rooms.remove(&room.id);
-        Some(Attachment::DirectLeave(self.record_leave_rank(store, room)))
+        let texts = self.list_own_messages(store, room);
+        let last_texts = texts.iter().map(|text| text.sent_minute).max().map(|minute| {
+            let logs = texts.iter().filter(|text| text.sent_minute == minute).map(|text| text.id.log).collect();
+            Attachment::LastTexts(LastTexts { minute, logs })
+        });
+        [Attachment::DirectLeave(self.record_leave_rank(store, room))].into_iter().chain(last_texts).collect()
+    }
+
+    fn list_own_messages(&self, store: &mut Store, room: &Room) -> Vec<Arc<Message>> {
+        let mut history = store.run_operation(|storage| storage.read_room_history(room.id, usize::MAX));
+        history.retain(|message| message.id.log.origin == self.server);
+        history
     }
 
     /// Gives the leaves of an earlier release the rank that [`Self::record_direct_leave`] records.
@@ -58,12 +86,40 @@ impl Directory {
             && (self.is_recovering() || self.has_own_leave(room, &room.state))
     }
 
-    /// Cancels the local user's leave, which has just been received, if that user has opened `room` since this start. The leave
-    /// is then from a lost disk, and older. In a room of two local users, it is unknown which of them has opened it.
-    pub(super) fn cancel_recovered_leave(&self, room: &mut Room) {
-        if self.opened_direct_rooms.contains(&room.id) && room.state.list_known_servers().len() > 1 {
-            self.cancel_own_leave(room);
+    /// Cancels the leaves in `state`, which this server's own `record` has, of each user who has written in the direct `room`
+    /// after that record and without knowledge of it. The record is then from a lost disk.
+    pub(super) fn review_recovered_leave(
+        &self,
+        store: &mut Store,
+        room: &mut Room,
+        record: &Message,
+        state: &RoomState,
+        attachments: &[Attachment],
+    ) {
+        // A leave of an earlier release does not say which texts precede it.
+        if !attachments.iter().any(|attachment| matches!(attachment, Attachment::DirectLeave(_))) {
+            return;
         }
+        let is_later = |text: &&Arc<Message>| {
+            let is_known =
+                |attachment: &_| matches!(attachment, Attachment::LastTexts(last) if last.includes_text(text));
+            text.kind.has_text()
+                && text.id.log != record.id.log
+                && text.sent_minute >= record.sent_minute
+                && !attachments.iter().any(is_known)
+        };
+        let (texts, mut new_state) = (self.list_own_messages(store, room), room.state.clone());
+        for text in texts.iter().filter(is_later).filter_map(|text| self.preview_message(text)) {
+            let Some(member) = state.find_member(&self.get_local_user(&text.user)) else { continue };
+            for tag in member.marks.list_active_tags(MarkKind::LEFT) {
+                new_state.edit_member(&member.user).marks.merge_mark(Mark {
+                    kind: MarkKind::LEFT,
+                    tag,
+                    is_cancelled: true,
+                });
+            }
+        }
+        room.apply_own_state(new_state);
     }
 
     fn cancel_own_leave(&self, room: &mut Room) {

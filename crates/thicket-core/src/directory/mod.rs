@@ -118,8 +118,6 @@ pub(crate) struct Directory {
     unauthorized_exits: BTreeMap<(RoomId, MessageId), authority::UnauthorizedExit>,
     /// Set from a disk loss until the server has caught up: the logs to which it has appended meanwhile.
     refill_logs: Option<BTreeSet<LogId>>,
-    /// The direct rooms that a local user has opened since this start, and not left since.
-    opened_direct_rooms: BTreeSet<RoomId>,
     sent_confirmations: BTreeMap<RoomId, confirmations::SentConfirmations>,
     held_messages: held::HeldMessages,
     member_starts: member_starts::MemberStarts,

@@ -218,7 +218,6 @@ impl Directory {
                 .collect(),
             unauthorized_exits: Default::default(),
             refill_logs: stored.refill_logs.take().or(stored.is_closed.then(BTreeSet::new)),
-            opened_direct_rooms: Default::default(),
             sent_confirmations: std::mem::take(&mut stored.sent_confirmations),
             held_messages: Default::default(),
             member_starts: std::mem::take(&mut stored.member_starts),

@@ -197,6 +197,9 @@ impl Directory {
         } else if obstacle.is_none() && !matches!(pass, Pass::Replay(_)) {
             attachments.iter().for_each(|attachment| self.apply_attachment(&mut room, message, attachment));
             self.store_certificates(&mut room, &attachments);
+            if origin == self.server {
+                self.review_recovered_leave(store, &mut room, message, &state, &attachments);
+            }
             if self.follows_disk_loss(&attachments) {
                 self.bind_invitees(store, &mut room, &state);
             }
@@ -243,14 +246,10 @@ impl Directory {
     ) -> Option<Obstacle> {
         let (origin, was_described) = (message.id.log.origin, room.get_description().is_some());
         let mut difference = state.get_difference(&room.state);
-        let is_leave_new = self.has_own_leave(room, &difference);
         let obstacle = room
             .remove_unauthorized_changes(self.server, origin, &mut difference)
             .then_some(Obstacle::Authority(room.id));
         self.merge_private_state(room, message, state.description.is_some(), difference);
-        if is_leave_new {
-            self.cancel_recovered_leave(room);
-        }
         if pass == Pass::Held {
             return obstacle;
         }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::certificates::Certificate;
 use super::comparison::StateDigest;
 use super::confirmations::WithdrawalIds;
+use super::direct::LastTexts;
 use super::frontier::Frontier;
 use super::keys::{Epoch, RoomKey};
 use super::state::{Member, RoomState};
@@ -78,6 +79,8 @@ pub(super) enum Attachment {
     KnownLog(LogId),
     /// What proves the origin's authority in a signed room, and then any certificate that it issues.
     Certificates(Vec<Certificate>),
+    /// The origin's own texts that precede its [`Self::DirectLeave`].
+    LastTexts(LastTexts),
 }
 
 impl Record {

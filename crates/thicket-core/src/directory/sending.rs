@@ -169,9 +169,8 @@ impl Directory {
 
     /// Makes the change of `plan`.
     pub fn commit_plan(&mut self, now: Instant, store: &mut Store, plan: Plan) {
-        let Plan { mut room, mut state, author, priority, opens_direct_room, known_log } = plan;
+        let Plan { mut room, mut state, author, priority, known_log } = plan;
         let mut attachments = Vec::from_iter(known_log.map(Attachment::KnownLog));
-        self.opened_direct_rooms.extend(opens_direct_room.then_some(room.id));
         if state.get_difference(&room.state).is_empty() {
             return;
         }

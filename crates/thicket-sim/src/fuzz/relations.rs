@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use thicket_core::directory::{Room, UserId};
-use thicket_core::{Draft, MessageId, MessageKind, Order, Priority, ServerId, Storage};
+use thicket_core::{Draft, MessageId, MessageKind, Order, Priority, ServerId};
 
 use super::FuzzFailure;
 use super::random::choose_value;
@@ -64,10 +64,10 @@ impl RoomDriver<'_, '_> {
         } else if kind == MessageKind::WITHDRAWAL {
             let is_public = !room.is_private() && !room.is_signed();
             self.relations.withdrawals.insert(id, SentWithdrawal { target: order.id, room: order.room, is_public });
-            self.checker.record_message(&room, id, user.server != author.server);
         }
-        if kind.has_text() {
-            self.record_text(user, order.room, id, Priority::Normal);
+        if !kind.is_acknowledgement() {
+            let needs_authority = kind == MessageKind::WITHDRAWAL && user.server != author.server;
+            self.record_message(user, &room, id, needs_authority)?;
         }
         Ok(())
     }
@@ -79,10 +79,7 @@ impl RoomDriver<'_, '_> {
         let Some((id, _)) = list_shown_messages(self.simulator, server).choose(rng) else { return Ok(()) };
         let user = UserId { server, name: choose_value(rng, &USER_NAMES).into() };
         let kind = if rng.random_bool(0.8) { MessageKind::ACKNOWLEDGEMENT } else { MessageKind::ACKNOWLEDGEMENT_QUERY };
-        let read_message = |core: &mut thicket_core::Node<_>, _| {
-            Storage::read_messages(core.get_storage_mut(), id.log, id.sequence..id.sequence + 1, 1).ok()?.pop()
-        };
-        let message = self.simulator.call_node(server.0.into(), read_message)?.flatten();
+        let message = self.read_message(server, id)?;
         let room = message.map(|message| message.room).filter(|room| room.get_configured_index().is_some());
         room.map_or(Ok(()), |room| self.send_relation(Order { id, room }, kind, &user, None).map(drop))
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use thicket_core::directory::{Access, AccountId, Change, MemberStatus, Membership, Role, Room, UserId};
-use thicket_core::{Delivery, MessageId, Node, Priority, RoomId, ServerId, Storage, TimelineEntry};
+use thicket_core::{Delivery, Message, MessageId, Node, Priority, RoomId, ServerId, Storage, TimelineEntry};
 
 use super::convergence::count_disk_losses;
 use crate::simulator::{Disk, Simulator};
@@ -18,6 +18,7 @@ const MAX_ADDRESSED_SERVERS: usize = 12;
 /// What the origin of a text knew when it sent it.
 struct SentText {
     room: RoomId,
+    rank: u64,
     has_text: bool,
     is_urgent: bool,
     is_private: bool,
@@ -45,7 +46,9 @@ struct SentExit {
     record: MessageId,
     /// The servers that were sent the record, and have not had their key replaced since.
     key_holders: BTreeSet<ServerId>,
-    /// The texts that were on their way to a user who left a direct room. Each invites that user again when it arrives.
+    /// In a direct room, the highest rank among the peer's messages that had been shown at the leave.
+    leave_rank: u64,
+    /// The texts of a direct room that end the leave although their origin did not know of it.
     crossing_ids: Vec<MessageId>,
 }
 
@@ -100,9 +103,20 @@ fn list_origins_with_gaps(simulator: &Simulator) -> BTreeSet<ServerId> {
 }
 
 impl RoomChecker {
-    pub fn record_creation<'a>(&mut self, room: RoomId, users: impl Iterator<Item = &'a UserId>) {
+    /// `previous` is the author's view of a direct room that exists already. Opening it ends only the leaves in that view.
+    pub fn record_creation<'a>(
+        &mut self,
+        room: RoomId,
+        previous: Option<&Room>,
+        users: impl Iterator<Item = &'a UserId>,
+    ) {
         self.rooms.extend((!self.rooms.contains(&room)).then_some(room));
-        users.for_each(|user| self.record_entry(room, user));
+        for user in users {
+            self.entered_servers.insert((room, user.server));
+            if previous.is_some_and(|previous| previous.get_membership(user) == Some(Membership::Left)) {
+                self.record_entry(room, user);
+            }
+        }
     }
 
     fn record_entry(&mut self, room: RoomId, user: &UserId) {
@@ -131,19 +145,24 @@ impl RoomChecker {
         };
         self.exited_servers.insert((room.get_id(), exited_user.server));
         self.exited_users.insert((room.get_id(), exited_user.clone()));
-        let exit = record.map(|record| SentExit { record, key_holders: room.list_servers(), crossing_ids: Vec::new() });
+        let exit = record.map(|record| SentExit {
+            record,
+            key_holders: room.list_servers(),
+            leave_rank: 0,
+            crossing_ids: Vec::new(),
+        });
         self.final_exits.extend(exit.map(|exit| ((room.get_id(), exited_user), exit)));
     }
 
-    /// Records the peer's texts that are on their way to `user`, who has just left the direct `room`.
+    /// Records the peer's texts that are on their way to `user`, who has just left the direct `room`, and rank above those shown.
     pub fn record_crossing_texts(&mut self, simulator: &Simulator, room: RoomId, user: &UserId) {
+        let Some(exit) = self.final_exits.get_mut(&(room, user.clone())) else { return };
         let shown_ids = BTreeSet::from_iter(list_shown_messages(simulator, user.server).map(|(id, _)| id));
-        let is_crossing = |(id, text): &(&MessageId, &SentText)| {
-            text.room == room && text.has_text && id.log.origin != user.server && !shown_ids.contains(id)
-        };
-        if let Some(exit) = self.final_exits.get_mut(&(room, user.clone())) {
-            exit.crossing_ids = self.texts.iter().filter(is_crossing).map(|(id, _)| *id).collect();
-        }
+        let texts = self.texts.iter().filter(|(id, text)| text.room == room && id.log.origin != user.server);
+        let shown_ranks = texts.clone().filter(|(id, _)| shown_ids.contains(id)).map(|(_, text)| text.rank);
+        exit.leave_rank = shown_ranks.max().unwrap_or(0);
+        exit.crossing_ids =
+            texts.filter(|(_, text)| text.has_text && text.rank > exit.leave_rank).map(|(id, _)| *id).collect();
     }
 
     pub fn record_invitation(&mut self, simulator: &Simulator, room: RoomId, inviter: ServerId, invitee: UserId) {
@@ -198,17 +217,23 @@ impl RoomChecker {
         self.final_exits.values_mut().for_each(|exit| _ = exit.key_holders.remove(&server));
     }
 
-    pub fn record_text(&mut self, room: &Room, author: &UserId, id: MessageId, priority: Priority) {
-        // A text invites the other user of a direct room again.
-        if let Some(peer) = room.find_peer(author.server, Some(&author.name)) {
+    /// `room` is the view of the author's server before it has sent `text`.
+    pub fn record_direct_text(&mut self, room: &Room, author: &UserId, text: &Message) {
+        let Some(peer) = room.find_peer(author.server, Some(&author.name)) else { return };
+        if room.get_membership(peer) == Some(Membership::Left) {
             self.record_entry(room.get_id(), peer);
+        } else if let Some(exit) = self.final_exits.get_mut(&(room.get_id(), peer.clone())) {
+            exit.crossing_ids.extend((text.get_rank() > exit.leave_rank).then_some(text.id));
         }
-        self.record_message(room, id, false);
-        self.texts.entry(id).and_modify(|text| (text.has_text, text.is_urgent) = (true, priority == Priority::Urgent));
+        // The author's own leave is on a lost disk.
+        if let Some(exit) = self.final_exits.get_mut(&(room.get_id(), author.clone())) {
+            exit.crossing_ids.extend((room.get_membership(author) == Some(Membership::Joined)).then_some(text.id));
+        }
     }
 
     /// Records a message that is due at all servers of `room`.
-    pub fn record_message(&mut self, room: &Room, id: MessageId, needs_authority: bool) {
+    pub fn record_message(&mut self, room: &Room, message: &Message, needs_authority: bool) {
+        let id = message.id;
         let former_members = room.list_members().into_iter().filter(|member| {
             room.is_private() && matches!(member.membership, Some(Membership::Left | Membership::Removed))
         });
@@ -218,8 +243,9 @@ impl RoomChecker {
         let text = SentText {
             reachable_users: reachable_members.into_iter().map(|member| member.user).collect(),
             room: room.get_id(),
-            has_text: false,
-            is_urgent: false,
+            rank: message.get_rank(),
+            has_text: message.kind.has_text(),
+            is_urgent: message.kind.has_text() && message.priority == Priority::Urgent,
             is_private: room.is_private(),
             is_signed: room.is_signed(),
             needs_authority,
@@ -328,7 +354,7 @@ impl RoomChecker {
         if !is_open && !room.has_server(server) {
             return Ok(());
         }
-        for ((_, user), SentExit { record, key_holders, crossing_ids }) in
+        for ((_, user), SentExit { record, key_holders, crossing_ids, .. }) in
             self.final_exits.iter().filter(|((other, _), _)| *other == id)
         {
             let is_present = match user.name.is_empty() {

@@ -6,7 +6,8 @@ use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use thicket_core::directory::{Access, Change, Description, Role, Room, UserId};
 use thicket_core::{
-    Draft, Instant, MessageId, MessageKind, Node, Order, Payload, Priority, RoomId, SendError, ServerId,
+    Draft, Instant, Message, MessageId, MessageKind, Node, Order, Payload, Priority, RoomId, SendError, ServerId,
+    Storage,
 };
 
 use super::FuzzFailure;
@@ -210,19 +211,21 @@ impl RoomDriver<'_, '_> {
         let create_room = |core: &mut Node<Disk>, now| {
             core.create_room_with_signing(now, &author.name, description, invitees, is_signed)
         };
+        let table = self.simulator.get_node(author.server.0.into()).and_then(|node| node.get_room_table()).cloned();
         let Some((room, _)) = self.commit_operation(author.server.0.into(), create_room)? else { return Ok(()) };
         tracing::trace!(
             "t_ms={} room {:x}: {author:?} creates it with {users:?}",
             self.simulator.get_time_us() / 1000,
             room.0
         );
-        self.checker.record_creation(room, users.iter().chain([&author]).filter(|_| access != Access::Open));
+        let previous = table.as_ref().and_then(|table| table.get_room(room)).map(Arc::as_ref);
+        self.checker.record_creation(room, previous, users.iter().chain([&author]).filter(|_| access != Access::Open));
         if access == Access::Open && other_count > 0 {
             self.simulator.run_until_time(self.simulator.get_time_us() + 10 * MIN_ACTION_INTERVAL_US)?;
             for user in users {
                 let join_room = |core: &mut Node<Disk>, now| core.change_room(now, room, &user.name, Change::Join);
                 if self.commit_operation(user.server.0.into(), join_room)?.is_some() {
-                    self.checker.record_creation(room, [&user].into_iter());
+                    self.checker.record_creation(room, None, [&user].into_iter());
                 }
             }
         }
@@ -237,15 +240,39 @@ impl RoomDriver<'_, '_> {
             Draft { room: room.get_id(), kind: MessageKind::Text, priority, user: author.name.clone(), payload };
         let node = usize::from(author.server.0);
         if let Some((id, _)) = self.commit_operation(node, |core, now| core.send_message(now, draft))? {
-            self.record_text(author, room.get_id(), id, priority);
+            self.record_message(author, room, id, false)?;
         }
         Ok(())
     }
 
-    pub(super) fn record_text(&mut self, author: UserId, room: RoomId, id: MessageId, priority: Priority) {
-        if let Some(view) = self.find_room(author.server.0.into(), room) {
-            self.checker.record_text(&view, &author, id, priority);
+    pub(super) fn read_message(
+        &mut self,
+        server: ServerId,
+        id: MessageId,
+    ) -> Result<Option<Arc<Message>>, SimulationError> {
+        let read_message = |core: &mut Node<Disk>, _| {
+            Storage::read_messages(core.get_storage_mut(), id.log, id.sequence..id.sequence + 1, 1).ok()?.pop()
+        };
+        Ok(self.simulator.call_node(server.0.into(), read_message)?.flatten())
+    }
+
+    /// Records the text or the withdrawal `id`. `previous` is the view of its origin before it was sent.
+    pub(super) fn record_message(
+        &mut self,
+        author: UserId,
+        previous: &Room,
+        id: MessageId,
+        needs_authority: bool,
+    ) -> Result<(), SimulationError> {
+        let (room, message) = (previous.get_id(), self.read_message(author.server, id)?);
+        let is_text = message.as_ref().is_none_or(|message| message.kind != MessageKind::WITHDRAWAL);
+        if let Some((view, message)) = self.find_room(author.server.0.into(), room).zip(message) {
+            if is_text {
+                self.checker.record_direct_text(previous, &author, &message);
+            }
+            self.checker.record_message(&view, &message, needs_authority);
         }
-        self.sent_texts.push((Order { id, room }, author));
+        self.sent_texts.extend(is_text.then_some((Order { id, room }, author)));
+        Ok(())
     }
 }

@@ -92,16 +92,28 @@ fn text_whose_key_is_destroyed_becomes_a_gap() {
 }
 
 #[test]
-fn recovered_leave_does_not_undo_later_opening_of_direct_room() {
-    let mut cluster = Cluster::new();
-    let snapshot = cluster.servers[1].store.storage.clone();
-    let room = cluster.create_room("jean@1", Access::Direct, &["amina@0"]);
-    cluster.change_room("jean@1", room, Change::Leave).unwrap();
-    cluster.synchronize_all();
-    cluster.servers[1] = cluster.start_server(1, cluster.servers[1].private_key, snapshot);
-    cluster.create_room("jean@1", Access::Direct, &["amina@0"]);
-    (0..2).for_each(|_| cluster.synchronize_all());
-    assert_eq!([0, 1].map(|index| cluster.get_membership(index, room, "jean@1")), [Some(Membership::Joined); 2]);
+fn recovered_leave_of_direct_room_overrides_an_opening_and_earlier_texts_but_no_later_text() {
+    for (has_later_text, expected) in [(false, Membership::Left), (true, Membership::Joined)] {
+        let mut cluster = Cluster::new();
+        let room = cluster.create_room("jean@1", Access::Direct, &["amina@0"]);
+        let mut snapshots = Vec::new();
+        for _ in 0..2 {
+            cluster.send_text("jean@1", room, "earlier").unwrap();
+            cluster.synchronize_all();
+            snapshots.push(cluster.servers[1].store.storage.clone());
+            cluster.restart_server(1);
+        }
+        cluster.change_room("jean@1", room, Change::Leave).unwrap();
+        cluster.servers[1] = cluster.start_server(1, cluster.servers[1].private_key, snapshots.swap_remove(0));
+        cluster.create_room("jean@1", Access::Direct, &["amina@0"]);
+        if has_later_text {
+            cluster.send_text("jean@1", room, "later").unwrap();
+            cluster.deliver_message(1, cluster.messages.len() - 1);
+            cluster.restart_server(1);
+        }
+        (0..2).for_each(|_| cluster.synchronize_all());
+        assert_eq!([0, 1].map(|index| cluster.get_membership(index, room, "jean@1")), [Some(expected); 2]);
+    }
 }
 
 #[test]
@@ -185,6 +197,7 @@ fn restored_invitee_of_large_room_gets_no_more_history() {
     assert_eq!(cluster.list_texts(15).len(), 100);
 }
 
+/// The server cannot tell this start from a restart, after which it has to accept the join even while it is cut off.
 #[test]
 #[should_panic(expected = "the older leave has undone the join")]
 fn known_issue_recovered_leave_undoes_later_join_of_invite_only_room() {
@@ -200,24 +213,5 @@ fn known_issue_recovered_leave_undoes_later_join_of_invite_only_room() {
         cluster.get_membership(1, room, "jean@1"),
         Some(Membership::Joined),
         "the older leave has undone the join"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the older leave has undone the opening")]
-fn known_issue_recovered_leave_undoes_opening_of_direct_room_before_a_restart() {
-    let mut cluster = Cluster::new();
-    let snapshot = cluster.servers[1].store.storage.clone();
-    let room = cluster.create_room("jean@1", Access::Direct, &["amina@0"]);
-    cluster.change_room("jean@1", room, Change::Leave).unwrap();
-    cluster.servers[1] = cluster.start_server(1, cluster.servers[1].private_key, snapshot);
-    cluster.create_room("jean@1", Access::Direct, &["amina@0"]);
-    cluster.servers[1] =
-        cluster.start_server(1, cluster.servers[1].private_key, cluster.servers[1].store.storage.clone());
-    cluster.synchronize_all();
-    assert_eq!(
-        cluster.get_membership(1, room, "jean@1"),
-        Some(Membership::Joined),
-        "the older leave has undone the opening"
     );
 }
