@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::keys::{Envelope, Secret};
+use super::keys::Secret;
 use super::pending::Obstacle;
 use super::persistence::{EntryKey, put_entry};
 use super::record::{Record, encode_value};
@@ -85,10 +85,10 @@ impl Directory {
     fn is_withdrawal_outdated(&self, store: &mut Store, room: &Room, id: MessageId) -> bool {
         let may_be_outdated =
             self.roster.get_server(id.log.origin).is_some_and(|entry| entry.version > 0 || entry.is_retired);
-        may_be_outdated.then(|| store.read_message(id)).flatten().is_some_and(|message| {
-            let decrypted = Envelope::parse(&message).and_then(|envelope| self.decrypt_message(&message, &envelope));
-            self.has_outdated_signature(&message, room.id, decrypted.as_ref().map(|(_, secret)| secret))
-        })
+        may_be_outdated
+            .then(|| store.read_message(id))
+            .flatten()
+            .is_some_and(|message| self.has_outdated_signature(&message, room.id, self.find_secret(&message).as_ref()))
     }
 
     /// Returns a digest that changes with this server's key and with the recipients of a confirmation in `room`.

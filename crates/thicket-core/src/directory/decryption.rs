@@ -51,6 +51,11 @@ impl Directory {
         }
     }
 
+    /// Returns the known key that decrypts `message`.
+    pub(super) fn find_secret(&self, message: &Message) -> Option<Secret> {
+        self.decrypt_message(message, &Envelope::parse(message)?).map(|(_, secret)| secret)
+    }
+
     /// Tries the known keys. Returns the plaintext message, which names the key's room, and the key.
     pub(super) fn decrypt_message(&self, message: &Message, envelope: &Envelope) -> Option<(Message, Secret)> {
         let origin = message.id.log.origin;

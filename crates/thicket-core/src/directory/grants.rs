@@ -4,7 +4,7 @@
 
 use rand::RngExt;
 
-use super::keys::{Encryption, RoomKey, UNAUTHORIZED_EPOCH, UNUSABLE_EPOCH, derive_epoch};
+use super::keys::{Encryption, RoomKey, Secret, UNAUTHORIZED_EPOCH, UNUSABLE_EPOCH, derive_epoch};
 use super::marks::MarkKind;
 use super::record::{Attachment, KeyGrant, Record, encode_value};
 use super::splitting::{MAX_PART_BYTES, split_state};
@@ -130,17 +130,23 @@ impl Directory {
     }
 
     /// Sends the former member `server` a new key that decrypts nothing else, and returns the encryption of one message for it.
-    pub(super) fn send_pairwise_key(&mut self, room: &Room, server: ServerId, is_author_known: bool) -> Encryption {
+    /// That server may have left before this one's invitation, so the grant has a local member, and a key as proof:
+    /// `shared_secret`, which both servers are known to have, or else another such key.
+    pub(super) fn send_pairwise_key(
+        &mut self,
+        room: &Room,
+        server: ServerId,
+        shared_secret: Option<Secret>,
+        is_author_known: bool,
+    ) -> Encryption {
         let key = self.draw_unusable_key();
         let encryption = Encryption { secret: key.secret, wraps_key: false, is_author_known };
-        let other_keys =
-            Vec::from_iter(room.keys.iter().find(|key| key.has_holder(server)).map(RoomKey::without_holders));
-        self.send_grant(
-            room,
-            Grant { key, other_keys, state: RoomState::default(), attachments: &[] },
-            &[server],
-            Priority::Normal,
-        );
+        let proof =
+            room.keys.iter().find(|key| shared_secret.map_or(key.has_holder(server), |secret| key.secret == secret));
+        let other_keys = Vec::from_iter(proof.map(RoomKey::without_holders));
+        let member = room.state.list_server_members(self.server).find(|member| member.is_present());
+        let state = RoomState { members: Vec::from_iter(member.cloned()), ..RoomState::default() };
+        self.send_grant(room, Grant { key, other_keys, state, attachments: &[] }, &[server], Priority::Normal);
         encryption
     }
 

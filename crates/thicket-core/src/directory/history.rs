@@ -11,6 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::frontier::Frontier;
+use super::marks::MarkKind;
 use super::record::{Attachment, Invitation, encode_value};
 use super::state::RoomState;
 use super::{Access, Directory, Room};
@@ -23,6 +24,8 @@ const HISTORY_MESSAGE_COUNT: usize = 100;
 const HISTORY_BYTES: usize = 8000;
 /// A larger frontier may not fit in a record, and is left out.
 const MAX_FRONTIER_ORIGINS: usize = 440;
+/// A subscription counts for the messages that are sent this long after it, which allows for the error of two clocks.
+const SUBSCRIPTION_DELAY_MINUTES: u32 = 20;
 
 /// What an origin knows of an invitation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,10 +98,32 @@ pub(super) fn is_enclosed(store: &mut Store, server: ServerId, message: &Message
 }
 
 impl Room {
+    pub(super) fn has_unserved_invitees(&self) -> bool {
+        !self.extension.unserved_invitees.is_empty() || self.extension.has_unforwarded_messages
+    }
+
+    /// Records the subscriptions that `difference`, from a record of `minute`, declares.
+    pub(super) fn record_subscriptions(&mut self, difference: &RoomState, minute: u32) {
+        let subscribers = difference.members.iter().filter(|member| member.marks.has_active(&[MarkKind::SUBSCRIBED]));
+        for member in subscribers {
+            let entry = self.extension.subscription_minutes.entry(member.user.server).or_insert(minute);
+            *entry = minute.min(*entry);
+        }
+    }
+
+    /// Returns whether `server` may have passed `message`, which names this room, before it subscribed.
+    fn may_precede_subscription(&self, server: ServerId, message: &Message) -> bool {
+        match self.extension.subscription_minutes.get(&server) {
+            Some(minute) => message.sent_minute <= minute.saturating_add(SUBSCRIPTION_DELAY_MINUTES),
+            None => !self.state.is_subscribed(server),
+        }
+    }
+
     /// Records the rank at which each server that `previous` had has left.
     pub(super) fn record_exit_ranks(&mut self, store: &mut Store, previous: &Self) {
         if self.is_private() && self.state != previous.state {
             for server in previous.list_servers().difference(&self.list_servers()) {
+                self.extension.subscription_minutes.remove(server);
                 self.extension
                     .exit_ranks
                     .insert(*server, store.run_operation(|storage| storage.get_last_rank(self.id)));
@@ -222,15 +247,26 @@ impl Directory {
         !self.unserved_rooms.is_empty() && !self.is_recovering()
     }
 
-    /// Sends the invited servers this server's messages that they have missed. None of those may be held.
+    /// Sends the invited servers the messages that they have missed. None of this server's own may be held.
     pub fn serve_invitees(&mut self, now: Instant, store: &mut Store) {
         while let Some(id) = self.unserved_rooms.pop_first() {
             let mut room = self.copy_room(id);
             let mut invitees = std::mem::take(&mut room.extension.unserved_invitees);
             invitees.retain(|&server, _| room.has_server(server));
-            let history = if invitees.is_empty() { Vec::new() } else { read_history(store, &room) };
+            let mut sponsored_servers = room.local.sponsored_servers.clone();
+            let needs_forwarding = std::mem::take(&mut room.extension.has_unforwarded_messages);
+            sponsored_servers.retain(|_| needs_forwarding);
+            let is_idle = invitees.is_empty() && sponsored_servers.is_empty();
+            let mut history = if is_idle { Vec::new() } else { read_history(store, &room) };
             for (server, invitee) in invitees {
                 let messages = self.list_missed_messages(store, &room, server, invitee, &history);
+                self.send_enclosures(&mut room, &[server], &messages, true);
+            }
+            for server in sponsored_servers {
+                // The frontier may be lost, and the server is entitled to the latest messages in any case.
+                let latest_count = count_latest_messages(&room, server, &mut history);
+                let mut messages = Vec::from_iter(history[..latest_count].iter().rev().cloned());
+                messages.retain(|message| self.needs_forwarding(store, &room, server, message));
                 self.send_enclosures(&mut room, &[server], &messages, true);
             }
             self.save_room(now, store, room);
@@ -261,9 +297,10 @@ impl Directory {
                     let is_sent_later = index < HISTORY_MESSAGE_COUNT && message.sent_minute > last.sent_minute;
                     message.id.log != last.id.log && (index < last_index || is_sent_later)
                 });
-            // The lost disk knew which of these the server's subscription has brought it, and nearly always it was all.
-            let is_subscribed =
-                message.room == room.id && (1..=room.extension.recovered_rank).contains(&message.get_rank());
+            // The lost disk knew which of these the server's subscription has brought it.
+            let is_subscribed = (1..=room.extension.recovered_rank).contains(&message.get_rank())
+                && message.room == room.id
+                && !room.may_precede_subscription(server, message);
             if message.id.log.origin == self.server
                 && !is_addressed(server, message)
                 && !is_subscribed
@@ -278,6 +315,17 @@ impl Directory {
         messages
     }
 
+    /// Returns whether to pass the stored `message` on to `server`, which this server has sponsored.
+    fn needs_forwarding(&self, store: &mut Store, room: &Room, server: ServerId, message: &Message) -> bool {
+        let (origin, rank) = (message.id.log.origin, message.get_rank());
+        ![origin, server].contains(&self.server)
+            && (rank == 0 || rank > room.extension.recovered_frontier.get_rank(origin))
+            && room.has_server(server)
+            && !is_addressed(server, message)
+            && (!room.is_recipient(server, message) || room.may_precede_subscription(server, message))
+            && !is_enclosed(store, server, message)
+    }
+
     /// Reports that the chat message `plaintext` has been shown for the first time.
     pub fn handle_shown_message(&mut self, now: Instant, store: &mut Store, plaintext: &Message) {
         if plaintext.kind == MessageKind::WITHDRAWAL && self.is_signed(plaintext.room) {
@@ -287,24 +335,19 @@ impl Directory {
         let (origin, rank) = (plaintext.id.log.origin, plaintext.get_rank());
         let (may_end_leave, is_recovered) =
             (self.may_end_leave(room, plaintext), origin == self.server && self.is_recovering());
-        let may_forward = origin != self.server
-            && !self.is_recovering()
-            && !room.local.sponsored_servers.is_empty()
-            && (rank == 0 || rank > room.extension.recovered_frontier.get_rank(origin));
+        let may_forward = origin != self.server && !self.is_recovering() && !room.local.sponsored_servers.is_empty();
+        // A recovering server may have forgotten a removal, and whom it has invited.
+        let is_deferred = origin != self.server && self.is_recovering() && !room.extension.has_unforwarded_messages;
         let message = may_forward.then(|| store.read_message(plaintext.id)).flatten();
-        let mut invitees = Vec::new();
-        if let Some(message) = &message {
-            invitees.extend(room.local.sponsored_servers.iter().copied().filter(|&server| {
-                server != self.server
-                    && room.has_server(server)
-                    && !room.is_recipient(server, message)
-                    && !is_enclosed(store, server, message)
-            }));
-        }
-        if invitees.is_empty() && !may_end_leave && !is_recovered {
+        let mut invitees = Vec::from_iter(room.local.sponsored_servers.iter().copied());
+        invitees.retain(|&server| {
+            message.as_ref().is_some_and(|message| self.needs_forwarding(store, room, server, message))
+        });
+        if invitees.is_empty() && !may_end_leave && !is_recovered && !is_deferred {
             return;
         }
         let mut room = Room::clone(room);
+        room.extension.has_unforwarded_messages |= is_deferred;
         if is_recovered {
             room.extension.recovered_rank = room.extension.recovered_rank.max(rank);
         }

@@ -121,7 +121,7 @@ pub(crate) struct Directory {
     sent_confirmations: BTreeMap<RoomId, confirmations::SentConfirmations>,
     held_messages: held::HeldMessages,
     member_starts: member_starts::MemberStarts,
-    /// The rooms that have [`room::RoomExtension::unserved_invitees`].
+    /// The rooms for which [`Room::has_unserved_invitees`] holds.
     unserved_rooms: BTreeSet<RoomId>,
     /// The hints whose pending messages may have become usable.
     stale_hints: BTreeSet<u8>,

@@ -12,6 +12,7 @@ use super::marks::MarkKind;
 use super::member_starts::MemberStarts;
 use super::pending::{KEY_REQUEST_DELAY_S, PendingMessage};
 use super::record::{decode_value, encode_value};
+use super::room::RoomExtension;
 use super::state::Member;
 use super::{Access, Action, Directory, Room, RoomTable, Roster, UserId, legacy};
 use crate::config::{Config, Key};
@@ -92,7 +93,10 @@ impl StoredDirectory {
                 EntryKey::SentConfirmations(id) => {
                     stored.sent_confirmations.insert(id, decode_value(&value).ok_or_else(describe_error)?);
                 }
-                EntryKey::RoomExtension(id) => extensions.push((id, decode_value(&value).ok_or_else(describe_error)?)),
+                EntryKey::RoomExtension(id) => {
+                    let padded = [value, encode_value(&RoomExtension::default())].concat();
+                    extensions.push((id, decode_value(&padded).ok_or_else(describe_error)?));
+                }
             }
         }
         for (id, extension) in extensions {
@@ -158,6 +162,7 @@ pub fn carry_over_entries(
         room.local.has_skipped_messages |=
             room.local.subscription.is_none() && later.local.subscription.is_some() && room.is_private();
         room.extension.leave_rank = room.extension.leave_rank.max(later.extension.leave_rank);
+        room.extension.subscription_minutes.extend(later.extension.subscription_minutes);
         room.extension.exit_ranks.extend(later.extension.exit_ranks);
         entries.push((encode_value(&EntryKey::Room(id)), encode_value(&room)));
         entries.push((encode_value(&EntryKey::RoomExtension(id)), encode_value(&room.extension)));
@@ -196,7 +201,7 @@ impl Directory {
         private_keys.append(&mut stored.replaced_private_keys);
         let pairwise_keys = PairwiseKeys::new(config.server, &private_keys, config.roster.clone());
         let request_at = now.add_seconds(KEY_REQUEST_DELAY_S);
-        let unserved_rooms = stored.rooms.values().filter(|room| !room.extension.unserved_invitees.is_empty());
+        let unserved_rooms = stored.rooms.values().filter(|room| room.has_unserved_invitees());
         let unserved_rooms = unserved_rooms.map(|room| room.id).collect();
         let mut directory = Self {
             server: config.server,

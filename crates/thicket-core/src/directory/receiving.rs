@@ -300,6 +300,7 @@ impl Directory {
         let was_origin_absent = room.get_description().is_some() && !room.has_server(origin);
         let (previous_servers, was_described) = (room.list_servers(), room.get_description().is_some());
         room.merge_difference(&difference);
+        room.record_subscriptions(&difference, message.sent_minute);
         if was_described && origin != self.server {
             room.add_new_servers(self.server, &previous_servers);
         }

@@ -66,7 +66,7 @@ impl Directory {
 
     fn store_room(&mut self, store: &mut Store, mut room: Room, previous: Option<Arc<Room>>) {
         previous.iter().for_each(|previous| room.record_exit_ranks(store, previous));
-        self.unserved_rooms.extend((!room.extension.unserved_invitees.is_empty()).then_some(room.id));
+        self.unserved_rooms.extend(room.has_unserved_invitees().then_some(room.id));
         if room.extension != *previous.as_ref().map_or(&Default::default(), |previous| &previous.extension) {
             put_entry(store, &EntryKey::RoomExtension(room.id), Some(&room.extension));
         }

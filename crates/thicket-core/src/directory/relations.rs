@@ -130,12 +130,13 @@ impl Directory {
         }
     }
 
-    /// Like [`Self::prepare_draft`], for a draft that only `recipient` is to get.
+    /// Like [`Self::prepare_draft`], for a draft about the message `order` that only `recipient` is to get.
     pub fn prepare_addressed_draft(
         &mut self,
         now: Instant,
         store: &mut Store,
         draft: Draft,
+        order: MessageId,
         recipient: ServerId,
     ) -> Outgoing {
         if let Some(room) = self
@@ -145,7 +146,9 @@ impl Directory {
             .filter(|room| room.is_private() && recipient != self.server && !room.has_server(recipient))
         {
             // The order's origin has left, and lacks the present key.
-            let encryption = self.send_pairwise_key(&room, recipient, draft.user.is_empty());
+            let stored_order = store.read_message(order).filter(|_| order.log.origin == recipient);
+            let secret = stored_order.and_then(|order| self.find_secret(&order));
+            let encryption = self.send_pairwise_key(&room, recipient, secret, draft.user.is_empty());
             return Outgoing::new(
                 room.id,
                 Draft { room: RoomId::UNDISCLOSED, ..draft },

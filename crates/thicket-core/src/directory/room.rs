@@ -61,7 +61,8 @@ pub(super) struct LocalState {
     pub is_comparison_due: bool,
 }
 
-/// Like [`LocalState`], in an entry of its own that most rooms do not have.
+/// Like [`LocalState`], in an entry of its own that most rooms do not have. A new field goes last, and its default must be
+/// encoded as one zero byte, since a stored entry may lack it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RoomExtension {
     /// Each index in [`Room::keys`] with the servers that were sent that key only at normal priority, and have not used it.
@@ -90,6 +91,10 @@ pub(super) struct RoomExtension {
     pub certificates: Vec<Certificate>,
     /// In a signed room, each withdrawal that this server has verified, or that another server has confirmed.
     pub verified_withdrawals: BTreeSet<WithdrawalIds>,
+    /// For each subscriber of a private room, the minute of the first record with its subscription since it was absent.
+    pub subscription_minutes: BTreeMap<ServerId, u32>,
+    /// Whether this server has shown messages of other origins during a recovery, and has yet to forward them to its invitees.
+    pub has_unforwarded_messages: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -161,7 +161,7 @@ impl Engine {
         order: Order,
         recipient: ServerId,
     ) -> MessageId {
-        let outgoing = self.directory.prepare_addressed_draft(now, store, draft, recipient);
+        let outgoing = self.directory.prepare_addressed_draft(now, store, draft, order.id, recipient);
         self.run_directory_actions(now, store);
         self.append_outgoing(store, Outgoing { target: Some(order.id), ..outgoing }, None)
     }

@@ -53,11 +53,7 @@ fn server_gets_text_from_between_one_users_leave_and_anothers_invitation() {
 #[test]
 fn invitee_of_large_room_gets_text_that_it_passed_before_it_subscribed() {
     let mut cluster = Cluster::new();
-    let members = Vec::from_iter((1..14).map(|index| format!("jean@{index}")));
-    let room = create_room_with_concurrent_text(&mut cluster, &Vec::from_iter(members.iter().map(String::as_str)));
-    cluster.pass_whole_log(15, 1);
-    cluster.invite_user("amina@0", room, "jean@15");
-    cluster.synchronize_servers(&[0, 15]);
+    invite_to_large_room(&mut cluster);
     cluster.synchronize_all();
     assert_eq!(cluster.list_texts(15), ["concurrent"]);
 }
@@ -198,4 +194,55 @@ fn origin_sends_every_text_of_a_long_cut() {
     (1..3).for_each(|index| cluster.pass_whole_log(index, 0));
     cluster.synchronize_servers(&[1, 2]);
     assert_eq!(cluster.list_texts(2).len(), 251);
+}
+
+/// Returns a room of 14 servers, whose invitee 15 has subscribed after it had passed the text "concurrent" of server 1.
+fn invite_to_large_room(cluster: &mut Cluster) -> RoomId {
+    let members = Vec::from_iter((1..14).map(|index| format!("jean@{index}")));
+    let room = create_room_with_concurrent_text(cluster, &Vec::from_iter(members.iter().map(String::as_str)));
+    cluster.pass_whole_log(15, 1);
+    cluster.invite_user("amina@0", room, "jean@15");
+    cluster.synchronize_servers(&[0, 15]);
+    room
+}
+
+#[test]
+fn inviter_forwards_late_text_that_its_invitee_passed_before_it_subscribed() {
+    let mut cluster = Cluster::new();
+    invite_to_large_room(&mut cluster);
+    cluster.pass_whole_log(0, 1);
+    cluster.pass_whole_log(15, 0);
+    assert_eq!(cluster.list_texts(15), ["concurrent"]);
+}
+
+#[test]
+fn wiped_origin_of_large_room_sends_text_that_the_invitee_passed_before_it_subscribed() {
+    let mut cluster = Cluster::new();
+    invite_to_large_room(&mut cluster);
+    cluster.wipe_server(1);
+    cluster.call_directory(1, |directory, _, store| directory.handle_rollback(store));
+    for _ in 0..2 {
+        cluster.servers[1].skipped.clear();
+        (0..16).for_each(|origin| cluster.pass_whole_log(1, origin));
+    }
+    cluster.call_directory(1, |directory, now, store| directory.finish_recovery(now, store));
+    cluster.synchronize_servers(&[1, 15]);
+    assert_eq!(cluster.list_texts(15), ["concurrent"]);
+}
+
+#[test]
+fn inviter_forwards_text_that_it_got_during_its_recovery() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1"]);
+    cluster.send_text("jean@1", room, "history").unwrap();
+    cluster.synchronize_all();
+    cluster.send_text("jean@1", room, "concurrent").unwrap();
+    cluster.invite_user("amina@0", room, "jean@2");
+    cluster.wipe_server(0);
+    cluster.call_directory(0, |directory, _, store| directory.handle_rollback(store));
+    (0..2).for_each(|origin| cluster.pass_whole_log(0, origin));
+    cluster.restart_server(0);
+    cluster.call_directory(0, |directory, now, store| directory.finish_recovery(now, store));
+    cluster.synchronize_servers(&[0, 2]);
+    assert_eq!(cluster.list_texts(2), ["history", "concurrent"]);
 }

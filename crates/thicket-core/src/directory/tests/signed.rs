@@ -225,7 +225,7 @@ impl Cluster {
                 return directory.prepare_draft(now, store, draft);
             }
             let payload = AcknowledgementBody::Single.encode(Some(room).filter(|&room| !directory.is_private(room)), 0);
-            directory.prepare_addressed_draft(now, store, Draft { payload, ..draft }, target.log.origin)
+            directory.prepare_addressed_draft(now, store, Draft { payload, ..draft }, target, target.log.origin)
         });
         self.append_message(server.0.into(), Outgoing { target: Some(target), ..outgoing })
     }

@@ -226,6 +226,29 @@ fn former_member_gets_and_reports_acknowledgements_of_its_order() {
 }
 
 #[test]
+fn former_member_gets_acknowledgement_and_query_of_a_later_invitee() {
+    for is_signed in [false, true] {
+        let scenario = build_chain(3, 1200);
+        let mut clients = Clients::start(&scenario, (Access::InviteOnly, is_signed), &[1]);
+        let order = clients.send_text(0, "evacuate");
+        clients.change_room(0, Change::Leave);
+        clients.advance_time(120.0);
+        for (node, change) in [(1, Change::Invite(get_user(2))), (2, Change::Join)] {
+            clients.change_room(node, change);
+            clients.advance_time(120.0);
+        }
+        clients.send_relation(2, MessageKind::ACKNOWLEDGEMENT, "", order);
+        clients.advance_time(120.0);
+        clients.send_relation(1, MessageKind::ACKNOWLEDGEMENT_QUERY, "", order);
+        let query = clients.send_relation(2, MessageKind::ACKNOWLEDGEMENT_QUERY, "", order);
+        clients.advance_time(300.0);
+        assert_eq!(clients.list_acknowledging_nodes(1, order), [2]);
+        let relations = clients.simulator.get_disk(2).contents.clone().list_relations(order).unwrap();
+        assert!(relations.iter().any(|relation| relation.message.log == order.log), "query {query} has no answer");
+    }
+}
+
+#[test]
 fn invited_relay_lists_a_message_that_was_withdrawn_after_it_had_relayed_it() {
     for is_signed in [false, true] {
         let scenario = build_chain(3, 1200);
