@@ -1,13 +1,20 @@
-# A leave from a lost disk closed a direct room that was opened again
+# A leave from a lost disk closed a direct room in which its user had written since
 
 **Found by** a model that reproduced the known limits on real processes.
 
-**How it showed.** A server went back to an old image. Its user opened a direct room and wrote in it. The leave that the image lacked returned, and took the user out.
+**How it showed.** A server went back to an old image. Its user opened a direct room and wrote in it. The leave that the image lacked returned, and took the user out, with the accepted text.
 
-**Cause.** A join cancels only the leaves that it knows.
+**Cause.** A join cancels only the leaves that it knows. That is promised: a leave that returns overrides a join that was made without knowledge of it.
 
-**Fix.** A server cancels a leave that it receives for a user who has opened that direct room since the present start, since that leave must be older.
+**Fix.** A text is no join. A leave names the last minute in which its server had written in the room, and the logs of those messages. When the leave returns, the server cancels it if it has
+a text of that user in another log that the leave did not know, and that is not from an earlier minute. This needs no memory, so a restart changes nothing. If the clock has gone back, the leave wins.
 
-**Cost.** None. After another restart before the leave returns, the leave still wins, until either user opens the room or the peer writes.
+**Failed attempts.** At first any opening since the present start cancelled the leave. That broke the promise, and still failed after another restart.
 
-**Tests.** `recovered_leave_does_not_undo_later_opening_of_direct_room` in `directory/tests/recovery.rs`.
+**Cost.** About 10 bytes in each leave of a direct room.
+
+**What remains.** A join of an invite-only room, and an opening without a text, are acknowledged and then overridden. Both promises could hold only if the server refused them. But a start from an old image and
+a restart are the same bytes until a neighbour answers, so it would have to refuse every join and every new direct room after each restart during a cut, for as long as the cut lasts. The user sees the room
+disappear and a notice of the disk loss. A direct room can be opened again, and an invite-only room needs the new invitation that it would have needed anyway.
+
+**Tests.** `recovered_leave_of_direct_room_overrides_an_opening_and_earlier_texts_but_no_later_text` in `directory/tests/recovery.rs`, and `known_issue_recovered_leave_undoes_later_join_of_invite_only_room` for what remains.

@@ -6,10 +6,17 @@
 
 **Cause.** A restore carried the appointment over without the signed record that proves it. A receiver waited for that record without a limit.
 
-**Fix.** An appointment that a restore carries over gives no power until its record returns or it is repeated. If the authority for the removal of a local user does not arrive within 30 minutes, the server lets that user leave in its own name, and shows the messages to the others.
+**Fix.** An invitation or an appointment has a certificate, which its issuer signs. The subject's server stores it with the room, so a restore carries it over, and attaches it to each record that needs authority.
+A server that was once removed attaches it to every record. That also ends a second fault: a server whose invitation survived only in its restored database listed the room, and no other server accepted it.
 
-**Failed attempts.** Requiring a proof for each administrator left one without power whom a colleague had appointed, as a retest found. Authority belongs to the server.
+An origin that 3ade0ca has invited or appointed has no certificate. If the authority for its removal of a local user does not arrive within 30 minutes, the server lets that user leave in its own name, and shows the messages to the others.
 
-**Cost.** After a restore, such an administrator waits for the record. A former member with modified software that was not removed can make a user leave. An origin that is known only as removed gets no such effect, so its messages are still withheld if its later invitation is destroyed.
+**Failed attempts.** At first a carried-over appointment gave no power until its record returned. That took power from administrators whose record was only late, and did nothing for a camp that was once removed.
+Requiring a proof for each administrator left one without power whom a colleague had appointed, as a retest found. Authority belongs to the server.
 
-**Tests.** `carried_over_appointment_gives_no_power_until_its_record_returns` and `removal_whose_authority_never_arrives_becomes_a_leave` in `directory/tests/recovery.rs`. The room fuzzer now excuses only an origin that is known as removed.
+**Cost.** About 90 bytes in each invitation and appointment of a signed room. As many for each of up to four certificates in each administrative change and each whole state of a server that did not create the room.
+A former member with modified software that was not removed can make a user leave.
+
+**What remains.** An origin without a certificate that is known only as removed sends the same bytes as a removed server with modified software, so its removals have no effect. Its withheld messages appear as a gap after 6 hours.
+
+**Tests.** `directory/tests/certificates.rs`, and `removal_whose_authority_never_arrives_becomes_a_leave` in `directory/tests/recovery.rs`.
