@@ -6,10 +6,11 @@
 
 **Cause.** A join cancels only the leaves that it knows. That is promised: a leave that returns overrides a join that was made without knowledge of it.
 
-**Fix.** A text is no join. A leave names the last minute in which its server had written in the room, and the logs of those messages. When the leave returns, the server cancels it if it has
-a text of that user in another log that the leave did not know, and that is not from an earlier minute. This needs no memory, so a restart changes nothing. If the clock has gone back, the leave wins.
+**Fix.** A text is no join. A leave names the last minute in which its server had written in the room, and the logs of those messages. When the leave returns, the server cancels it if that
+user's last text on this disk is in another log, unknown to the leave, and not from an earlier minute. A restart changes nothing. If the clock has gone back, the leave wins.
 
 **Failed attempts.** At first any opening since the present start cancelled the leave. That broke the promise, and still failed after another restart.
+Looking for the text in the room's history failed on real processes, since a server that is catching up holds its own messages.
 
 **Cost.** About 10 bytes in each leave of a direct room.
 

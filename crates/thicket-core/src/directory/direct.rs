@@ -9,7 +9,7 @@ use super::marks::{Mark, MarkKind};
 use super::record::Attachment;
 use super::state::RoomState;
 use super::{Access, Directory, Room};
-use crate::message::{LogId, Message};
+use crate::message::{LogId, Message, RoomId};
 use crate::storage::Store;
 use crate::time::Instant;
 
@@ -20,9 +20,16 @@ pub(super) struct LastTexts {
     logs: BTreeSet<LogId>,
 }
 
+/// A text that this server has accepted. It may be held, and so not in the room's history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct WrittenText {
+    minute: u32,
+    log: LogId,
+}
+
 impl LastTexts {
-    fn includes_text(&self, text: &Message) -> bool {
-        text.sent_minute < self.minute || text.sent_minute == self.minute && self.logs.contains(&text.id.log)
+    fn includes_text(&self, text: WrittenText) -> bool {
+        text.minute < self.minute || text.minute == self.minute && self.logs.contains(&text.log)
     }
 }
 
@@ -42,18 +49,33 @@ impl Directory {
         if !self.has_own_leave(room, difference) {
             return Vec::new();
         }
-        let texts = self.list_own_messages(store, room);
-        let last_texts = texts.iter().map(|text| text.sent_minute).max().map(|minute| {
-            let logs = texts.iter().filter(|text| text.sent_minute == minute).map(|text| text.id.log).collect();
+        let history = store.run_operation(|storage| storage.read_room_history(room.id, usize::MAX));
+        let own_messages = history.iter().filter(|message| message.id.log.origin == self.server);
+        let texts = own_messages
+            .map(|message| WrittenText { minute: message.sent_minute, log: message.id.log })
+            .chain(room.extension.written_texts.values().copied());
+        let last_texts = texts.clone().map(|text| text.minute).max().map(|minute| {
+            let logs = texts.filter(|text| text.minute == minute).map(|text| text.log).collect();
             Attachment::LastTexts(LastTexts { minute, logs })
         });
         [Attachment::DirectLeave(self.record_leave_rank(store, room))].into_iter().chain(last_texts).collect()
     }
 
-    fn list_own_messages(&self, store: &mut Store, room: &Room) -> Vec<Arc<Message>> {
-        let mut history = store.run_operation(|storage| storage.read_room_history(room.id, usize::MAX));
-        history.retain(|message| message.id.log.origin == self.server);
-        history
+    /// Reports that the local user `author` has written a text in the room `id`, in `log` and in `minute`.
+    pub fn record_written_text(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        id: RoomId,
+        author: Arc<str>,
+        log: LogId,
+        minute: u32,
+    ) {
+        if self.table.get_room(id).is_some_and(|room| room.get_access() == Some(Access::Direct)) {
+            let mut room = self.copy_room(id);
+            room.extension.written_texts.insert(author, WrittenText { minute, log });
+            self.save_room(now, store, room);
+        }
     }
 
     /// Gives the leaves of an earlier release the rank that [`Self::record_direct_leave`] records.
@@ -90,7 +112,6 @@ impl Directory {
     /// after that record and without knowledge of it. The record is then from a lost disk.
     pub(super) fn review_recovered_leave(
         &self,
-        store: &mut Store,
         room: &mut Room,
         record: &Message,
         state: &RoomState,
@@ -100,17 +121,14 @@ impl Directory {
         if !attachments.iter().any(|attachment| matches!(attachment, Attachment::DirectLeave(_))) {
             return;
         }
-        let is_later = |text: &&Arc<Message>| {
+        let is_later = |&text: &WrittenText| {
             let is_known =
                 |attachment: &_| matches!(attachment, Attachment::LastTexts(last) if last.includes_text(text));
-            text.kind.has_text()
-                && text.id.log != record.id.log
-                && text.sent_minute >= record.sent_minute
-                && !attachments.iter().any(is_known)
+            text.log != record.id.log && text.minute >= record.sent_minute && !attachments.iter().any(is_known)
         };
-        let (texts, mut new_state) = (self.list_own_messages(store, room), room.state.clone());
-        for text in texts.iter().filter(is_later).filter_map(|text| self.preview_message(text)) {
-            let Some(member) = state.find_member(&self.get_local_user(&text.user)) else { continue };
+        let mut new_state = room.state.clone();
+        for (author, _) in room.extension.written_texts.iter().filter(|(_, text)| is_later(text)) {
+            let Some(member) = state.find_member(&self.get_local_user(author)) else { continue };
             for tag in member.marks.list_active_tags(MarkKind::LEFT) {
                 new_state.edit_member(&member.user).marks.merge_mark(Mark {
                     kind: MarkKind::LEFT,

@@ -163,6 +163,7 @@ pub fn carry_over_entries(
             room.local.subscription.is_none() && later.local.subscription.is_some() && room.is_private();
         room.extension.leave_rank = room.extension.leave_rank.max(later.extension.leave_rank);
         room.extension.subscription_minutes.extend(later.extension.subscription_minutes);
+        room.extension.written_texts.extend(later.extension.written_texts);
         room.extension.exit_ranks.extend(later.extension.exit_ranks);
         entries.push((encode_value(&EntryKey::Room(id)), encode_value(&room)));
         entries.push((encode_value(&EntryKey::RoomExtension(id)), encode_value(&room.extension)));

@@ -198,7 +198,7 @@ impl Directory {
             attachments.iter().for_each(|attachment| self.apply_attachment(&mut room, message, attachment));
             self.store_certificates(&mut room, &attachments);
             if origin == self.server {
-                self.review_recovered_leave(store, &mut room, message, &state, &attachments);
+                self.review_recovered_leave(&mut room, message, &state, &attachments);
             }
             if self.follows_disk_loss(&attachments) {
                 self.bind_invitees(store, &mut room, &state);

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::certificates::Certificate;
 use super::confirmations::WithdrawalIds;
+use super::direct::WrittenText;
 use super::frontier::Frontier;
 use super::history::UnservedInvitee;
 use super::keys::RoomKey;
@@ -95,6 +96,8 @@ pub(super) struct RoomExtension {
     pub subscription_minutes: BTreeMap<ServerId, u32>,
     /// Whether this server has shown messages of other origins during a recovery, and has yet to forward them to its invitees.
     pub has_unforwarded_messages: bool,
+    /// In a direct room, the last text that each local user has written on this disk.
+    pub written_texts: BTreeMap<Arc<str>, WrittenText>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -44,9 +44,13 @@ impl Engine {
         let target_rank = target.and_then(|id| store.read_message(id)).map_or(0, |message| message.get_rank());
         let last_rank =
             draft.kind.has_room_clock().then(|| self.logs.get_last_rank(store, draft.room).max(target_rank));
+        let (room, author) = (draft.room, draft.kind.has_text().then(|| draft.user.clone()));
         let outgoing = Outgoing { target, ..self.directory.prepare_draft(now, store, draft) };
         self.run_directory_actions(now, store);
         let id = self.append_outgoing(store, outgoing, last_rank);
+        if let Some(author) = author {
+            self.directory.record_written_text(now, store, room, author, id.log, self.minute);
+        }
         self.publish_written(now, store);
         Ok(id)
     }

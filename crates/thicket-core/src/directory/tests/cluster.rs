@@ -350,7 +350,11 @@ impl Cluster {
             directory.check_draft(store, &draft)?.into_iter().for_each(|plan| directory.commit_plan(now, store, plan));
             Ok::<_, RoomError>(directory.prepare_draft(now, store, draft))
         })?;
-        Ok(self.append_message(server.0.into(), outgoing))
+        let message = self.append_message(server.0.into(), outgoing);
+        self.call_directory(server.0.into(), |directory, now, store| {
+            directory.record_written_text(now, store, room, get_user(author).name, message.id.log, message.sent_minute)
+        });
+        Ok(message)
     }
 
     pub fn send_text(&mut self, author: &str, room: RoomId, text: &str) -> Result<Arc<Message>, RoomError> {

@@ -108,7 +108,6 @@ fn recovered_leave_of_direct_room_overrides_an_opening_and_earlier_texts_but_no_
         cluster.create_room("jean@1", Access::Direct, &["amina@0"]);
         if has_later_text {
             cluster.send_text("jean@1", room, "later").unwrap();
-            cluster.deliver_message(1, cluster.messages.len() - 1);
             cluster.restart_server(1);
         }
         (0..2).for_each(|_| cluster.synchronize_all());
