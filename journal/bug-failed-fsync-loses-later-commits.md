@@ -8,6 +8,8 @@
 
 **Fix.** A failed commit truncates the log to where its handle's unsynced records start. Other processes notice by comparing the last record's header. Reading SQLite's use of the VFS showed two more faults. A checkpoint's fsync, which has no write lock, could append the frames of a rolled-back transaction. A writer whose index ended at damage could overwrite committed records. Both are now refused, and neither has a test.
 
-**Cost.** None, so the compact log stays the default.
+A kill before that truncation left the record in the kernel's cache, where the next start found it valid and built on it. Each start therefore checkpoints the log. That also erases text which was withdrawn just before a kill.
 
-**Tests.** `sends_after_failed_fsync_survive_crash` in the server's `tests/disk_faults`.
+**Cost.** One checkpoint after a crash, so the compact log stays the default.
+
+**Tests.** `sends_after_failed_fsync_survive_crash` and `sends_after_crash_do_not_depend_on_the_log_from_before_it` in the server's `tests/disk_faults`.

@@ -8,6 +8,10 @@
 
 **Fix.** A log that is said to have the present model has that of 0.1.0 if a log of that release names it, or if a neighbour says so. No new log is written with that model.
 
-**Cost.** Messages that the previous release has already stored with the wrong model stay wrong. If an origin switched to a trained model under 0.1.0, a relay that is itself catching up can still pass on the wrong model for the log before.
+That did not help a server that had already stored them, or one whose supplier passed on the wrong model. Only 0.1.0 wrote text without a room clock, and it had no second built-in model, so the decoder now takes that release's model for such a message. The upgrade deletes their cached text.
 
-**Tests.** `logs_of_first_release_keep_its_text_model` in the core's `log/tests.rs`.
+**Failed attempts.** Correcting the stored logs along their lineage was rejected. The previous release could write a log with the first model, if `text.model` named it, after one with the present model, whose text that would have garbled.
+
+**Cost.** None.
+
+**Tests.** `logs_of_first_release_keep_its_text_model` in the core's `log/tests.rs`, and `message_that_was_fetched_with_the_wrong_model_gets_its_text_back` in the daemon's `upgrade.rs`. No test covers the deletion of the cached text.

@@ -83,6 +83,8 @@ impl Server {
         }
         let mut storage = SqliteStorage::open(&config.data_directory)?;
         storage.claim_database(&files.get_identity()?)?;
+        // A crash may have left deleted text in the log, or a commit whose fsync failed and that is only in the kernel's cache.
+        storage.request_log_truncation();
         let roster = files.read_effective_roster()?;
         let resolved = ResolvedConfig::new(&files, &roster)?;
         let server_id = resolved.core.server;

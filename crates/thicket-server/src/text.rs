@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use anyhow::{Context, ensure};
 use thicket_codec::{DecodeError, EncodeError, Model};
-use thicket_core::{BUILTIN_TEXT_MODEL, Message, Payload};
+use thicket_core::{BUILTIN_TEXT_MODEL, Message, MessageKind, Payload};
 
 use crate::config::TextConfig;
 
@@ -83,7 +83,11 @@ impl TextCodec {
 
     /// See [`Model::decode_with_limit`].
     pub fn decode_with_limit(&self, message: &Message, max_token_count: usize) -> Result<String, TextError> {
-        let model = self.find_model(message.text_model).ok_or(TextError::UnknownModel(message.text_model))?;
+        // Only the first release wrote text without a clock. Its records give its built-in model the code of the present one.
+        let is_misnamed =
+            (message.kind, message.room_clock, message.text_model) == (MessageKind::Text, 0, BUILTIN_TEXT_MODEL);
+        let text_model = if is_misnamed { FIRST_BUILTIN_TEXT_MODEL } else { message.text_model };
+        let model = self.find_model(text_model).ok_or(TextError::UnknownModel(text_model))?;
         let payload = message.get_text().ok_or(TextError::NoText)?;
         Ok(model.decode_with_limit(&payload.bytes, payload.bit_count, max_token_count)?)
     }

@@ -3,18 +3,21 @@
 use std::collections::BTreeSet;
 
 use rusqlite::{Connection, Result};
-use thicket_core::{ServerId, get_followed_rooms_key, parse_log_state_key};
+use thicket_core::{MessageKind, ServerId, get_followed_rooms_key, parse_log_state_key};
 
+use crate::client::accounts::advance_access_version;
 use crate::client::rooms::carry_over_rooms;
 use crate::error::is_read_error;
+use crate::integrity::ChangeCount;
 use crate::integrity::digests::{ACCESS_TABLES, is_outdated};
 use crate::list_roster_payloads;
 use crate::recovery;
 use crate::repair::request_state_repair;
 use crate::retention::delete_text;
-use crate::rows::{decode_log, encode_log};
+use crate::rows::{MESSAGE_COLUMNS, decode_log, decode_wire_message, encode_kind, encode_log};
 use crate::storage::parse_archive_key;
 use crate::table_copy::TableCopy;
+use crate::tombstones::replace_message;
 
 /// The tables whose rows in a later state supersede all those of the backup. The triggers of each change the later ones.
 const REPLACED_TABLES: [&str; 6] =
@@ -36,13 +39,17 @@ fn try_step<T>(restored: &Connection, step: impl FnOnce() -> Result<T>) -> Resul
 /// Returns whether `replaced` is a later state of `restored`, so that its accounts were kept. Damage is the usual reason for a
 /// restore, so a damaged table costs only what depends on it.
 pub(crate) fn carry_over_state(replaced: &Connection, restored: &Connection, server: ServerId) -> Result<bool> {
-    restored.execute("DELETE FROM started_logs", [])?;
+    let backup_count = ChangeCount::query(restored)?;
+    let is_older =
+        try_step(restored, || ChangeCount::query(replaced))?.is_some_and(|count| backup_count.exceeds(count));
+    recovery::forget_started_logs(restored)?;
     try_step(restored, || delete_expired_text(replaced, restored))?;
+    try_step(restored, || delete_withdrawn_text(replaced, restored))?;
     try_step(restored, || recovery::keep_roster_updates(restored, &list_roster_payloads(replaced)?))?;
     if try_step(restored, || recovery::needs_loss_notice(replaced))? != Some(false) {
         recovery::request_loss_notice(restored)?;
     }
-    let has_accounts = try_step(restored, || copy_later_accounts(replaced, restored))? == Some(true);
+    let has_accounts = !is_older && try_step(restored, || copy_later_accounts(replaced, restored))? == Some(true);
     if has_accounts {
         for table in MERGED_TABLES {
             // The rows before any damage are kept.
@@ -56,8 +63,11 @@ pub(crate) fn carry_over_state(replaced: &Connection, restored: &Connection, ser
         let knows_lost_logs = try_step(restored, || copy_own_logs(replaced, restored, server))?;
         // Without the list of expected logs, the return of these would prove a rollback.
         if knows_lost_logs.is_none() {
-            restored.execute("DELETE FROM started_logs", [])?;
+            recovery::forget_started_logs(restored)?;
         }
+        try_step(restored, || record_written_ends(replaced, restored))?;
+        // A later backup must not take an image of `replaced` for a later state of itself.
+        advance_access_version(restored)?;
         let knows_lost_logs = knows_lost_logs == Some(true);
         let sql = "UPDATE recovery SET expects_rollback = 1, knows_lost_logs = ?, has_sent_loss_notice = 0";
         restored.execute(sql, [knows_lost_logs])?;
@@ -88,6 +98,19 @@ fn delete_expired_text(replaced: &Connection, restored: &Connection) -> Result<(
     let ends: Vec<(i64, u32)> = statement.query_map([], |row| row.try_into())?.collect::<Result<_>>()?;
     ends.iter().try_for_each(|&(log, end)| delete_text(restored, decode_log(log), end))?;
     if ends.is_empty() { Ok(()) } else { request_state_repair(restored, false) }
+}
+
+/// The withdrawals themselves return from the neighbours. A damaged page costs only the tombstones from there on.
+fn delete_withdrawn_text(replaced: &Connection, restored: &Connection) -> Result<()> {
+    let mut statement = replaced.prepare(&format!("SELECT {MESSAGE_COLUMNS} FROM messages WHERE kind = ?"))?;
+    for tombstone in statement.query_map([encode_kind(MessageKind::TOMBSTONE)], decode_wire_message)? {
+        match tombstone {
+            Ok(tombstone) => replace_message(restored, &tombstone)?,
+            Err(cause) if is_read_error(&cause) => return Err(cause),
+            Err(_) => {}
+        }
+    }
+    Ok(())
 }
 
 /// Returns `false`, and copies nothing, unless `replaced` is a later state of `restored`.
@@ -122,10 +145,23 @@ fn copy_own_logs(replaced: &Connection, restored: &Connection, server: ServerId)
         if let Some(log) =
             parse_log_state_key(&key).or_else(|| parse_archive_key(&key)).filter(|log| log.origin == server)
         {
-            restored.execute("INSERT OR IGNORE INTO expected_logs VALUES (?)", [encode_log(log)])?;
+            restored.execute("INSERT OR IGNORE INTO expected_logs (log) VALUES (?)", [encode_log(log)])?;
         }
     }
     Ok(!recovery::expects_any_log(replaced)?)
+}
+
+fn record_written_ends(replaced: &Connection, restored: &Connection) -> Result<()> {
+    let sql = "SELECT log, max(
+                   coalesce((SELECT max(sequence) + 1 FROM messages WHERE log = started.log), 0),
+                   coalesce((SELECT max(sequence) + 1 FROM lost_messages WHERE log = started.log), 0),
+                   coalesce((SELECT expired_end FROM log_ends WHERE log = started.log), 0))
+               FROM started_logs AS started";
+    for row in replaced.prepare(sql)?.query_map([], |row| <(i64, u32)>::try_from(row))? {
+        restored
+            .execute("UPDATE expected_logs SET written_end = max(?2, coalesce(written_end, 0)) WHERE log = ?1", row?)?;
+    }
+    Ok(())
 }
 
 /// Neither database has all changes of the other, so what either has taken away stays away.

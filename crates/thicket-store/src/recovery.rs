@@ -2,8 +2,8 @@
 //!
 //! The transaction that reveals lost commits also stores all their consequences, so no crash can separate the two.
 
-use rusqlite::{Connection, Result};
-use thicket_core::LogId;
+use rusqlite::{Connection, OptionalExtension, Result};
+use thicket_core::{LogId, MessageId};
 
 use crate::client::accounts::{advance_access_version, lock_all_passwords};
 use crate::client::rooms::carry_over_rooms;
@@ -35,10 +35,26 @@ pub(crate) fn mark_rewritten(connection: &Connection) -> Result<()> {
 /// Unless the database `knows_lost_logs`, the return of any own log is expected until the server has caught up.
 pub(crate) fn begin_recovery(connection: &Connection, knows_lost_logs: bool) -> Result<()> {
     if !knows_lost_logs {
-        connection.execute("DELETE FROM started_logs", [])?;
+        forget_started_logs(connection)?;
     }
     let knows_lost_logs = knows_lost_logs && !expects_any_log(connection)?;
     connection.execute("UPDATE recovery SET expects_rollback = 1, knows_lost_logs = ?", [knows_lost_logs]).map(drop)
+}
+
+/// Makes no log that exists now the proof of a rollback.
+pub(crate) fn forget_started_logs(connection: &Connection) -> Result<()> {
+    connection.execute_batch(
+        "DELETE FROM started_logs; UPDATE expected_logs SET written_end = NULL;
+         UPDATE recovery SET marker_log = random() & 0xffffffff, needs_marker = 1",
+    )
+}
+
+/// See [`Storage::take_marker_log`](thicket_core::Storage::take_marker_log). The log costs memory at every server, and an image
+/// without accounts has no access to return.
+pub(crate) fn take_marker_log(connection: &Connection) -> Result<Option<u32>> {
+    let sql = "UPDATE recovery SET needs_marker = 0 WHERE needs_marker
+               RETURNING iif(EXISTS (SELECT 1 FROM users), marker_log, NULL)";
+    connection.query_row(sql, [], |row| row.get(0)).optional().map(Option::flatten)
 }
 
 fn read_flag(connection: &Connection, expression: &str) -> Result<bool> {
@@ -83,12 +99,12 @@ pub(crate) fn record_rollback(
     let has_log = |table, log| {
         connection.prepare_cached(&format!("SELECT 1 FROM {table} WHERE log = ?"))?.exists([encode_log(log)])
     };
+    let is_marker =
+        connection.prepare_cached("SELECT 1 FROM recovery WHERE marker_log = ?")?.exists([predecessor.incarnation])?;
     if has_log("expected_logs", log)? {
         return Ok(is_covered);
-    } else if has_log("started_logs", predecessor)? {
-        revoke_access(connection)?;
-        begin_recovery(connection, false)?;
-        connection.execute("UPDATE recovery SET has_unreported_rollback = 1", [])?;
+    } else if is_marker || has_log("started_logs", predecessor)? {
+        handle_proven_rollback(connection)?;
     } else if is_covered {
         return Ok(true);
     } else if !expects_any_log(connection)? {
@@ -102,6 +118,22 @@ pub(crate) fn record_rollback(
     }
     connection.execute("UPDATE recovery SET needs_loss_notice = needs_loss_notice OR NOT has_sent_loss_notice", [])?;
     Ok(true)
+}
+
+fn handle_proven_rollback(connection: &Connection) -> Result<()> {
+    revoke_access(connection)?;
+    begin_recovery(connection, false)?;
+    let sql = "UPDATE recovery SET has_unreported_rollback = 1, needs_loss_notice = needs_loss_notice OR NOT has_sent_loss_notice";
+    connection.execute(sql, []).map(drop)
+}
+
+/// Handles the storing of this server's message `id`, which may show that a restore has kept the accounts of an old image.
+pub(crate) fn check_own_message(connection: &Connection, id: MessageId) -> Result<()> {
+    let mut statement = connection.prepare_cached("SELECT 1 FROM expected_logs WHERE log = ? AND written_end <= ?")?;
+    if statement.exists((encode_log(id.log), id.sequence))? {
+        handle_proven_rollback(connection)?;
+    }
+    Ok(())
 }
 
 fn revoke_all_tokens(connection: &Connection) -> Result<()> {
@@ -185,7 +217,7 @@ pub(crate) fn secure_repaired_database(connection: &Connection, report: &RepairR
     let has_unknown_losses = report.lost_message_count.is_none();
     if has_unknown_losses {
         // Lineage records that return would otherwise prove a rollback.
-        connection.execute("DELETE FROM started_logs", [])?;
+        forget_started_logs(connection)?;
         request_loss_notice(connection)?;
     }
     // The protocol's state names every own log. The table `recovery` may have expected others.

@@ -15,7 +15,7 @@ use crate::directory::{
 };
 use crate::error::is_read_error;
 use crate::identity::claim_database;
-use crate::integrity::open_connection;
+use crate::integrity::{ChangeCount, open_connection};
 use crate::replacement::{
     REPLACED_PREFIX, complete_replacement, create_archive_directory, create_copy_file, replace_database,
 };
@@ -124,6 +124,7 @@ fn secure_restored_database(
     if !(has_current_accounts && has_lost_nothing) {
         recovery::request_loss_notice(restored)?;
     }
+    ChangeCount::restart(restored)?;
     recovery::mark_rewritten(restored)
 }
 

@@ -291,7 +291,10 @@ fn append_to_timeline(
         store_plaintext(connection, row_id, message)?;
     }
     let set_position = |position| {
-        connection.prepare_cached("UPDATE messages SET timeline_position = ? WHERE id = ?")?.execute([position, row_id])
+        let sql = "UPDATE messages SET timeline_position = ?1,
+                       shown_delay_ms = (SELECT shown_at_ms FROM timeline WHERE position = ?1) - sent_minute * 60000
+                   WHERE id = ?2";
+        connection.prepare_cached(sql)?.execute([position, row_id])
     };
     if let Some(position) = lost_messages::fill_gap(connection, message.id, row_id)? {
         return set_position(position).map(|_| false);
@@ -361,7 +364,10 @@ impl Storage for SqliteStorage {
     }
 
     fn insert_message(&mut self, message: &Arc<Message>) -> Result<bool, StorageError> {
-        self.needs_count_sync |= self.server == Some(message.id.log.origin);
+        if self.server == Some(message.id.log.origin) {
+            self.needs_count_sync = true;
+            self.write(|connection| crate::recovery::check_own_message(connection, message.id))?;
+        }
         self.write(|connection| {
             let mut statement = connection.prepare_cached(
                 "INSERT INTO messages
@@ -526,6 +532,14 @@ impl Storage for SqliteStorage {
 
     fn record_own_log(&mut self, log: LogId, previous: Option<LogId>) -> Result<(), StorageError> {
         self.write(|connection| crate::recovery::record_own_log(connection, log, previous))
+    }
+
+    fn record_placement(&mut self, log: LogId, placement: [u8; 3]) -> Result<(), StorageError> {
+        self.write(|connection| crate::repair::record_placement(connection, log, placement))
+    }
+
+    fn take_marker_log(&mut self) -> Result<Option<u32>, StorageError> {
+        self.write(crate::recovery::take_marker_log)
     }
 
     fn record_rollback(&mut self, log: LogId, predecessor: LogId, is_covered: bool) -> Result<bool, StorageError> {

@@ -172,6 +172,11 @@ impl Logs {
         }
         self.writer.current = stripes.map(|stripe| self.find_stripe(store, first, stripe)).collect();
         self.writer.is_current_outdated = false;
+        for log in self.writer.current.iter().map(|&index| &self[index]) {
+            if log.extension.placement != Placement::default() {
+                store.run_operation(|storage| storage.record_placement(log.id, log.extension.placement.to_bytes()));
+            }
+        }
     }
 
     /// Continues in new logs with `placement`, whose `stripe` is 0. The current log must have its header.
@@ -243,6 +248,9 @@ impl Logs {
         let checkpoints = self.writer.checkpoints.add_log(id.incarnation);
         store.put_value(StateKey::LastHeaderIncarnation, &self.writer.last_header_incarnation);
         store.put_value(StateKey::Checkpoints, &self.writer.checkpoints);
+        // The others may have another header of an interrupted log.
+        let marker = self.is_current(index).then(|| store.run_operation(|storage| storage.take_marker_log())).flatten();
+        let marker = marker.map(|incarnation| self.find_or_add_log(store, LogId { incarnation, ..id }, descriptor));
 
         for &incarnation in continued.iter().chain(&checkpoints) {
             self.find_or_load_log(store, LogId { incarnation, ..id });
@@ -254,6 +262,10 @@ impl Logs {
         predecessors
             .extend(undeclared.into_iter().filter(|log| continued.is_none_or(|continued| continued.id != log.id)));
         predecessors.extend(checkpoints.into_iter().filter_map(find_log));
+        let marker =
+            marker.map(|marker| &self[marker]).filter(|marker| predecessors.iter().all(|log| log.id != marker.id));
+        // A long list is cut at its end.
+        marker.into_iter().for_each(|marker| predecessors.insert(continued.iter().len(), marker));
         let draft = build_lineage_draft(build_predecessor_entries(&predecessors, is_final), continued.is_some());
         self.write_message(store, index, 0, draft, 0, |_| {});
     }

@@ -8,7 +8,7 @@ use super::{LogExtension, LogIndex, Logs};
 use crate::message::{LogId, MessageId};
 use crate::range_set::RangeSet;
 use crate::storage::{StateKey, StorageError, Store, StoredState};
-use crate::wire::descriptor::LogDescriptor;
+use crate::wire::descriptor::{LogDescriptor, Placement};
 
 /// What the tables of a repaired database, other than the protocol's state, say about one log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub struct StoredLog {
     /// Whether the header is known never to have been stored.
     pub lacks_header: bool,
     pub lineage_sequences: Vec<u32>,
+    /// What [`Storage::record_placement`](crate::Storage::record_placement) was told.
+    pub placement: [u8; 3],
 }
 
 /// The value that a repair leaves in the protocol's state, for the next start.
@@ -93,8 +95,8 @@ impl Logs {
                 }
             }
         }
-        for (id, text_model) in own_logs.into_iter().filter_map(|log| Some((log.id, log.text_model?))) {
-            self.add_log(id, LogDescriptor { text_model, ..LogDescriptor::default() });
+        for (log, text_model) in own_logs.into_iter().filter_map(|log| Some((log, log.text_model?))) {
+            self.add_log(log.id, LogDescriptor { text_model, placement: Placement::from_bytes(log.placement) });
         }
         self.reconcile_logs(store);
         self.save_repaired_logs(store);

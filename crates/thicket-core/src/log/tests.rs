@@ -1,6 +1,6 @@
 use super::*;
 use crate::fuzzing::build_config;
-use crate::storage::StoredState;
+use crate::storage::{StateKey, StoredState};
 use crate::{Delivery, Draft, Gap, MemoryStorage, Payload, Priority, Storage};
 
 const ROOM: RoomId = RoomId::from_configured_index(0);
@@ -285,6 +285,36 @@ fn stripes_are_merged_in_send_order_across_changes_and_a_restart() {
         reader.receive_messages(&messages);
         assert_eq!(reader.describe_timeline(), "1 2 3 4 5 6 7 8");
     }
+}
+
+#[test]
+fn stripes_whose_state_is_lost_keep_their_send_order() {
+    let (mut run, mut messages) = run_starts(1);
+    run.logs.change_placement(&mut run.store, Placement { last_stripe: 1, ..Placement::default() }, || 10);
+    messages.extend((2..7).flat_map(|number| run.send_text(number)));
+    let mut storage = run.copy_disk();
+    let describe_log = |log: &Log| crate::StoredLog {
+        id: log.id,
+        text_model: Some(log.state.text_model),
+        end: log.state.known_end,
+        expired_end: 0,
+        shown_end: log.state.shown_end,
+        forwarded_end: 0,
+        lacks_header: false,
+        lineage_sequences: vec![0],
+        placement: log.extension.placement.to_bytes(),
+    };
+    let logs = Vec::from_iter(run.logs.logs.iter().filter(|log| log.id.incarnation >= 10).map(describe_log));
+    for key in logs.iter().flat_map(|log| [StateKey::Log(log.id), StateKey::LogExtension(log.id)]) {
+        storage.delete_state(&key.encode()).unwrap();
+    }
+    storage.put_state(&StateKey::Repair.encode(), &crate::StateRepair { logs, needs_refetch: false }.encode()).unwrap();
+    let (mut run, mut reader) = (Run::start(ORIGIN, 20, storage), Run::start_reader());
+    messages.extend(run.send_text(7));
+    messages.sort_by_key(|message| message.id);
+    reader.add_logs(&run);
+    reader.receive_messages(&messages);
+    assert_eq!(reader.describe_timeline(), "1 2 3 4 5 6 7");
 }
 
 #[test]

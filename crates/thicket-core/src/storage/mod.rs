@@ -138,6 +138,18 @@ pub trait Storage {
         Ok(())
     }
 
+    /// Called in the transaction that starts this server's `log`, unless its encoded `placement` is the default
+    /// one, which is zeros.
+    fn record_placement(&mut self, _log: LogId, _placement: [u8; 3]) -> Result<(), StorageError> {
+        Ok(())
+    }
+
+    /// Returns the incarnation of a log that stays empty, if the header that is being written has to name one. A copy of the
+    /// storage from before that header then recognizes it as one of its own lost future.
+    fn take_marker_log(&mut self) -> Result<Option<u32>, StorageError> {
+        Ok(None)
+    }
+
     /// Called in the transaction that learns that the disk has lost messages of this server's `log`, so that the application can
     /// store its own consequences. They continue `predecessor`, which may be `log` itself. Returns whether the consequences cover
     /// any further loss that this run of the node learns of. `is_covered` is the result of the previous call.

@@ -18,6 +18,14 @@ pub struct Placement {
 }
 
 impl Placement {
+    pub fn to_bytes(self) -> [u8; 3] {
+        [self.tree_offset, self.stripe, self.last_stripe]
+    }
+
+    pub fn from_bytes([tree_offset, stripe, last_stripe]: [u8; 3]) -> Self {
+        Self { tree_offset, stripe, last_stripe }
+    }
+
     pub fn is_valid(self) -> bool {
         self.stripe <= self.last_stripe && usize::from(self.last_stripe.max(self.tree_offset)) < MAX_TREE_COUNT
     }

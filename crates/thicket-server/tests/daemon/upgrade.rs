@@ -8,9 +8,11 @@ use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
+use thicket_core::{BUILTIN_TEXT_MODEL, Message};
 use thicket_server::Server;
 use thicket_server::config::UdpConfig;
 use thicket_store::DATABASE_FILE_NAME;
+use thicket_store::timeline::{TimelineItem, TimelineQuery, read_rows};
 
 use crate::client::Client;
 use crate::support::*;
@@ -78,4 +80,24 @@ async fn assert_upgrade_keeps_messages(release: &str, private_room: &str, is_res
         let page = omar.wait_for_bodies(room, &[old_texts, &["new from east", "new from hq"]].concat()).await;
         assert!(!page.to_string().contains(r#""recovered":true"#), "{page}");
     }
+}
+
+/// The previous release stored the messages of some of the first release's logs with the present model.
+#[tokio::test]
+async fn message_that_was_fetched_with_the_wrong_model_gets_its_text_back() {
+    let (deployment, addresses) = (Deployment::new_empty(), [(); 2].map(|()| allocate_udp_address()));
+    let (hq, lena) = start_upgraded_server(&deployment, ("release-0.1.0", "hq", false), addresses).await;
+    lena.wait_for_bodies("ops", &OPEN_TEXTS).await;
+    let query = TimelineQuery { rooms: None, positions: 0..u64::MAX, is_newest_first: false, limit: usize::MAX };
+    let rows = hq.get_context().readers.read(|connection| read_rows(connection, &query)).unwrap();
+    let decode_text = |item| match item {
+        TimelineItem::Message(message, _) => hq
+            .get_context()
+            .codec
+            .decode_text(&Message { text_model: BUILTIN_TEXT_MODEL, ..Message::clone(&message) })
+            .ok(),
+        _ => None,
+    };
+    let texts = Vec::from_iter(rows.into_iter().map(|row| row.item).filter_map(decode_text));
+    assert!(OPEN_TEXTS.iter().all(|&text| texts.contains(&text.to_owned())), "{texts:?}");
 }

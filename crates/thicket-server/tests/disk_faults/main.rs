@@ -152,6 +152,30 @@ async fn assert_sends_after_failed_fsync_survive_crash(evicts_pages: bool) {
     assert_eq!(read_texts(&Server::start(config).await.unwrap()), ["saved", "before", "after"]);
 }
 
+/// After a failed fsync, the kernel still returns pages that it will never write.
+#[tokio::test]
+async fn sends_after_crash_do_not_depend_on_the_log_from_before_it() {
+    let (_turn, (deployment, _)) = (TURN.lock().await, create_stopped_server().await);
+    let (mut server, mut cached_log) = (deployment.start_server("hq").await, Vec::new());
+    for text in ["before", "after"] {
+        send_text(&server, text).await.unwrap();
+        wait_until("the text", async || read_texts(&server).last().is_some_and(|last| last == text)).await;
+        let (source, mut config) = (&server.get_context().config.data_directory, deployment.load_config("hq"));
+        config.data_directory = deployment.get_path(text);
+        fs::create_dir(&config.data_directory).unwrap();
+        let mut log = fs::read(source.join("thicket.db-log")).unwrap();
+        if !cached_log.is_empty() && log.starts_with(&cached_log) {
+            log[..cached_log.len()].fill(0);
+        }
+        fs::copy(source.join(DATABASE_FILE_NAME), config.data_directory.join(DATABASE_FILE_NAME)).unwrap();
+        fs::write(config.data_directory.join("thicket.db-log"), &log).unwrap();
+        cached_log = log[..64].to_vec();
+        server.stop().await.unwrap();
+        server = Server::start(config).await.unwrap();
+    }
+    assert_eq!(read_texts(&server), ["saved", "before", "after"]);
+}
+
 #[tokio::test]
 async fn full_destination_is_named() {
     let (_turn, (deployment, path)) = (TURN.lock().await, create_stopped_server().await);

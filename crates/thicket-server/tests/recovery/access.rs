@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use thicket_core::directory::{Access, Description, UserId};
 use thicket_core::{MessageKind, ServerId, StateEntry, StateRepair, Storage, StoredLog, parse_log_state_key};
 use thicket_store::client::accounts::{
-    Device, delete_tokens, find_token, find_user, insert_token, insert_user, set_disabled,
+    Device, delete_tokens, find_token, find_user, insert_token, insert_user, set_disabled, unlock_all_passwords,
 };
 use thicket_store::client::open_shared_connection;
 use thicket_store::recovery::is_recovering;
@@ -174,6 +174,27 @@ fn image_from_before_first_catch_up_returns_no_access() {
     assert!(!scenario.has_revoked_access());
 }
 
+/// The image is of a running server, so no later log reveals it.
+#[test]
+fn restore_over_image_with_the_accounts_of_the_backup_returns_no_access() {
+    for is_image_older in [true, false] {
+        let mut scenario = Scenario::new(false);
+        let [image, backup] = ["image", "backup"].map(|name| scenario.network.directory.path().join(name));
+        let directory = scenario.network.get_data_directory(FIELD);
+        for takes_image in [is_image_older, !is_image_older] {
+            scenario.network.send_text(FIELD, ROOM, "before a copy");
+            if takes_image { copy_files(&directory, &image) } else { _ = create_backup(&directory, &backup).unwrap() }
+        }
+        scenario.revoke_next_user();
+        scenario.network.stop_node(FIELD);
+        scenario.copies.push((backup, image));
+        // An image that is older than the backup needs no neighbour to reveal it.
+        scenario.network.is_cut = is_image_older;
+        scenario.run_step(Step::RestoreFirstOverLastImage, None);
+        assert!(!scenario.has_revoked_access(), "is_image_older={is_image_older}");
+    }
+}
+
 #[test]
 fn accounts_on_new_disk_keep_their_access_across_restarts() {
     let mut scenario = Scenario::new(false);
@@ -205,7 +226,7 @@ fn restored_log_without_header_locks_no_password_again() {
     scenario.revoke_next_user();
     scenario.network.is_cut = true;
     scenario.run_step(Step::RestoreFirstOnEmptyDisk, None);
-    scenario.network.run_sql(FIELD, thicket_store::client::accounts::unlock_all_passwords);
+    scenario.network.run_sql(FIELD, unlock_all_passwords);
     scenario.network.is_cut = false;
     scenario.network.run_for(SETTLING_S);
     assert_eq!(scenario.network.list_texts(FIELD).len(), 2);
@@ -246,6 +267,7 @@ fn add_incomplete_log(network: &mut Network) {
         forwarded_end: 0,
         lacks_header: false,
         lineage_sequences,
+        placement: Default::default(),
     };
     storage.put_state(&key, &value).unwrap();
     storage
@@ -267,8 +289,7 @@ fn dead_camp_outside_private_rooms_does_not_prolong_recovery() {
 }
 
 #[test]
-#[should_panic(expected = "the image has returned access")]
-fn known_issue_image_from_before_first_start_returns_access() {
+fn image_from_before_first_start_returns_no_access() {
     let mut scenario = Scenario { network: Network::new(), copies: Vec::new(), revoked_count: 0 };
     let connection = open_shared_connection(&scenario.network.get_data_directory(FIELD), get_identity(FIELD)).unwrap();
     insert_user(&connection, "0", Some("hash")).unwrap();
@@ -276,7 +297,39 @@ fn known_issue_image_from_before_first_start_returns_access() {
     scenario.network.start_node(HQ);
     scenario.run_step(Step::CopyAndRevoke, None);
     scenario.run_step(Step::StartFirstImage, None);
-    assert!(!scenario.has_revoked_access(), "the image has returned access");
+    assert!(!scenario.has_revoked_access());
+}
+
+#[test]
+fn image_of_freshly_restored_server_returns_no_access() {
+    let mut scenario = Scenario::new(false);
+    let (directory, backup) =
+        (scenario.network.get_data_directory(FIELD), scenario.network.directory.path().join("backup"));
+    create_backup(&directory, &backup).unwrap();
+    scenario.network.erase_disk(FIELD);
+    restore_backup(&backup, &directory, get_identity(FIELD), UnsentPolicy::Discard).unwrap();
+    unlock_all_passwords(&open_shared_connection(&directory, get_identity(FIELD)).unwrap()).unwrap();
+    scenario.run_step(Step::CopyAndRevoke, None);
+    assert!(scenario.has_access(USER_COUNT - 1));
+    scenario.run_step(Step::StartFirstImage, None);
+    assert!(!scenario.has_revoked_access());
+}
+
+#[test]
+fn accounts_from_before_first_start_of_replaced_disk_keep_their_access() {
+    let mut scenario = Scenario::new(false);
+    for text in ["on the first disk", "on the second disk"] {
+        scenario.network.send_text(FIELD, ROOM, text);
+        scenario.network.run_for(SETTLING_S);
+        scenario.network.erase_disk(FIELD);
+        let directory = scenario.network.get_data_directory(FIELD);
+        insert_user(&open_shared_connection(&directory, get_identity(FIELD)).unwrap(), "0", Some("hash")).unwrap();
+        scenario.network.start_node(FIELD);
+        scenario.network.run_for(SETTLING_S);
+        assert!(scenario.has_access(0));
+    }
+    assert_eq!(scenario.network.list_texts(FIELD).len(), 2);
+    assert!(!scenario.network.get_node(FIELD).is_catching_up());
 }
 
 #[test]

@@ -212,10 +212,12 @@ impl Network {
         self.read_timeline(camp).into_iter().filter_map(get_text).collect()
     }
 
-    /// Counts the gaps and the notices of a disk loss.
+    /// Counts the gaps, and the notices of a disk loss of `FIELD`.
     pub fn count_loss_reports(&mut self, camp: usize) -> usize {
         let is_report = |item: &TimelineItem| match item {
-            TimelineItem::Message(message, _) => message.kind == MessageKind::DISK_LOSS,
+            TimelineItem::Message(message, _) => {
+                message.kind == MessageKind::DISK_LOSS && message.id.log.origin == get_identity(FIELD).id
+            }
             item => matches!(item, TimelineItem::Gap(_)),
         };
         self.read_timeline(camp).iter().filter(|item| is_report(item)).count()

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::LazyLock;
 
 use tempfile::TempDir;
-use thicket_core::directory::{Access, Description, UserId};
+use thicket_core::directory::{Access, Change, Description, UserId};
 use thicket_core::{MessageId, MessageKind, RoomId, Storage};
 use thicket_store::client::accounts::{insert_user, list_users};
 use thicket_store::rusqlite::Connection;
@@ -19,7 +19,7 @@ const USER_COUNT: usize = 60;
 /// Longer than any search for a lost message.
 const SETTLING_S: u64 = 900;
 
-/// `FIELD` has expired, corrected, withdrawn, private and unsent messages, from two starts.
+/// `FIELD` has expired, corrected, withdrawn, private, signed and unsent messages, from two starts.
 struct Fixture {
     disks: (TempDir, u8),
     private_room: RoomId,
@@ -37,6 +37,22 @@ static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
     let (now, invitees) = (network.now, vec![UserId { server: get_identity(HQ).id, name: "amina".into() }]);
     let description = Description { name: String::new(), access: Access::Direct, is_urgent: false };
     let private_room = network.get_node(FIELD).create_room(now, &"amina".into(), description, invitees).unwrap();
+    let signed_rooms = [Access::InviteOnly, Access::Open].map(|access| {
+        let description = Description { name: format!("{access:?}"), access, is_urgent: false };
+        let invitees = Vec::from_iter(
+            (access != Access::Open).then(|| UserId { server: get_identity(HQ).id, name: "amina".into() }),
+        );
+        let now = network.now;
+        let room = network
+            .get_node(FIELD)
+            .create_room_with_signing(now, &"amina".into(), description, invitees, true)
+            .unwrap();
+        network.run_for(60);
+        let now = network.now;
+        network.get_node(HQ).change_room(now, room, &"amina".into(), Change::Join).unwrap();
+        network.run_for(60);
+        room
+    });
     let expired = [HQ, FIELD].map(|camp| network.send_text(camp, ROOM, &format!("expired {camp}")));
     let mut ids = Vec::new();
     for index in 0..120 {
@@ -44,7 +60,7 @@ static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
             network.restart_node(FIELD);
             network.run_for(60);
         }
-        let room = if index % 5 == 4 { private_room } else { ROOM };
+        let room = [signed_rooms[0], ROOM, signed_rooms[1], ROOM, private_room][index % 5];
         ids.push(network.send_text(index % 2, room, &format!("report {index}: {}", "water ".repeat(index % 9))));
     }
     for (kind, target, text) in [(MessageKind::WITHDRAWAL, ids[1], ""), (MessageKind::CORRECTION, ids[3], "correction")]
@@ -206,4 +222,29 @@ fn restore_keeps_choice_of_followed_messages_and_deletes_expired_text() {
     assert_eq!(network.list_texts(FIELD), expected);
     let now = network.now;
     assert_eq!(network.get_node(FIELD).get_status(now).urgent_only_rooms, [0]);
+}
+
+#[test]
+fn restore_shows_no_withdrawn_text_while_it_is_cut_off() {
+    let mut network = copy_fixture();
+    let (directory, backup_path) = (network.get_data_directory(FIELD), network.directory.path().join("backup.db"));
+    [HQ, FIELD].into_iter().for_each(|camp| network.start_node(camp));
+    network.run_for(120);
+    let orders = [ROOM, FIXTURE.private_room].map(|room| (room, network.send_text(HQ, room, "order")));
+    network.run_for(120);
+    create_backup(&directory, &backup_path).unwrap();
+    assert_eq!(network.list_texts(FIELD).iter().filter(|text| *text == "order").count(), 2);
+    for (room, target) in orders {
+        let now = network.now;
+        network.get_node(HQ).send_relation(now, build_draft(room, MessageKind::WITHDRAWAL, ""), target).unwrap();
+    }
+    network.run_for(120);
+    let expected = network.list_texts(FIELD);
+    network.stop_node(FIELD);
+    thicket_store::restore_backup(&backup_path, &directory, get_identity(FIELD), thicket_store::UnsentPolicy::Discard)
+        .unwrap();
+    network.start_node(FIELD);
+    assert_eq!(network.list_texts(FIELD), expected);
+    network.run_for(SETTLING_S);
+    assert_eq!(network.list_texts(FIELD), expected);
 }

@@ -76,7 +76,9 @@ impl LogIndex {
             *self = Self::default();
         }
         while let Some(record) = Record::read_next(file, self.tail)? {
-            self.add_record(&record).ok_or(io::ErrorKind::InvalidData)?;
+            // The previous release could end a record with a page whose frame header was yet to be written. It failed that
+            // transaction, and went on without the page.
+            self.add_record(&record);
         }
         Ok(())
     }

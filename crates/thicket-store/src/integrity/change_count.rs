@@ -41,6 +41,11 @@ impl ChangeCount {
         Ok(Self { database_tag, total, access })
     }
 
+    /// Makes the count of `connection` comparable with no earlier one.
+    pub fn restart(connection: &Connection) -> rusqlite::Result<()> {
+        connection.execute("UPDATE recovery SET database_tag = random()", []).map(drop)
+    }
+
     /// Returns what the file beside `database_path` says, or zeros if it is absent, unreadable or invalid.
     pub fn read_recorded(database_path: &Path) -> Self {
         let content: Content =

@@ -4,7 +4,7 @@
 
 use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::types::ValueRef;
-use rusqlite::{Connection, Result};
+use rusqlite::{Connection, OptionalExtension, Result};
 use sha2::{Digest, Sha256};
 
 use crate::error::create_damage_error;
@@ -81,22 +81,23 @@ fn compute_digest(connection: &Connection, table: &str) -> Result<TableDigest> {
     Ok(digest)
 }
 
-fn has_other_digest(connection: &Connection, table: &str, digest: TableDigest) -> Result<bool> {
-    let sql = format!("SELECT 1 FROM {DIGEST_TABLE} WHERE name = ? AND digest != ?");
-    connection.prepare_cached(&sql)?.exists((table, digest))
+/// Returns `None` if `table` has no stored digest.
+fn matches_digest(connection: &Connection, table: &str, digest: TableDigest) -> Result<Option<bool>> {
+    let sql = format!("SELECT digest = ?2 FROM {DIGEST_TABLE} WHERE name = ?1");
+    connection.prepare_cached(&sql)?.query_row((table, digest), |row| row.get(0)).optional()
 }
 
 /// Returns whether the rows of `table` differ from those that were committed. The caller has a transaction open.
 pub fn is_outdated(connection: &Connection, table: &str) -> Result<bool> {
-    has_other_digest(connection, table, compute_digest(connection, table)?)
+    Ok(matches_digest(connection, table, compute_digest(connection, table)?)? == Some(false))
 }
 
-/// Accepts the present rows of `table`. Returns whether it was [outdated](is_outdated).
-pub fn reset_digest(connection: &Connection, table: &str) -> Result<bool> {
+/// Accepts the present rows of `table`. Returns whether they matched its previous digest, if it had one.
+pub fn reset_digest(connection: &Connection, table: &str) -> Result<Option<bool>> {
     let digest = compute_digest(connection, table)?;
-    let was_outdated = has_other_digest(connection, table, digest)?;
+    let has_matched = matches_digest(connection, table, digest)?;
     let sql = format!("INSERT INTO {DIGEST_TABLE} VALUES (?1, ?2, 0) ON CONFLICT DO UPDATE SET digest = ?2");
-    connection.execute(&sql, (table, digest)).map(|_| was_outdated)
+    connection.execute(&sql, (table, digest)).map(|_| has_matched)
 }
 
 /// Fails if one of the tables that `is_selected` names is [outdated](is_outdated).

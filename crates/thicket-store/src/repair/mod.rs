@@ -31,7 +31,7 @@ use page_salvage::PageSalvage;
 use pages::Pages;
 pub use read_errors::{BadPages, find_bad_pages};
 use reconciliation::reconcile_tables;
-pub(crate) use reconciliation::request_state_repair;
+pub(crate) use reconciliation::{record_placement, request_state_repair};
 pub use replay::report_repair;
 use report::REPORT_FILE_NAME;
 pub use report::{RepairReport, list_reports};
@@ -174,22 +174,30 @@ impl Repair {
         Ok(())
     }
 
-    /// Gives the tables of the copy their digests, and adds those that had another one to `report`.
+    /// Gives the tables of the copy their digests, and corrects `report` by a comparison with the previous ones.
     fn reset_digests(&self, unreadable_tables: &BTreeSet<String>, report: &mut RepairReport) -> Result<()> {
-        let has_digests = !report.incomplete_tables.contains(DIGEST_TABLE);
-        if !has_digests {
-            self.target.execute(&format!("DELETE FROM {DIGEST_TABLE}"), [])?;
-        }
+        let mut has_digests = true;
         for table in digests::list_tables(&self.target)? {
             // The server is stopped, so a large table that is known to be intact is not read again.
-            let is_intact = has_digests && self.invalid_messages.is_empty() && self.copied_tables.contains(&*table);
-            let has_changed = !is_intact && digests::reset_digest(&self.target, &table)?;
-            if has_changed && table != DERIVED_TABLE && !unreadable_tables.contains(&table) {
-                report.incomplete_tables.insert(table.clone());
-                report.outdated_tables.insert(table);
+            let is_intact = !report.incomplete_tables.contains(DIGEST_TABLE)
+                && self.invalid_messages.is_empty()
+                && self.copied_tables.contains(&*table);
+            match if is_intact { Some(true) } else { digests::reset_digest(&self.target, &table)? } {
+                // Its damaged pages had no rows, or only led to others.
+                Some(true) => _ = report.incomplete_tables.remove(&table),
+                Some(false) if table != DERIVED_TABLE && !unreadable_tables.contains(&table) => {
+                    report.incomplete_tables.insert(table.clone());
+                    report.outdated_tables.insert(table);
+                }
+                result => has_digests &= result.is_some(),
             }
         }
-        digests::track_digests(&self.target)
+        digests::track_digests(&self.target)?;
+        if has_digests {
+            report.incomplete_tables.remove(DIGEST_TABLE);
+            return Ok(());
+        }
+        ChangeCount::restart(&self.target)
     }
 
     fn complete_copy(&mut self, changes: ChangedRows) -> Result<RepairReport, OpenError> {

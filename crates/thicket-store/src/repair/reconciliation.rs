@@ -1,13 +1,13 @@
 //! Ends every repair: no table of the copy may claim more than `messages` holds, and what was derived is derived again.
 
 use rusqlite::{Connection, Result, params};
-use thicket_core::{MessageKind, RANK_CLOCK_SHIFT, RANK_ORIGIN_SHIFT, StateRepair, StoredLog};
+use thicket_core::{LogId, MessageKind, RANK_CLOCK_SHIFT, RANK_ORIGIN_SHIFT, StateRepair, StoredLog};
 
 use super::RepairReport;
 use super::losses::Losses;
 use super::lost_messages::record_losses;
 use crate::recovery;
-use crate::rows::{decode_log, encode_kind};
+use crate::rows::{decode_log, encode_kind, encode_log};
 use crate::timeline::GAP_ROOM;
 
 /// `connection` has the current schema, with its triggers.
@@ -26,6 +26,13 @@ pub(super) fn reconcile_tables(connection: &Connection, losses: &Losses, report:
             // A message may return at a new position, where a client that continues from its cursor would get it twice.
             connection
                 .execute_batch("DELETE FROM timeline_epochs; INSERT INTO timeline_epochs VALUES (1, random())")?;
+        }
+        // Without its timeline row, a lost message of this server leaves no gap.
+        let sql = "SELECT 1 FROM lost_messages AS lost
+                   WHERE position ISNULL AND NOT is_reported AND log >> 32 = coalesce((SELECT server FROM owner), log >> 32)
+                   AND NOT EXISTS (SELECT 1 FROM sent_messages WHERE log = lost.log AND sequence = lost.sequence AND is_forwarded)";
+        if has_lost("timeline") && connection.prepare(sql)?.exists([])? {
+            recovery::request_loss_notice(connection)?;
         }
         // A lost message is indexed again when it returns, under a new row ID.
         connection.execute_batch(
@@ -80,7 +87,7 @@ fn raise_counters(connection: &Connection) -> Result<()> {
     Ok(())
 }
 
-/// Gives each gap and each shown message its timeline row again. An unmarked message gets the time at which it was sent.
+/// Gives each gap and each shown message its timeline row again.
 fn rebuild_timeline(connection: &Connection, losses: &Losses) -> Result<()> {
     let (disk_loss, gap_room) = (encode_kind(MessageKind::DISK_LOSS), GAP_ROOM.0 as i64);
     let rank = format!(
@@ -96,11 +103,21 @@ fn rebuild_timeline(connection: &Connection, losses: &Losses) -> Result<()> {
          SELECT lost_marks.*, coalesce(is_urgent, 0), {rank} FROM lost_marks LEFT JOIN messages ON id = message;
          DROP TABLE lost_marks;
          INSERT INTO timeline (position, room, shown_at_ms, message, delivery, is_urgent, rank)
-         SELECT timeline_position, iif(kind = {disk_loss}, {gap_room}, room), sent_minute * 60000, id, 0, is_urgent, {rank}
+         SELECT timeline_position, iif(kind = {disk_loss}, {gap_room}, room), sent_minute * 60000 + coalesce(shown_delay_ms, 0), id, 0, is_urgent, {rank}
          FROM messages WHERE timeline_position NOT NULL ON CONFLICT DO NOTHING"
     ))?;
     let mut update = connection.prepare("UPDATE timeline SET rank = ? WHERE position = ? AND room = ?")?;
     losses.ranks.iter().try_for_each(|(position, (room, rank))| update.execute([rank, position, room]).map(drop))
+}
+
+pub(crate) fn record_placement(connection: &Connection, log: LogId, placement: [u8; 3]) -> Result<()> {
+    let sql = "INSERT INTO log_ends (log, placement) VALUES (?1, ?2) ON CONFLICT DO UPDATE SET placement = ?2";
+    connection.execute(sql, (encode_log(log), placement)).map(drop)
+}
+
+fn read_placement(connection: &Connection, log: i64) -> Result<[u8; 3]> {
+    let sql = "SELECT coalesce((SELECT placement FROM log_ends WHERE log = ?), zeroblob(3))";
+    connection.prepare_cached(sql)?.query_row([log], |row| row.get(0))
 }
 
 /// Tells the protocol, at its next start, what is stored of each log. If `needs_refetch`, its own state may claim more.
@@ -132,7 +149,18 @@ pub(crate) fn request_state_repair(connection: &Connection, needs_refetch: bool)
         let sequences = lineage.query_map(params![log, encode_kind(MessageKind::Lineage)], |row| row.get(0))?;
         let (id, lineage_sequences) = (decode_log(log), sequences.collect::<Result<_>>()?);
         let (lacks_header, shown_end) = (!has_header && !needs_refetch, if needs_refetch { 0 } else { shown_end });
-        Ok(StoredLog { id, text_model, end, expired_end, shown_end, forwarded_end, lacks_header, lineage_sequences })
+        let placement = read_placement(connection, log)?;
+        Ok(StoredLog {
+            id,
+            placement,
+            text_model,
+            end,
+            expired_end,
+            shown_end,
+            forwarded_end,
+            lacks_header,
+            lineage_sequences,
+        })
     };
     let logs = statement.query_map([], build_log)?.collect::<Result<_>>()?;
     let sql = "SELECT value FROM state WHERE key = ?";

@@ -160,6 +160,31 @@ fn log_that_has_lost_its_end_is_reported_and_repaired() {
 }
 
 #[test]
+fn record_of_previous_release_that_skips_a_segment_is_passed() {
+    let (source, mut storage) = create_compact_storage();
+    commit_messages(&mut storage, 0..10);
+    let (mut log, mut last_offset) = (read_log(&source), 0);
+    let find_next = |log: &[u8], offset: usize| {
+        offset + 32 + u32::from_le_bytes(log[offset + 4..][..4].try_into().unwrap()) as usize
+    };
+    while log[find_next(&log, last_offset)..][..8] != [0; 8] {
+        last_offset = find_next(&log, last_offset);
+    }
+    let end = find_next(&log, last_offset);
+    let body = [&9998u32.to_le_bytes()[..], &u32::MAX.to_le_bytes(), &[0; 2]].concat();
+    let fields =
+        [&10u32.to_le_bytes()[..], &(end as u64).to_le_bytes(), &[0; 8], &log[last_offset..][..4], &[0; 4], &body]
+            .concat();
+    log.splice(end.., crc32fast::hash(&fields).to_le_bytes().into_iter().chain(fields));
+
+    let directory = copy_with_log(&source, &log);
+    let mut storage = SqliteStorage::open(directory.path()).unwrap();
+    commit_messages(&mut storage, 10..20);
+    assert!(read_log(&directory).starts_with(&log));
+    assert_eq!(count_verified_messages(&copy_crashed_directory(&directory)).unwrap(), 20);
+}
+
+#[test]
 fn lost_commit_of_a_command_is_reported() {
     let (source, _storage) = create_compact_storage();
     insert_user(&open_writer(source.path()), "amina", None).unwrap();

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use thicket_core::Gap;
+use thicket_core::{Gap, StateRepair};
 use thicket_store::DATABASE_FILE_NAME;
 use thicket_store::client::accounts::{Device, find_token, find_user, insert_token, insert_user};
 use thicket_store::client::messages::{SentMessage, find_by_id, insert_sent_message, mark_forwarded};
@@ -61,6 +61,7 @@ fn second_repair_reports_its_losses_beside_those_of_the_first() {
 #[test]
 fn timeline_keeps_its_gaps_notices_marks_and_ranks() {
     let (directory, mut storage) = create_storage();
+    storage.set_unix_time_ms(1_900_000_000_123);
     let rows = [(9, Delivery::InOrder), (2, Delivery::InOrder), (3, Delivery::History), (4, Delivery::Recovered)];
     for (sequence, (room_clock, delivery)) in (0..).step_by(2).zip(rows) {
         let message = Arc::new(Message { room_clock, ..Message::clone(&create_message(sequence)) });
@@ -75,11 +76,26 @@ fn timeline_keeps_its_gaps_notices_marks_and_ranks() {
         let rooms: String = storage.read(|connection| connection.query_row(sql, [], |row| row.get(0))).unwrap();
         (
             rooms,
-            Vec::from_iter(read_committed_timeline(storage).into_iter().map(|row| (row.position, row.rank, row.item))),
+            Vec::from_iter(
+                read_committed_timeline(storage)
+                    .into_iter()
+                    .map(|row| (row.position, row.rank, row.shown_at_ms, row.item)),
+            ),
         )
     };
     let expected = describe_timeline(&mut storage);
     assert_eq!(describe_timeline(&mut repair_leaves(directory.path(), storage, &[("timeline", 0)])), expected);
+}
+
+#[test]
+fn placement_of_own_log_outlasts_protocol_state() {
+    let (directory, mut storage) = create_storage();
+    let placement = [1, 2, 3];
+    storage.record_placement(LOG, placement).and_then(|()| storage.put_state(b"key", b"value")).unwrap();
+    commit_messages(&mut storage, 0..3);
+    let state = repair_leaves(directory.path(), storage, &[("state", 0)]).load_state().unwrap();
+    let (_, value) = state.iter().find(|(key, _)| *key == StateRepair::get_key()).unwrap();
+    assert_eq!(StateRepair::decode(value).logs[0].placement, placement);
 }
 
 #[test]

@@ -10,11 +10,20 @@ ALTER TABLE recovery ADD COLUMN knows_lost_logs INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE recovery ADD COLUMN needs_rewrite INTEGER NOT NULL DEFAULT 1;
 
 -- This server's logs in a database whose accounts a restore has kept. Their return reveals no lost change of an account.
-CREATE TABLE expected_logs (log INTEGER PRIMARY KEY) STRICT;
+CREATE TABLE expected_logs (
+    log INTEGER PRIMARY KEY,
+    -- If that database wrote the log, its length there. A further message shows that the database was an old image.
+    written_end INTEGER
+) STRICT;
 
 -- The logs that this database has written since it was created, restored or rolled back. Only a later state of this very
 -- database can have extended or followed one.
 CREATE TABLE started_logs (log INTEGER PRIMARY KEY) STRICT;
+
+-- The incarnation of an empty log that is drawn whenever `started_logs` is emptied, and 1 until a header has named it. It counts
+-- as one of those logs, also in an image from before the next start.
+ALTER TABLE recovery ADD COLUMN marker_log INTEGER;
+ALTER TABLE recovery ADD COLUMN needs_marker INTEGER NOT NULL DEFAULT 0;
 
 -- A random tag for each access version. A database is a later state of another one if it has that one's last tag. The
 -- first row stands for all versions up to its own.
@@ -36,3 +45,8 @@ CREATE TABLE ended_memberships (
 CREATE TRIGGER membership_ended AFTER DELETE ON room_members BEGIN
     INSERT INTO ended_memberships VALUES (old.user, old.room, old.revision) ON CONFLICT DO NOTHING;
 END;
+
+-- The previous release may have decoded these messages of the first one with the wrong model.
+DELETE FROM decoded_bodies WHERE position IN (
+    SELECT position FROM timeline JOIN messages ON id = message WHERE kind = 0 AND room_clock = 0 AND text_model = 1
+);

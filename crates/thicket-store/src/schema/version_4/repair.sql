@@ -35,5 +35,11 @@ CREATE TABLE log_ends (
     -- Retention has deleted the text below this. It is a second copy of a value in `state`.
     expired_end INTEGER NOT NULL DEFAULT 0,
     -- The timeline had passed the messages below this before a repair, so one that arrives now is out of order.
-    repaired_end INTEGER NOT NULL DEFAULT 0
+    repaired_end INTEGER NOT NULL DEFAULT 0,
+    -- Of an own log, unless it is the default one. It is a second copy of a value in `state`.
+    placement BLOB
 ) STRICT;
+
+-- A second copy of `timeline.shown_at_ms`, minus the start of `sent_minute`, which makes it short.
+ALTER TABLE messages ADD COLUMN shown_delay_ms INTEGER;
+UPDATE messages SET shown_delay_ms = shown_at_ms - sent_minute * 60000 FROM timeline WHERE position = timeline_position;
