@@ -8,13 +8,13 @@ old one.
 **Cause.** Clients show a correction in place of its original, with the original's acknowledgements.
 
 **Fix.** Each listed correction has its own acknowledgements. In Matrix an edit redacts the reactions to the earlier text, a late one has another key,
-and a reaction acknowledges the last edit before the device's sync token. Withdrawing the edit sends those reactions again under new IDs; a model that
+and a reaction acknowledges the current text if [the device has it](bug-reaction-before-next-sync.md). Withdrawing the edit sends those reactions again under new IDs; a model that
 retested the fix found that missing.
 
 **Rejected.** Counting an edit as received once a response has it. After a dropped connection, that would confirm a text that nobody saw.
 
-**Cost.** A Matrix client that reacts before its next sync acknowledges the earlier text. A reaction that a device queued offline and sends after
+**Cost.** A reaction that a device queued offline and sends after
 syncing an edit counts for that edit, since Matrix does not say which text was on screen.
 
 **Tests.** `acknowledgement_belongs_to_the_text_that_its_user_had` and `withdrawal_of_a_correction_restores_the_reactions_until_the_next_correction`
-in the daemon's `corrections.rs`. `known_issue_reaction_before_the_next_sync_acknowledges_the_earlier_text` shows the first cost.
+in the daemon's `corrections.rs`.

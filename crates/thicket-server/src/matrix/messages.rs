@@ -12,10 +12,11 @@ use super::events::{
     get_message_id, list_senders,
 };
 use super::ids::{check_own_user_id, parse_room_id};
+use super::shown_texts::{DirectConnection, select_acknowledged_text};
 use super::timeline::{PaginationToken, read_messages};
 use super::{Client, Reply, Routes, ServiceState, build_empty_reply, refuse_feature, relations};
 use crate::http::extract::{JsonBody, Path, Query, WRONG_JSON_REASON};
-use crate::service::{Content, CorrectionView, Error, HistoryRequest, ReadMark, Result, SendRequest, Service, Session};
+use crate::service::{Content, Error, HistoryRequest, ReadMark, Result, SendRequest, Service, Session};
 
 pub(super) const DEFAULT_PAGE_LIMIT: usize = 10;
 pub(super) const MAX_PAGE_LIMIT: usize = 200;
@@ -76,37 +77,18 @@ async fn send_message(
     let content = match event_type.as_str() {
         "m.room.message" => relations::parse_message(&content, parse_text)?,
         "m.reaction" => {
-            select_acknowledged_text(&service, &session, &room_id, relations::parse_reaction(&content)?).await?
+            let (content, room) = (relations::parse_reaction(&content)?, parse_room_id(&service, &session, &room_id)?);
+            // A retry succeeds even if the text has changed since.
+            let key_scope = get_key_scope(&session, room);
+            match service.sender.find_sent_message(&session, &key_scope, Some(&transaction_id)).await? {
+                Some(_) => content,
+                None => select_acknowledged_text(&service, &session, room, content).await?,
+            }
         }
         "m.room.redaction" => relations::parse_redaction(content["redacts"].as_str().unwrap_or_default())?,
         _ => return Err(refuse_feature(format_args!("event type {event_type:?}"))),
     };
     save_event(&service, &session, &room_id, transaction_id, content).await
-}
-
-/// A client shows an edit in place of its original, and its reaction names the original. It acknowledges the latest
-/// correction that the device is known to have synced.
-async fn select_acknowledged_text(
-    service: &Service,
-    session: &Session,
-    room_id: &str,
-    content: Content,
-) -> Result<Content> {
-    let (room, Some((kind, target))) = (parse_room_id(service, session, room_id)?, content.relation) else {
-        return Ok(content);
-    };
-    let message = match service.history.find_message(session, room, &target.to_string()).await {
-        Ok(message) if message.corrects.is_none() => message,
-        Err(error @ Error::Unavailable(_)) => return Err(error),
-        _ => return Ok(content),
-    };
-    let synced_position = service.devices.get_synced_position(session);
-    let is_synced =
-        |correction: &&CorrectionView| correction.position.is_some_and(|position| position <= synced_position);
-    match message.corrections.iter().rfind(is_synced) {
-        Some(correction) => Content::from_relation(kind, &correction.message_id, content.body, content.priority),
-        None => Ok(content),
-    }
 }
 
 async fn redact_event(
@@ -150,6 +132,7 @@ enum Direction {
 async fn list_messages(
     State(service): ServiceState,
     Client(session): Client,
+    connection: DirectConnection,
     Path(room_id): Path<String>,
     Query(parameters): Query<PageParameters>,
 ) -> Reply {
@@ -164,6 +147,7 @@ async fn list_messages(
     let request = HistoryRequest { from, to, is_backward, limit, has_acknowledgements: true };
     let (page, end) = read_messages(&service, &session, room.id, request, gap_start).await?;
     service.authenticator.confirm_access(&session, room.id).await?;
+    connection.record_entries(&service, &session, &page.entries);
     let mut reply = json!({"start": PaginationToken { cursor: from.unwrap_or(page.start), gap_start }.to_string()});
     reply["chunk"] =
         json!(Vec::from_iter(page.entries.iter().flat_map(|entry| format_entry(&session, room.id, entry, 0..0))));
@@ -177,11 +161,13 @@ async fn list_messages(
 async fn get_event(
     State(service): ServiceState,
     Client(session): Client,
+    connection: DirectConnection,
     Path((room_id, event_id)): Path<(String, String)>,
 ) -> Reply {
     let room = parse_room_id(&service, &session, &room_id)?;
     let message = service.history.find_message(&session, room, event_id.trim_start_matches('$')).await?;
     service.authenticator.confirm_access(&session, room).await?;
+    connection.record_message(&service, &session, &message);
     Ok(Json(json!(format_message(&session, &message, false))))
 }
 
@@ -189,11 +175,13 @@ async fn get_event(
 async fn list_edits(
     State(service): ServiceState,
     Client(session): Client,
+    connection: DirectConnection,
     Path((room_id, event_id)): Path<(String, String)>,
 ) -> Reply {
     let room = parse_room_id(&service, &session, &room_id)?;
     let message = service.history.find_message(&session, room, get_message_id(&event_id)).await?;
     service.authenticator.confirm_access(&session, room).await?;
+    connection.record_message(&service, &session, &message);
     Ok(Json(json!({"chunk": Vec::from_iter(relations::format_corrections(&message).into_iter().rev())})))
 }
 

@@ -10,6 +10,7 @@ mod relations;
 mod responses;
 mod rooms;
 mod search;
+mod shown_texts;
 mod sync;
 mod timeline;
 mod user_directory;

@@ -4,16 +4,26 @@ use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::sync::{Arc, Mutex};
 
+use futures_util::future::OptionFuture;
 use lru::LruCache;
 use serde::Serialize;
 use thicket_store::client::accounts;
 use utoipa::ToSchema;
 
-use super::{Database, Error, Result, Session, lock_mutex};
+use super::{Database, Error, Result, Revision, Session, lock_mutex};
 use crate::accounts::{TokenHash, normalize_label};
 use crate::driver::NodeHandle;
+use crate::http::receipts::ResponseReceipt;
 
 const SYNCED_DEVICE_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
+const SENT_REVISION_COUNT: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
+
+/// A device, or a service token with one of its users.
+type ClientId = (TokenHash, Option<Arc<str>>);
+
+fn get_client_id(session: &Session) -> ClientId {
+    (session.token_hash, session.user.clone())
+}
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
 #[schema(as = Device)]
@@ -35,7 +45,9 @@ pub struct Devices {
     /// The time of the last request by user and device, where it is not yet stored.
     unsaved_uses: Mutex<BTreeMap<(Arc<str>, String), i64>>,
     /// The timeline position from which each Matrix client last asked to continue.
-    synced_positions: Mutex<LruCache<TokenHash, u64>>,
+    synced_positions: Mutex<LruCache<ClientId, u64>>,
+    /// For a Matrix client and the ID of a [`Revision`], the receipt of a response that had it.
+    sent_revisions: Mutex<LruCache<(ClientId, String), ResponseReceipt>>,
 }
 
 /// Returns the name to store for `text`, or `None` if that is blank.
@@ -55,18 +67,32 @@ impl Devices {
             database,
             unsaved_uses: Mutex::default(),
             synced_positions: Mutex::new(LruCache::new(SYNCED_DEVICE_COUNT)),
+            sent_revisions: Mutex::new(LruCache::new(SENT_REVISION_COUNT)),
         }
     }
 
     pub fn set_synced_position(&self, session: &Session, position: u64) {
-        if session.device.is_some() {
-            lock_mutex(&self.synced_positions).put(session.token_hash, position);
+        lock_mutex(&self.synced_positions).put(get_client_id(session), position);
+    }
+
+    pub fn record_revisions(&self, session: &Session, revision_ids: Vec<String>, receipt: ResponseReceipt) {
+        let mut sent_revisions = lock_mutex(&self.sent_revisions);
+        for key in revision_ids.into_iter().map(|id| (get_client_id(session), id)) {
+            if !sent_revisions.get(&key).is_some_and(ResponseReceipt::is_confirmed) {
+                sent_revisions.put(key, receipt.clone());
+            }
         }
     }
 
-    /// Returns 0 if the device has not synced since the server's start, and for a service token.
-    pub fn get_synced_position(&self, session: &Session) -> u64 {
-        lock_mutex(&self.synced_positions).get(&session.token_hash).copied().unwrap_or(0)
+    /// Returns whether the client has synced past `revision`, or has received a response with it, since the server's start.
+    pub async fn has_revision(&self, session: &Session, revision: &Revision) -> bool {
+        let is_synced = || {
+            let synced_position = lock_mutex(&self.synced_positions).get(&get_client_id(session)).copied();
+            revision.position.is_some() && revision.position <= synced_position
+        };
+        let key = (get_client_id(session), revision.message_id.clone());
+        let receipt = lock_mutex(&self.sent_revisions).get(&key).cloned();
+        is_synced() || OptionFuture::from(receipt.map(ResponseReceipt::wait_for_result)).await == Some(true)
     }
 
     pub(super) fn record_use(&self, session: &Session) {

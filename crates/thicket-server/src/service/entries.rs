@@ -122,6 +122,7 @@ impl History {
             unread: None,
             edit_time_ms: None,
             lacks_original: false,
+            last_revision: None,
             outdated_acknowledgements: Vec::new(),
             position,
             preview_position: None,

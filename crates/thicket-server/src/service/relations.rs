@@ -17,7 +17,7 @@ use super::previews::is_previewed_when_held;
 use super::profiles::find_display_name;
 use super::{
     AcknowledgementBatch, AcknowledgementId, AcknowledgementSummary, AcknowledgementView, CorrectionView, History,
-    MessageView, ViewCache, WithdrawalView,
+    MessageView, Revision, ViewCache, WithdrawalView,
 };
 
 /// A message lists at most this many of its latest corrections. All of them are in the timeline too.
@@ -73,6 +73,28 @@ impl RelationCache {
             return Ok(revisions.clone());
         }
         Ok(self.revisions.entry(key).or_insert(Arc::new(Revisions::read(connection, order)?)).clone())
+    }
+
+    /// Returns the last of `corrections` that has its text, or else the last withdrawal of the ones after it.
+    fn find_last_revision(
+        &mut self,
+        connection: &Connection,
+        corrections: &[Correction],
+    ) -> rusqlite::Result<Option<Revision>> {
+        let mut revisions = Vec::new();
+        for Correction { row, message, .. } in corrections.iter().rev().take(MAX_LISTED_CORRECTIONS) {
+            if message.kind.has_text() {
+                revisions.push((row.position, message.id, matches!(row.item, TimelineItem::Message(..))));
+                break;
+            }
+            let own_revisions = self.load_revisions(connection, Order { id: message.id, room: message.room })?;
+            revisions.extend(own_revisions.withdrawal.as_ref().map(|(row, message)| (row.position, message.id, true)));
+        }
+        let build_revision = |(position, id, has_event): (u64, MessageId, bool)| Revision {
+            message_id: id.to_string(),
+            position: has_event.then_some(position),
+        };
+        Ok(revisions.into_iter().max().map(build_revision))
     }
 }
 
@@ -162,6 +184,8 @@ impl History {
                 view.outdated_acknowledgements = list_acknowledgement_ids(connection, replaced, earlier)?;
             }
             later_corrections = rest.get(1..).unwrap_or_default();
+        } else {
+            view.last_revision = cache.relations.find_last_revision(connection, later_corrections)?;
         }
         let is_listed =
             |correction: &&Correction| correction.message.kind.has_text() && correction.message.user == message.user;
@@ -174,7 +198,6 @@ impl History {
                 sent_at_ms: convert_minute_to_ms(message.sent_minute),
                 acknowledgements: self.load_summary(connection, cache, Order { id: message.id, room })?,
                 edit_time_ms: *edit_time_ms,
-                position: matches!(row.item, TimelineItem::Message(..)).then_some(row.position),
             });
         }
         view.corrections.reverse();

@@ -115,6 +115,9 @@ pub struct MessageView {
     /// Whether this is a correction of a message that the room's timeline lacks.
     #[serde(skip)]
     pub lacks_original: bool,
+    /// For an original, what has last changed its text.
+    #[serde(skip)]
+    pub last_revision: Option<Revision>,
     /// For a correction, the acknowledgements of the text that it replaces.
     #[serde(skip)]
     pub outdated_acknowledgements: Vec<AcknowledgementId>,
@@ -139,8 +142,13 @@ pub struct CorrectionView {
     /// About when it was sent, but later than for each earlier correction, whatever the sender's clock did.
     #[serde(skip)]
     pub edit_time_ms: u64,
-    /// The timeline position. `None` while it is held.
-    #[serde(skip)]
+}
+
+/// A correction, or the withdrawal of one.
+#[derive(Clone, Debug)]
+pub struct Revision {
+    pub message_id: String,
+    /// The timeline position of its event. A held correction has only a preview, which replaces no text.
     pub position: Option<u64>,
 }
 

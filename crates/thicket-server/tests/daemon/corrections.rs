@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 use thicket_server::testing::InjectedFaults;
+use tokio::io::AsyncWriteExt;
 
 use crate::client::*;
 use crate::matrix::{OPERATIONS, add_matrix_user, sync_until};
@@ -47,6 +48,18 @@ async fn page_of_many_withdrawn_corrections_stays_within_its_size() {
     assert!(page.to_string().len() < 512 * 1024 && page["has_more"] == true, "{} bytes", page.to_string().len());
 }
 
+/// Returns the status code.
+async fn react_to_message(client: &Client, id: &str, transaction_id: u32) -> u16 {
+    let reaction = json!({"m.relates_to": {"rel_type": "m.annotation", "event_id": format!("${id}"), "key": "✅"}});
+    client.send_request(&format!("PUT /rooms/{OPERATIONS}/send/m.reaction/{transaction_id}"), reaction).await.0
+}
+
+/// Returns the users who have acknowledged the original text of the message `id`, and those of its last correction.
+async fn list_acknowledging_users(client: &Client, id: &str) -> Value {
+    let view = client.fetch_json(&format!("{MESSAGES_PATH}/{id}")).await;
+    json!([view["acknowledgements"]["local_users"], view["corrections"][0]["acknowledgements"]["local_users"]])
+}
+
 /// Returns the targets and the keys of the reactions in `events` that none of them redacts.
 fn list_reactions(events: &Value) -> Value {
     let redacted_ids = list_strings(events, "/redacts");
@@ -64,14 +77,10 @@ async fn acknowledgement_belongs_to_the_text_that_its_user_had() {
     let [jean, kofi, lucia] = ["jean", "kofi", "lucia"].map(|name| add_matrix_user(&server, name));
     let order = amina.send_urgent_text("evacuate north").await;
     let event_id = format!("${order}");
-    let reaction = json!({"m.relates_to": {"rel_type": "m.annotation", "event_id": event_id, "key": "✅"}});
-    let send_reaction = async |client: &Client, transaction_id: u32| {
-        client.call_api(&format!("PUT /rooms/{OPERATIONS}/send/m.reaction/{transaction_id}"), reaction.clone()).await
-    };
     let events_pointer = format!("/rooms/join/{OPERATIONS}/timeline/events");
     let mut responses =
         [jean.fetch_json("/sync").await, kofi.fetch_json("/sync").await, lucia.fetch_json("/sync").await];
-    send_reaction(&jean, 1).await;
+    assert_eq!(react_to_message(&jean, &order, 1).await, 200);
     let mut events = sync_until(&lucia, &mut responses[2], &format!("{events_pointer}/0")).await;
     assert_eq!(list_reactions(&json!([events])), json!([[event_id, "✅"]]));
 
@@ -81,11 +90,13 @@ async fn acknowledgement_belongs_to_the_text_that_its_user_had() {
         [events].iter().chain(responses[2].pointer(&events_pointer).unwrap().as_array().unwrap()).cloned().collect();
     assert_eq!(list_reactions(&events), json!([]));
 
-    // Only the client of jean has the correction, which it proves with its next sync.
     sync_until(&jean, &mut responses[0], &format!("{events_pointer}/1")).await;
-    jean.fetch_json(&format!("/sync?since={}", get_string(&responses[0], "next_batch"))).await;
-    send_reaction(&jean, 2).await;
-    send_reaction(&kofi, 1).await;
+    assert_eq!(react_to_message(&jean, &order, 2).await, 200);
+    // The client of kofi still shows the earlier text, which only the native API can name.
+    assert_eq!(react_to_message(&kofi, &order, 1).await, 409);
+    Client::new(&server, &kofi.token)
+        .call_api(&format!("POST {MESSAGES_PATH}/{order}/acknowledgements"), json!({}))
+        .await;
     let view = amina.fetch_json(&format!("{MESSAGES_PATH}/{order}")).await;
     assert_eq!(view["acknowledgements"]["local_users"], json!(["jean", "kofi"]));
     assert_eq!(view["corrections"][0]["message_id"], correction);
@@ -97,20 +108,57 @@ async fn acknowledgement_belongs_to_the_text_that_its_user_had() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the correction is not acknowledged")]
-async fn known_issue_reaction_before_the_next_sync_acknowledges_the_earlier_text() {
+async fn reaction_before_the_next_sync_acknowledges_the_text_of_the_last_response() {
     let deployment = Deployment::new(SINGLE_CAMP);
     let server = deployment.start_server("hq").await;
     let (amina, jean) = (Client::add_user(&server, "amina"), add_matrix_user(&server, "jean"));
     let order = amina.send_urgent_text("evacuate north").await;
     let mut response = jean.fetch_json("/sync").await;
+    let event_pointer = format!("/rooms/join/{OPERATIONS}/timeline/events/0");
+    let correction = correct_message(&amina, &order, "evacuate south").await;
+    sync_until(&jean, &mut response, &event_pointer).await;
+    assert_eq!(react_to_message(&jean, &order, 1).await, 200);
+    assert_eq!(list_acknowledging_users(&amina, &order).await, json!([null, ["jean"]]));
+
+    // The client still shows the withdrawn correction. Only a retry succeeds.
+    amina.call_api(&format!("POST {MESSAGES_PATH}/{correction}/withdrawal"), json!({})).await;
+    assert_eq!([react_to_message(&jean, &order, 1).await, react_to_message(&jean, &order, 2).await], [200, 409]);
+    jean.fetch_json(&format!("/rooms/{OPERATIONS}/event/${order}")).await;
+    assert_eq!(react_to_message(&jean, &order, 2).await, 200);
+    assert_eq!(list_acknowledging_users(&amina, &order).await, json!([["jean"], null]));
+}
+
+#[tokio::test]
+async fn reaction_is_refused_while_the_response_with_the_edit_may_be_lost() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let (amina, jean) = (Client::add_user(&server, "amina"), add_matrix_user(&server, "jean"));
+    let order = amina.send_urgent_text("evacuate north").await;
+    let sync_path = format!("/sync?since={}", get_string(&jean.fetch_json("/sync").await, "next_batch"));
     correct_message(&amina, &order, "evacuate south").await;
-    sync_until(&jean, &mut response, &format!("/rooms/join/{OPERATIONS}/timeline/events/0")).await;
-    let reaction = json!({"m.relates_to": {"rel_type": "m.annotation", "event_id": format!("${order}"), "key": "✅"}});
-    jean.call_api(&format!("PUT /rooms/{OPERATIONS}/send/m.reaction/1"), reaction).await;
-    let view = amina.fetch_json(&format!("{MESSAGES_PATH}/{order}")).await;
-    let local_users = &view["corrections"][0]["acknowledgements"]["local_users"];
-    assert_eq!(local_users, &json!(["jean"]), "the correction is not acknowledged");
+    for index in 0..4 {
+        amina.send_text("operations", &format!("{index} {}", "tents ".repeat(1000))).await;
+    }
+
+    // This client's TCP accepts only the start of the response.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(1024).unwrap();
+    let mut stream = socket.connect(server.get_client_address()).await.unwrap();
+    let request = format!("GET /_matrix/client/v3{sync_path}&access_token={} HTTP/1.1\r\nHost: hq\r\n\r\n", jean.token);
+    stream.write_all(request.as_bytes()).await.unwrap();
+    stream.readable().await.unwrap();
+    assert_eq!(react_to_message(&jean, &order, 1).await, 409);
+
+    // A proxy receives a response whether or not its client does.
+    let request = jean.build_request(&format!("GET {sync_path}")).header("X-Forwarded-For", "10.0.0.7");
+    let response = read_reply(request).await.1;
+    assert_contains(&response, &["evacuate south"]);
+    assert_eq!(react_to_message(&jean, &order, 1).await, 409);
+    assert_eq!(list_acknowledging_users(&amina, &order).await, json!([null, null]));
+
+    jean.fetch_json(&format!("/sync?since={}", get_string(&response, "next_batch"))).await;
+    assert_eq!(react_to_message(&jean, &order, 1).await, 200);
+    assert_eq!(list_acknowledging_users(&amina, &order).await, json!([null, ["jean"]]));
 }
 
 #[tokio::test]

@@ -241,8 +241,6 @@ async fn matrix_client_replies_edits_reacts_and_redacts() {
         let reply = client.call_api(&format!("PUT /rooms/{OPERATIONS}/{path}"), content).await;
         let event = sync_until(&jean, &mut response, &format!("/rooms/join/{OPERATIONS}/timeline/events/0")).await;
         assert_eq!(event["event_id"], reply["event_id"]);
-        // A client starts its next sync at once, which tells the server that it has the event.
-        jean.fetch_json(&format!("/sync?since={}", get_string(&response, "next_batch"))).await;
         jean.call_api(
             &format!("POST /rooms/{OPERATIONS}/receipt/m.read/{}", get_string(&event, "event_id")),
             json!({}),

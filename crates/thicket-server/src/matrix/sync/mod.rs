@@ -24,6 +24,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::http::extract::Query;
 use crate::matrix::events::compute_hash;
 use crate::matrix::responses::SyncResponse;
+use crate::matrix::shown_texts::DirectConnection;
 use crate::matrix::{Client, Routes, ServiceState};
 use crate::service::{Error, FeedPosition, Notice, Result, Service, Session, Updates, lock_mutex};
 
@@ -72,6 +73,7 @@ async fn synchronize_client(
     State(service): ServiceState,
     Extension(state): Extension<Arc<SyncState>>,
     Client(mut session): Client,
+    connection: DirectConnection,
     Query(parameters): Query<SyncParameters>,
 ) -> Result<Json<SyncResponse>> {
     if let status @ (Presence::Online | Presence::Unavailable) = parameters.set_presence.unwrap_or(Presence::Online) {
@@ -108,7 +110,8 @@ async fn synchronize_client(
     let timeline_limit = get_timeline_limit(&parameters.filter.parse().unwrap_or_default());
     // A client that sets a limit gets the latest events, and one that sets none gets all of them, over several syncs.
     position.cursor = timeline_limit.and(updates.unreached_end).unwrap_or(position.cursor);
-    let builder = ResponseBuilder { service, session, since, known_rooms, position, updates, timeline_limit };
+    let builder =
+        ResponseBuilder { service, session, connection, since, known_rooms, position, updates, timeline_limit };
     // Boxed, so that a waiting request does not hold the memory of this future.
     Box::pin(builder.build_response(&state, parameters.full_state)).await.map(Json)
 }

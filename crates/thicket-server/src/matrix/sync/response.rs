@@ -18,6 +18,7 @@ use crate::matrix::messages::DEFAULT_PAGE_LIMIT;
 use crate::matrix::responses::{
     EphemeralEvent, Event, EventList, JoinedRoom, KEY_COUNTS, Rooms, SyncResponse, Timeline, UnreadCounts,
 };
+use crate::matrix::shown_texts::DirectConnection;
 use crate::matrix::timeline::{SyncTimeline, read_covering_timeline, read_incremental_timeline, read_initial_timeline};
 use crate::service::{
     Entry, FeedPosition, MemberView, Notice, PresenceView, Result, RoomView, Service, Session, Updates, lock_mutex,
@@ -33,6 +34,7 @@ pub fn list_known_rooms(snapshot: &Snapshot) -> KnownRooms {
 pub struct ResponseBuilder {
     pub service: Arc<Service>,
     pub session: Session,
+    pub connection: DirectConnection,
     /// `None` for an initial sync.
     pub since: Option<SyncToken>,
     /// `None` if neither the client's token nor a snapshot lists them.
@@ -107,10 +109,12 @@ impl ResponseBuilder {
             event.event_id += &format!("-{:x}", compute_hash((process_tag, version_hash)));
             rooms.leave.insert(format_room_id(id), json!({"state": {"events": [event]}, "timeline": {"events": []}}));
         }
+        let account_events = self.format_account_data(state, changes).await?;
+        self.connection.record_entries(&self.service, &self.session, &sent_entries);
         Ok(SyncResponse {
             next_batch: token.to_string(),
             presence: EventList { events: self.format_presence_events(&rooms) },
-            account_data: EventList { events: self.format_account_data(state, changes).await? },
+            account_data: EventList { events: account_events },
             rooms,
             device_one_time_keys_count: KEY_COUNTS,
         })
