@@ -1,18 +1,29 @@
-# A retry after a disk loss duplicated a message that had come back
+# A retry after a disk loss saved a second message
 
-**Found by** a model that reproduced the known limits on real processes.
+**Found by** a model that reproduced the known limits on real processes. The audit showed that the first fix missed most cases.
 
 **How it showed.** The origin showed its recovered order, and saved the retry as a second one.
 
 **Cause.** Keys do not cross the links.
 
-**Fix.** A keyed send that equals a recent own message without a key gets 409 `possible_duplicate`, naming that message. The key is then bound to it,
-so its retries get the same answer and another key sends the text. This is a partial fix: a retry before the message has come back still duplicates
-it, since the origin cannot know of it, and refusing sends until every camp has answered would silence a cut-off camp.
+**Fix.** A keyed send that equals an own message without a key gets 409 `possible_duplicate`, naming that message, and the key is bound to it. A table indexes those
+messages, whatever their age. While the server fetches its lost messages, a send with an unknown key waits, and a normal one then gets 503.
+A client can do better than the server, since a disk loss ends its token: with `Idempotency-Mode` it says that its key is new, or asks only for a confirmation.
+The web page does that, so it is never kept waiting, and never sends a second copy without a warning.
 
-**Rejected.** Answering 201 with the old ID, which would swallow a second "OK". A digest of the key in each message, which needs a new wire format and
-about 4 bytes on every link.
+**Failed attempt.** The first fix searched the room's last 500 rows for messages of the last day, and did not wait. In the audit, 8 of 9 retries came before their message.
+A busy room also has 500 new rows in minutes.
 
-**Cost.** Up to 500 row lookups for each keyed send. After a disk loss, a deliberate repetition of a text is refused once.
+**Rejected.** Answering 201 with the old ID, which would swallow a second "OK". A digest of the key in each message, which servers of wire version 7 cannot read, and which costs a
+fifth of a typical message. Withdrawing the second copy once the first returns, since a reader would take the order for cancelled, and it may be no copy.
 
-**Tests.** `retry_of_a_message_that_has_returned_after_a_disk_loss_is_not_saved_again` in the daemon's `idempotency_keys.rs`.
+**What cannot be fixed.** Take a cut-off server on an empty disk, and a request with a key and no mode. In one history the camp is new, and the send must be accepted. In the other the lost disk
+had that key, and the answer must be an ID that only other servers know. The server's state and the request are the same in both. An urgent send is accepted for the same reason
+after 30 s, since only overload may refuse one.
+
+**Cost.** After a disk loss, a program that sends keys without a mode gets 503 for normal messages until its camp's own are back, and one refusal for a text that it has sent before. In a server's first 30 s on
+an empty disk, such a send waits for the neighbours. Each own message writes two more pages.
+
+**Tests.** In the daemon's `idempotency_keys.rs`: `retry_of_a_message_that_has_returned_after_a_disk_loss_is_not_saved_again`, `retry_right_after_a_disk_loss_waits_for_its_message`,
+`server_that_is_fetching_its_lost_messages_accepts_only_urgent_and_new_ones` and `cut_off_server_confirms_only_the_keys_that_it_has`.
+`known_issue_retry_at_a_cut_off_server_with_a_lost_disk_duplicates_its_message` shows the rest. For the page, `test_retry_at_a_cut_off_server_with_a_lost_disk_warns_before_it_sends_again` in `test_page_drafts.py`.

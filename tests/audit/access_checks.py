@@ -78,7 +78,14 @@ class AccessChecks(RecordAnalysis):
                 and self.is_key_lost(earlier, attempt)
                 for earlier in self.attempts_by_body[attempt["body"]]
             )
-            is_explained = is_busy or is_disk_full or is_closed or is_discarded or is_duplicate_refused
+            awaits_lost_messages = (
+                (status, attempt.get("reason")) == (503, "recovering")
+                and attempt.get("priority") != "urgent"
+                and self.list_state_losses(attempt["server"], attempt["end"])
+                and attempt["server"] in self.find_recovering_servers(attempt["start"], attempt["end"])
+            )
+            is_recovering = is_closed or is_discarded or awaits_lost_messages
+            is_explained = is_busy or is_disk_full or is_recovering or is_duplicate_refused
             if status not in expected_statuses and not (is_explained or self.is_access_lost(attempt)):
                 yield f"unexpected reply: {attempt}"
 

@@ -194,6 +194,7 @@ MUTATIONS = [
     ("check_refusals", lambda record: record["attempts"][1].update(status=409, reason="possible_duplicate")),
     ("check_refusals", lambda record: record["attempts"][0].update(status=500)),
     ("check_refusals", lambda record: record["attempts"][0].update(status=503)),
+    ("check_refusals", lambda record: record["attempts"][0].update(status=503, reason="recovering")),
     ("check_refusals", lambda record: record["attempts"][0].update(has_left=True)),
     ("check_budgets", lambda record: record["links"][0]["frames"].append((1.5, 10))),
     ("check_budgets", lambda record: record["links"][0]["frames"].append((30, 100))),

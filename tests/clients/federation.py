@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import shutil
 import socket
 import subprocess
 
@@ -59,6 +60,9 @@ class Federation:
                 return probe.connect_ex((host, int(port))) == 0
 
         wait_until(is_listening)
+
+    def wipe_server(self, name):
+        shutil.rmtree(self.directory / "site/camps" / name / "data")
 
     def stop_server(self, name):
         process = self.processes.pop(name)

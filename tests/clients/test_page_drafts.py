@@ -3,7 +3,7 @@
 import pytest
 from page_support import BUSY_REPLY, drop_response
 from playwright.async_api import expect
-from support import PHONE, click_button, open_room, send_from_page
+from support import PHONE, click_button, open_room, send_from_page, sign_in, wait_until
 
 
 @pytest.fixture
@@ -63,16 +63,37 @@ async def test_change_of_priority_after_a_lost_response_sends_no_duplicate_unask
     assert list_priorities() == ["normal", "urgent"]
 
 
-async def test_possible_duplicate_is_reported_and_can_be_sent_again(page, colleagues):
-    """The reply is mocked, because the server gives it only after it has lost its disk."""
+async def test_retry_at_a_cut_off_server_with_a_lost_disk_warns_before_it_sends_again(start_federation, open_page):
+    federation = start_federation(["hq", "field"])
+    amina, jean = federation.add_user("hq", "amina"), federation.add_user("field", "jean")
+    page = await open_page(amina, **PHONE)
+    await open_room(page, "operations")
     await send_with_lost_response(page, "OK")
-    reply = {"error": "conflict", "reason": "possible_duplicate", "message": "the room has this text"}
-    await page.route("**/messages", lambda route: route.fulfill(status=409, json=reply), times=1)
+    wait_until(lambda: jean.list_bodies("operations") == ["OK"])
+    for name in ["field", "hq"]:
+        federation.stop_server(name)
+    federation.wipe_server("hq")
+    federation.start_server("hq")
+    amina = federation.add_user("hq", "amina")
+    await sign_in(page, amina)
+    await open_room(page, "operations")
     await click_button(page, "Send")
-    await expect(page.locator("#composer .error")).to_contain_text("already has this text")
+    await expect(page.locator("#composer .error")).to_contain_text("may have been sent")
+    assert amina.call_api("status")["unsent_count"] == 0
     await click_button(page, "Send")
     await expect(page.locator("#draft")).to_have_value("")
-    assert colleagues[0].list_bodies("operations") == ["OK", "OK"]
+
+
+async def test_text_that_was_refused_for_a_revoked_token_is_sent_without_a_warning(page, colleagues):
+    reply = {"error": "unauthorized", "message": "the token was revoked"}
+    await page.route("**/messages", lambda route: route.fulfill(status=401, json=reply), times=1)
+    await page.locator("#draft").fill("OK")
+    await click_button(page, "Send")
+    await sign_in(page, colleagues[0])
+    await open_room(page, "operations")
+    await click_button(page, "Send")
+    await expect(page.locator("#draft")).to_have_value("")
+    assert colleagues[0].list_bodies("operations") == ["OK"]
 
 
 async def test_retry_that_is_refused_with_another_conflict_keeps_the_text(page, colleagues):

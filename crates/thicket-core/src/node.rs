@@ -218,6 +218,11 @@ impl<S: Storage + 'static> Node<S> {
         self.engine.as_ref().is_ok_and(|engine| engine.has_own_messages())
     }
 
+    /// Returns whether this server knows that it lacks earlier messages of its own, and has a neighbour to ask for them.
+    pub fn is_fetching_own_messages(&self, now: Instant) -> bool {
+        self.engine.as_ref().is_ok_and(|engine| engine.is_fetching_own_messages(now))
+    }
+
     /// Makes all inputs so far durable. If it fails, none of them has happened.
     pub fn commit(&mut self, now: Instant) -> Result<(), StorageError> {
         (self.committed_at, self.has_uncommitted_input) = (now, false);

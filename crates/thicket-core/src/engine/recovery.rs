@@ -44,6 +44,11 @@ impl Engine {
         self.logs.are_earlier_logs_complete() && (!self.is_catching_up() || self.start_recovery.has_discovered_logs())
     }
 
+    pub fn is_fetching_own_messages(&self, now: Instant) -> bool {
+        let may_learn_of_more = self.logs.is_rolled_back() && !self.start_recovery.has_reports;
+        (may_learn_of_more || !self.logs.are_earlier_logs_complete()) && self.is_connected(now)
+    }
+
     pub fn has_neighbor_reports(&self) -> bool {
         self.start_recovery.has_reports
     }

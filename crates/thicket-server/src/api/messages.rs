@@ -11,7 +11,7 @@ use utoipa_axum::routes;
 
 use super::{ErrorBody, RoomPath, Routes, ServiceState};
 use crate::http::extract::{JsonBody, Path};
-use crate::service::{Content, DeliveryView, Error, MessageView, Result, SendRequest, Service, Session};
+use crate::service::{Content, DeliveryView, Error, KeyMode, MessageView, Result, SendRequest, Service, Session};
 
 pub(super) fn list_routes() -> Routes {
     Routes::new()
@@ -39,6 +39,9 @@ pub(super) struct IdempotencyKey {
     /// A retry returns the same message.
     #[param(rename = "Idempotency-Key")]
     key: Option<String>,
+    /// `new` if no attempt with the key can be from before a disk loss. `confirm` saves nothing, and only returns the key's message.
+    #[param(rename = "Idempotency-Mode", pattern = "^(new|confirm)$")]
+    mode: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -80,6 +83,15 @@ pub(super) async fn save_message(
         key.map_err(|_| Error::Invalid(format!("Idempotency-Key is {value:?}, but must be UTF-8")))
     });
     let idempotency_key = idempotency_key.transpose()?;
+    let key_mode = match headers.get("idempotency-mode") {
+        None => KeyMode::Unknown,
+        Some(value) if value == "new" => KeyMode::New,
+        Some(value) if value == "confirm" && idempotency_key.is_some() => KeyMode::Confirm,
+        Some(value) => {
+            let message = format!("Idempotency-Mode is {value:?}, but must be new, or confirm with an Idempotency-Key");
+            return Err(Error::Invalid(message));
+        }
+    };
     let room = match service.rooms.resolve_room(session, room) {
         Ok(room) => room,
         // A private room is unknown to a user who has left it since the first attempt.
@@ -88,7 +100,7 @@ pub(super) async fn save_message(
             sent.and_then(|(_, id)| id).filter(|&id| service.rooms.has_name(session, id, room)).ok_or(error)?
         }
     };
-    let request = SendRequest { room, content, key_scope: CHECKED_KEY_SCOPE.to_owned(), idempotency_key };
+    let request = SendRequest { room, content, key_scope: CHECKED_KEY_SCOPE.to_owned(), idempotency_key, key_mode };
     let id = service.sender.send_message(session, request).await?;
     Ok((StatusCode::CREATED, Json(MessageReference { message_id: id.to_string() })))
 }

@@ -16,7 +16,7 @@ use super::shown_texts::{DirectConnection, select_acknowledged_text};
 use super::timeline::{PaginationToken, read_messages};
 use super::{Client, Reply, Routes, ServiceState, build_empty_reply, refuse_feature, relations};
 use crate::http::extract::{JsonBody, Path, Query, WRONG_JSON_REASON};
-use crate::service::{Content, Error, HistoryRequest, ReadMark, Result, SendRequest, Service, Session};
+use crate::service::{Content, Error, HistoryRequest, KeyMode, ReadMark, Result, SendRequest, Service, Session};
 
 pub(super) const DEFAULT_PAGE_LIMIT: usize = 10;
 pub(super) const MAX_PAGE_LIMIT: usize = 200;
@@ -108,7 +108,8 @@ async fn save_event(
 ) -> Reply {
     let room = parse_room_id(service, session, room_id)?;
     let (key_scope, idempotency_key) = (get_key_scope(session, room), Some(transaction_id));
-    let request = SendRequest { room, content, key_scope, idempotency_key };
+    // A transaction ID belongs to a device, and no device outlasts a disk loss.
+    let request = SendRequest { room, content, key_scope, idempotency_key, key_mode: KeyMode::New };
     Ok(Json(json!({"event_id": format!("${}", service.sender.send_message(session, request).await?)})))
 }
 

@@ -69,7 +69,7 @@ use search::Search;
 pub(crate) use search::{SearchRequest, parse_terms};
 pub(crate) use selection::Selection;
 use sending::Sender;
-pub(crate) use sending::{Content, SendRequest};
+pub(crate) use sending::{Content, KeyMode, SendRequest};
 pub(crate) use session::Session;
 use status::ServerStatus;
 use unread::Unread;

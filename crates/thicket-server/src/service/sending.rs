@@ -1,24 +1,36 @@
 //! Saves messages, once for each idempotency key.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures_util::future::OptionFuture;
 use sha2::{Digest, Sha256};
 use thicket_codec::MAX_TEXT_BYTES;
-use thicket_core::{Draft, Message, MessageId, MessageKind, Payload, Priority, RoomId, SendError};
+use thicket_core::{Draft, MessageId, MessageKind, Payload, Priority, RoomId, SendError};
 use thicket_store::client::messages::{self, SentMessage};
 use thicket_store::timeline;
 
-use super::entries::{MS_PER_MINUTE, convert_minute_to_ms};
 use super::history::parse_message_id;
 use super::{Coder, Database, Error, Feed, Result, Rooms, Session};
 use crate::ServerContext;
 use crate::driver::SqliteNode;
 
 const MAX_KEY_BYTES: usize = 255;
-/// After a disk loss, a retry is recognized among this many of its room's last messages, and for a day.
-const RETRY_SCAN_COUNT: u32 = 500;
-const RETRY_PERIOD_MS: u64 = 24 * 60 * MS_PER_MINUTE;
+/// A send that may be a retry waits this long for messages that a lost disk had.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
+const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What a client knows about the earlier attempts with its idempotency key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum KeyMode {
+    /// An attempt may be from before the server lost its keys.
+    #[default]
+    Unknown,
+    /// None is.
+    New,
+    /// One may be, and the client would rather ask its user than save a second message.
+    Confirm,
+}
 
 /// What a user says or does.
 pub struct Content {
@@ -46,6 +58,7 @@ pub struct SendRequest {
     /// [`messages::CHECKED_KEY_SCOPE`]. In any other scope, the result is that message.
     pub key_scope: String,
     pub idempotency_key: Option<String>,
+    pub key_mode: KeyMode,
 }
 
 impl SendRequest {
@@ -84,6 +97,7 @@ pub struct Sender {
     rooms: Arc<Rooms>,
     feed: Arc<Feed>,
     coder: Arc<Coder>,
+    started_at: Instant,
 }
 
 impl Sender {
@@ -94,7 +108,7 @@ impl Sender {
         feed: Arc<Feed>,
         coder: Arc<Coder>,
     ) -> Self {
-        Self { context, database, rooms, feed, coder }
+        Self { context, database, rooms, feed, coder, started_at: Instant::now() }
     }
 
     /// Returns the message that the user sent with the idempotency key `key`, and its room if that is still known.
@@ -134,7 +148,7 @@ impl Sender {
                 }
                 messages::UNCERTAIN_REQUEST_HASH => Error::Conflict(format!(
                     "message {id} has the same text, and this server has lost its idempotency key; to send the text once \
-                     more, use another key than {key:?}"
+                     more, use another key than {key:?} and `Idempotency-Mode: new`"
                 ))
                 .with_reason("possible_duplicate"),
                 _ => Error::Conflict(format!("idempotency key {key:?} was used for a different message, {id}")).with_reason("key_reused"),
@@ -157,35 +171,50 @@ impl Sender {
         result.map_err(|error| Error::from_send_error(error, self.context.node.get_clock()))
     }
 
-    /// Returns a recent message like `draft` that has come back from another server after a disk loss. Keys do not cross the
-    /// links, so only the client can tell whether `draft` is its retry or a new message.
-    async fn find_lost_attempt(
-        &self,
-        draft: &Draft,
-        relation: Option<(MessageKind, MessageId)>,
-    ) -> Result<Option<MessageId>> {
-        let (draft, server_id) = (draft.clone(), self.context.server_id);
-        let unix_time_ms = self.context.node.get_clock().get_unix_time_ms();
-        let query = self.database.read(move |connection| {
-            let candidates =
-                messages::list_messages_without_key(connection, draft.room, server_id, &draft.user, RETRY_SCAN_COUNT)?;
-            let is_same = |message: &&Message| {
-                (message.kind, message.priority) == (draft.kind, draft.priority)
-                    && message.get_target() == relation.map(|(_, target)| target)
-                    && message.get_text().is_some_and(|text| *text == draft.payload)
-                    && convert_minute_to_ms(message.sent_minute).abs_diff(unix_time_ms) < RETRY_PERIOD_MS
-            };
-            Ok(candidates.iter().find(is_same).map(|message| message.id))
-        });
-        query.await
+    /// Keys do not cross the links, so after a disk loss only the text of a message that has come back reveals its retry. This
+    /// waits for those messages. A cut-off server must accept sends, and any server urgent ones.
+    async fn wait_for_lost_messages(&self, priority: Priority) -> Result<()> {
+        let timeout = self.context.node.get_clock().convert_to_real(RECOVERY_TIMEOUT);
+        let deadline = Instant::now() + timeout;
+        while self.database.read(messages::may_lack_keys).await? {
+            // Until its neighbours have answered, a server cannot tell a lost disk from its first start.
+            let is_starting = self.started_at.elapsed() < timeout;
+            let inspection = self
+                .context
+                .node
+                .inspect(|node, now| (node.is_fetching_own_messages(now), node.has_neighbor_reports()));
+            let (is_fetching, has_reports) = inspection.await?;
+            let is_late = Instant::now() >= deadline;
+            if !is_fetching && (has_reports || !is_starting) || is_late && priority == Priority::Urgent {
+                break;
+            } else if is_late {
+                let message = "this server has lost its idempotency keys, and is still fetching their messages; retry later, or \
+                               send a new message with `Idempotency-Mode: new`";
+                return Err(Error::Unavailable(message.to_owned()).with_reason("recovering"));
+            }
+            tokio::time::sleep(RECOVERY_POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// Returns the earlier message instead if the request's key has been used.
     async fn save_message(&self, session: &Session, request: SendRequest, request_hash: i64) -> Result<SentMessage> {
         let kind = request.content.get_kind();
-        let SendRequest { room, content: Content { body, priority, relation }, key_scope, idempotency_key } = request;
+        let SendRequest { room, content: Content { body, priority, relation }, key_scope, idempotency_key, key_mode } =
+            request;
         let priority = if self.rooms.describe_joined_room(session, room)?.urgent { Priority::Urgent } else { priority };
         let (user, server_id) = (session.get_user()?.clone(), self.context.server_id);
+        let may_be_retry = kind.has_text() && idempotency_key.is_some() && key_mode != KeyMode::New;
+        if (may_be_retry || key_mode == KeyMode::Confirm)
+            && self.find_sent_message(session, &key_scope, idempotency_key.as_deref()).await?.is_none()
+        {
+            if key_mode == KeyMode::Confirm {
+                let message =
+                    "this server has no message with this idempotency key, but may have lost the key with its disk";
+                return Err(Error::Conflict(message.to_owned()).with_reason("possible_duplicate"));
+            }
+            self.wait_for_lost_messages(priority).await?;
+        }
         let permit = self.coder.wait_for_sender((server_id, user.clone()), priority, &body).await?;
         // A retry must not cost another coding.
         if let Some((sent, _)) = self.find_sent_message(session, &key_scope, idempotency_key.as_deref()).await? {
@@ -195,8 +224,6 @@ impl Sender {
         let payload = OptionFuture::from(encoding).await.unwrap_or_else(|| Ok(Payload::default()))?;
 
         let draft = Draft { room, kind, priority, user: user.clone(), payload };
-        let is_checked = idempotency_key.is_some() && key_scope == messages::CHECKED_KEY_SCOPE;
-        let lost_attempt = if is_checked { self.find_lost_attempt(&draft, relation).await? } else { None };
         let operation = move |node: &mut SqliteNode, now| -> Result<Option<SentMessage>, SendError> {
             if let Some(key) = &idempotency_key
                 && let Some(sent) = node
@@ -207,14 +234,19 @@ impl Sender {
                 return Ok((sent.is_forwarded || room.is_some()).then_some(sent));
             }
             let user = user.to_string();
-            if let Some(id) = lost_attempt {
+            let target = relation.map(|(_, target)| target);
+            if may_be_retry
+                && let Some(id) = node
+                    .get_storage_mut()
+                    .write(|connection| messages::take_text_without_key(connection, &draft, target))?
+            {
                 let request_hash = messages::UNCERTAIN_REQUEST_HASH;
                 let sent = SentMessage { id, user, key_scope, idempotency_key, request_hash, is_forwarded: true };
                 node.get_storage_mut().write(|connection| messages::insert_repeated_key(connection, &sent))?;
                 return Ok(Some(sent));
             }
-            let id = match relation {
-                Some((_, target)) => node.send_relation(now, draft, target)?,
+            let id = match target {
+                Some(target) => node.send_relation(now, draft, target)?,
                 None => node.send_message(now, draft)?,
             };
             let sent = SentMessage { id, user, key_scope, idempotency_key, request_hash, is_forwarded: false };

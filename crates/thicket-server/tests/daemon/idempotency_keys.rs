@@ -1,6 +1,9 @@
 //! Status 201 means that this very request is saved, whatever its key was used for.
 
 use serde_json::{Value, json};
+use thicket_core::{Draft, MessageKind, Priority, RoomId};
+use thicket_server::Server;
+use thicket_server::testing::InjectedFaults;
 
 use crate::client::*;
 use crate::federation::{build_chain, start_chain_servers};
@@ -57,44 +60,146 @@ async fn used_key_does_not_confirm_a_send_to_an_unknown_room() {
     assert_eq!([send_order("Medical").await, send_order("medcal").await, send_order("jean@hq").await], [201, 404, 404]);
 }
 
+async fn send_order(client: &Client, key: &str, mode: Option<&str>) -> (u16, Value) {
+    let mut request = client.build_request(&format!("POST {MESSAGES_PATH}")).header("Idempotency-Key", key);
+    if let Some(mode) = mode {
+        request = request.header("Idempotency-Mode", mode);
+    }
+    read_reply(request.json(&json!({"body": "send 40 tents"}))).await
+}
+
+#[track_caller]
+fn assert_refusal((status, reply): &(u16, Value), expected_status: u16, expected_reason: &str) {
+    assert_eq!((*status, &reply["reason"]), (expected_status, &json!(expected_reason)), "{reply}");
+}
+
+async fn wipe_server(server: Server) {
+    let data_directory = server.get_context().config.data_directory.clone();
+    server.stop().await.unwrap();
+    std::fs::remove_dir_all(data_directory).unwrap();
+}
+
+/// Returns the ID of an order that only the stopped `relay` has, after `hq` has lost its disk.
+async fn lose_order(deployment: &Deployment) -> String {
+    let [hq, relay] = [deployment.start_server("hq").await, deployment.start_server("relay").await];
+    let id = get_string(&send_order(&Client::add_user(&hq, "amina"), "first", None).await.1, "message_id");
+    wait_for_texts(&relay, &["send 40 tents"]).await;
+    relay.stop().await.unwrap();
+    wipe_server(hq).await;
+    id
+}
+
 #[tokio::test]
 async fn retry_of_a_message_that_has_returned_after_a_disk_loss_is_not_saved_again() {
     let deployment = Deployment::new(&build_chain(""));
     let [hq, relay, _field] = start_chain_servers(&deployment).await;
-    let send_order =
-        async |client: &Client, key| post_with_key(client, MESSAGES_PATH, key, json!({"body": "send 40 tents"})).await;
-    let id = get_string(&send_order(&Client::add_user(&hq, "amina"), "first").await.1, "message_id");
-    wait_for_texts(&relay, &["send 40 tents"]).await;
-    hq.stop().await.unwrap();
-    std::fs::remove_dir_all(deployment.load_config("hq").data_directory).unwrap();
+    let amina = Client::add_user(&hq, "amina");
+    // The order has an earlier copy, is days old, and is far from the end of its room.
+    let mut id = String::new();
+    for (key, clock_offset_s) in [("earlier", -4.0 * 86_400.0), ("first", -3.0 * 86_400.0)] {
+        inject_faults(&hq, InjectedFaults { clock_offset_s, ..Default::default() }).await;
+        id = get_string(&send_order(&amina, key, None).await.1, "message_id");
+    }
+    inject_faults(&hq, InjectedFaults::default()).await;
+    let mut texts = vec!["send 40 tents"; 2];
+    wait_for_texts(&relay, &texts).await;
+    wipe_server(hq).await;
     let hq = deployment.start_server("hq").await;
-    wait_for_texts(&hq, &["send 40 tents"]).await;
+    wait_for_texts(&hq, &texts).await;
+    let (room, kind, priority) = (RoomId::from_configured_index(0), MessageKind::Text, Priority::Normal);
+    let draft =
+        Draft { room, kind, priority, user: "jean".into(), payload: hq.get_context().codec.encode_text("a").unwrap() };
+    let send_messages = hq
+        .get_context()
+        .node
+        .call(move |node, now| (0..600).try_for_each(|_| node.send_message(now, draft.clone()).map(drop)));
+    send_messages.await.unwrap().unwrap();
+    texts.extend(["a"; 600]);
+    wait_for_texts(&hq, &texts).await;
+
     let amina = Client::add_user(&hq, "amina");
     for _ in 0..2 {
-        let (status, reply) = send_order(&amina, "first").await;
-        assert_eq!((status, &reply["reason"]), (409, &json!("possible_duplicate")));
-        assert_contains(&reply["message"], &[&id]);
+        let reply = send_order(&amina, "first", None).await;
+        assert_refusal(&reply, 409, "possible_duplicate");
+        assert_contains(&reply.1["message"], &[&id]);
     }
-    assert_eq!(send_order(&amina, "second").await.0, 201);
-    wait_for_texts(&relay, &["send 40 tents"; 2]).await;
+    assert_eq!(send_order(&amina, "second", None).await.0, 201);
+    texts.push("send 40 tents");
+    wait_for_texts(&hq, &texts).await;
+}
+
+#[tokio::test]
+async fn retry_right_after_a_disk_loss_waits_for_its_message() {
+    let deployment = Deployment::new(&build_chain(""));
+    let id = lose_order(&deployment).await;
+    let start_server = async |camp| {
+        let mut config = deployment.load_config(camp);
+        config.testing.time_scale = 3.0;
+        Server::start(config).await.unwrap()
+    };
+    let hq = start_server("hq").await;
+    let amina = Client::add_user(&hq, "amina");
+    let (mut reply, _relay) = tokio::join!(send_order(&amina, "first", None), start_server("relay"));
+    wait_until("the end of the recovery", async || {
+        if reply.0 == 503 {
+            reply = send_order(&amina, "first", None).await;
+        }
+        reply.0 != 503
+    })
+    .await;
+    assert_refusal(&reply, 409, "possible_duplicate");
+    assert_contains(&reply.1["message"], &[&id]);
+}
+
+#[tokio::test]
+async fn server_that_is_fetching_its_lost_messages_accepts_only_urgent_and_new_ones() {
+    let deployment = Deployment::new(&build_chain(""));
+    let [hq, relay] = [deployment.start_server("hq").await, deployment.start_server("relay").await];
+    // The link needs many minutes for these.
+    let (room, kind, priority) = (RoomId::from_configured_index(0), MessageKind::Extension(100), Priority::Normal);
+    let draft = Draft { room, kind, priority, user: "amina".into(), payload: vec![0; 8000].into() };
+    let send_messages = hq
+        .get_context()
+        .node
+        .call(move |node, now| (0..8).try_for_each(|_| node.send_message(now, draft.clone()).map(drop)));
+    send_messages.await.unwrap().unwrap();
+    send_order(&Client::add_user(&hq, "amina"), "first", None).await;
+    let omar = Client::add_user(&relay, "omar");
+    omar.wait_for_bodies("operations", &["send 40 tents"]).await;
+    wipe_server(hq).await;
+
+    let hq = deployment.start_server("hq").await;
+    let (amina, node) = (Client::add_user(&hq, "amina"), &hq.get_context().node);
+    wait_until("the fetching", async || node.inspect(|node, now| node.is_fetching_own_messages(now)).await.unwrap())
+        .await;
+    let urgent_message = json!({"body": "evacuate", "priority": "urgent"});
+    let replies = tokio::join!(
+        send_order(&amina, "first", None),
+        send_order(&amina, "second", Some("new")),
+        post_with_key(&amina, MESSAGES_PATH, "third", urgent_message)
+    );
+    assert_refusal(&replies.0, 503, "recovering");
+    assert_eq!([replies.1.0, replies.2.0], [201, 201]);
+}
+
+#[tokio::test]
+async fn cut_off_server_confirms_only_the_keys_that_it_has() {
+    let deployment = Deployment::new(&build_chain(""));
+    lose_order(&deployment).await;
+    let hq = deployment.start_server("hq").await;
+    let amina = Client::add_user(&hq, "amina");
+    assert_refusal(&send_order(&amina, "first", Some("confirm")).await, 409, "possible_duplicate");
+    let reply = send_order(&amina, "second", None).await;
+    assert_eq!((reply.0, &send_order(&amina, "second", Some("confirm")).await), (201, &reply));
+    assert_eq!(send_order(&amina, "third", Some("old")).await.0, 400);
 }
 
 #[tokio::test]
 #[should_panic(expected = "the retry saved a second message")]
-async fn known_issue_retry_before_a_lost_message_has_returned_duplicates_it() {
+async fn known_issue_retry_at_a_cut_off_server_with_a_lost_disk_duplicates_its_message() {
     let deployment = Deployment::new(&build_chain(""));
-    let [hq, relay, _field] = start_chain_servers(&deployment).await;
-    let send_order = async |server: &thicket_server::Server| {
-        post_with_key(&Client::add_user(server, "amina"), MESSAGES_PATH, "first", json!({"body": "send 40 tents"}))
-            .await
-    };
-    let first_reply = send_order(&hq).await;
-    wait_for_texts(&relay, &["send 40 tents"]).await;
-    for server in [hq, relay] {
-        server.stop().await.unwrap();
-    }
-    std::fs::remove_dir_all(deployment.load_config("hq").data_directory).unwrap();
+    let id = lose_order(&deployment).await;
     let hq = deployment.start_server("hq").await;
-    let retry_reply = send_order(&hq).await;
-    assert!(retry_reply.0 != 201 || retry_reply == first_reply, "the retry saved a second message");
+    let (status, reply) = send_order(&Client::add_user(&hq, "amina"), "first", None).await;
+    assert!(status != 201 || reply["message_id"] == id, "the retry saved a second message");
 }

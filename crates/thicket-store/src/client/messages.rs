@@ -2,7 +2,7 @@
 
 use rusqlite::{Connection, OptionalExtension, Result, Row, params};
 use sha2::{Digest, Sha256};
-use thicket_core::{Message, MessageId, RoomId, ServerId};
+use thicket_core::{Draft, MAX_TARGET_BYTES, MessageId, RoomId, ServerId};
 
 use crate::rows::{MESSAGE_COLUMNS, decode_log, decode_message, encode_log};
 
@@ -14,6 +14,9 @@ const HIDDEN_KEY_SCOPE: &str = "withdrawn";
 pub const WITHDRAWN_REQUEST_HASH: i64 = 0;
 /// The [`SentMessage::request_hash`] of a key that may have been that of a message from before a disk loss.
 pub const UNCERTAIN_REQUEST_HASH: i64 = 1;
+/// A client may retry several equal texts from this period. Without a limit, a text that a program sends every hour would be
+/// refused once for each earlier hour.
+const RETRY_PERIOD_MINUTES: u32 = 10;
 
 /// What is recorded about a message that a client of this server sent.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -96,22 +99,41 @@ pub fn find_by_key(connection: &Connection, user: &str, key_scope: &str, key: &s
     }))
 }
 
-/// Returns the texts of `user` among the last `limit` rows of the history of `room` that `server` once saved, and whose
-/// idempotency keys it has lost.
-pub fn list_messages_without_key(
+/// Returns whether the database may have lost keys whose messages have not all come back.
+pub fn may_lack_keys(connection: &Connection) -> Result<bool> {
+    crate::recovery::expects_any_log(connection)
+}
+
+/// Returns this server's latest message that equals `draft` with `target`, and whose idempotency key is lost. No later call
+/// returns it again, nor an equal message from over [`RETRY_PERIOD_MINUTES`] before it.
+pub fn take_text_without_key(
     connection: &Connection,
-    room: RoomId,
-    server: ServerId,
-    user: &str,
-    limit: u32,
-) -> Result<Vec<Message>> {
+    draft: &Draft,
+    target: Option<MessageId>,
+) -> Result<Option<MessageId>> {
     let mut statement = connection.prepare_cached(&format!(
-        "SELECT {MESSAGE_COLUMNS} FROM (SELECT message FROM timeline WHERE room = ? ORDER BY rank DESC LIMIT ?)
-         JOIN messages ON messages.id = message WHERE log >> 32 = ? AND user = ? AND has_text
-         AND NOT EXISTS (SELECT 1 FROM sent_messages WHERE log = messages.log AND sequence = messages.sequence)
-         AND NOT EXISTS (SELECT 1 FROM repeated_keys WHERE log = messages.log AND sequence = messages.sequence)"
+        "SELECT {MESSAGE_COLUMNS} FROM messages WHERE (log, sequence) IN
+             (SELECT log, sequence FROM texts_without_key WHERE user = ?1 AND room = ?2 AND bit_count BETWEEN ?3 AND ?3 + ?4)"
     ))?;
-    statement.query_map(params![room.0 as i64, limit, server.0, user], decode_message)?.collect()
+    let target_bit_count = target.map_or(0, |_| 8 * MAX_TARGET_BYTES);
+    let parameters = params![draft.user, draft.room.0 as i64, draft.payload.bit_count as i64, target_bit_count as i64];
+    let mut matches = Vec::new();
+    for message in statement.query_map(parameters, decode_message)? {
+        let message = message?;
+        if (message.kind, message.priority, message.get_target()) == (draft.kind, draft.priority, target)
+            && message.get_text().is_some_and(|text| *text == draft.payload)
+        {
+            matches.push((message.sent_minute, message.id));
+        }
+    }
+    let Some(&(last_minute, last_id)) = matches.iter().max() else { return Ok(None) };
+    let mut deletion = connection.prepare_cached("DELETE FROM texts_without_key WHERE log = ? AND sequence = ?")?;
+    for (minute, id) in matches {
+        if id == last_id || last_minute - minute > RETRY_PERIOD_MINUTES {
+            deletion.execute(params![encode_log(id.log), id.sequence])?;
+        }
+    }
+    Ok(Some(last_id))
 }
 
 pub fn find_by_id(connection: &Connection, id: MessageId) -> Result<Option<SentMessage>> {

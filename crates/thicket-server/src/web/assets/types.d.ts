@@ -183,5 +183,7 @@ interface Draft {
     idempotencyKey: string;
     /** Whether a later send with this key had another priority. */
     hasPriorityChanged?: boolean;
+    /** The tag of the first session in which a send with this key got no answer. */
+    unansweredIn?: string;
   };
 }

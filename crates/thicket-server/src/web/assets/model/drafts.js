@@ -1,10 +1,13 @@
 // A draft is kept, across reloads too, until the server has saved it.
 
 import { ApiError, callApi, getRoomPath } from "../api.js";
-import { DRAFT_KEY_PREFIX, isSessionCurrent } from "../session.js";
+import { DRAFT_KEY_PREFIX, isSessionCurrent, token } from "../session.js";
 import { getText } from "../strings.js";
 import { createIdempotencyKey } from "./relations.js";
 import { formatAddress, store } from "./store.js";
+
+/** Tells this session from earlier ones. A server that loses its idempotency keys also loses or revokes every token. */
+const SESSION_TAG = token?.slice(-8);
 
 /** @param {Room} room */
 function getDraftKey(room) {
@@ -45,6 +48,19 @@ export function editDraft(room, body, isOverwritten) {
 }
 
 /**
+ * Records that nothing was saved under `idempotencyKey`. The refusal may have ended the session.
+ * @param {string} draftKey
+ * @param {string} idempotencyKey
+ */
+function recordRefusal(draftKey, idempotencyKey) {
+  /** @type {Partial<Draft>} */
+  const draft = JSON.parse(localStorage.getItem(draftKey) ?? "{}");
+  if (draft.attempt?.idempotencyKey !== idempotencyKey) return;
+  delete draft.attempt.unansweredIn;
+  localStorage.setItem(draftKey, JSON.stringify(draft));
+}
+
+/**
  * Sends the draft as it is now. One that differs from its attempt only in whitespace or priority has the attempt's key,
  * so the server saves only one of them, and answers `conflict` to the other.
  * @param {Room} room
@@ -57,8 +73,13 @@ export async function sendDraft(room) {
     previous && previous.replyTo === replyTo && collapseWhitespace(previous.body) === collapseWhitespace(body);
   const attempt = isRetry ? previous : { body, priority, replyTo, idempotencyKey: createIdempotencyKey() };
   const hasPriorityChanged = isRetry && (previous.hasPriorityChanged || previous.priority !== priority);
-  updateDraft(room, { attempt: { ...attempt, hasPriorityChanged } });
-  const headers = { "Idempotency-Key": attempt.idempotencyKey };
+  const unansweredIn = (isRetry ? previous.unansweredIn : undefined) ?? SESSION_TAG;
+  updateDraft(room, { attempt: { ...attempt, hasPriorityChanged, unansweredIn } });
+  const headers = {
+    "Idempotency-Key": attempt.idempotencyKey,
+    "Idempotency-Mode": unansweredIn === SESSION_TAG ? "new" : "confirm",
+  };
+  const draftKey = getDraftKey(room);
   try {
     await callApi(
       "POST",
@@ -67,7 +88,10 @@ export async function sendDraft(room) {
       headers,
     );
   } catch (error) {
-    if (!(error instanceof ApiError && error.code === "conflict")) throw error;
+    if (!(error instanceof ApiError)) throw error;
+    const isRefused = error.code !== "no_answer" && error.code !== "unavailable";
+    if (isRefused && !(isRetry && previous.unansweredIn)) recordRefusal(draftKey, attempt.idempotencyKey);
+    if (error.code !== "conflict") throw error;
     // Only these two reasons say that the server has saved a message under the attempt's key.
     const isAttemptSaved = isRetry && (error.reason === "key_reused" || error.reason === "withdrawn");
     if (!isAttemptSaved && error.reason !== "possible_duplicate") throw error;

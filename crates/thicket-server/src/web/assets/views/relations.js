@@ -125,18 +125,14 @@ function openCorrectionDialog(message) {
   const attempts = [];
   const sendCorrection = (/** @type {Record<string, string>} */ { body }) => {
     if (attempts.at(-1) !== body) attempts.push(body);
-    const headers = { "Idempotency-Key": `${key}-${attempts.length}` };
+    const headers = { "Idempotency-Key": `${key}-${attempts.length}`, "Idempotency-Mode": "new" };
     // A form submits each line break as CRLF.
     return callApi(
       "POST",
       `${getMessagePath(message)}/corrections`,
       { body: body.replaceAll("\r\n", "\n").trim() },
       headers,
-    ).catch((error) => {
-      // Only a new key sends the text again.
-      if (error instanceof ApiError && error.reason === "possible_duplicate") attempts.push("");
-      throw error;
-    });
+    );
   };
   dialog.open(() => dialog.renderForm(form, sendCorrection));
 }
