@@ -119,7 +119,9 @@ impl LogFile {
         }
         let result = self.use_index(|log, index| {
             log.pending.insert(segment, bytes.to_vec());
-            if log.pending.len() < MAX_PENDING_SEGMENTS { Ok(()) } else { log.append_pending(index) }
+            // SQLite writes a frame's page before its header, and a record must not skip a segment.
+            let lacks_header = segment > index.count_segments() && !log.pending.contains_key(&(segment - 1));
+            if log.pending.len() < MAX_PENDING_SEGMENTS || lacks_header { Ok(()) } else { log.append_pending(index) }
         });
         let is_commit = segment == 0 || bytes.len() == FRAME_HEADER_BYTES && is_commit_frame(bytes);
         self.is_committing = result.is_ok() && (self.is_committing || is_commit);

@@ -68,6 +68,28 @@ fn spilled_transaction_commits_or_rolls_back_beside_another_writer() {
 }
 
 #[test]
+fn large_transaction_commits_whichever_segment_fills_a_record() {
+    // Each page that is written again shifts the end of the later records by one segment.
+    for rewritten_count in 0..4 {
+        let (directory, mut storage) = create_compact_storage();
+        let write_rows = |connection: &Connection| {
+            let insert_rows = |count| {
+                let sql = "INSERT INTO decoded_bodies (body) VALUES (hex(zeroblob(1500)))";
+                (0..count).try_for_each(|_| connection.execute(sql, []).and_then(|_| connection.cache_flush()))
+            };
+            insert_rows(300)?;
+            for position in 1..=rewritten_count {
+                connection.execute("UPDATE decoded_bodies SET body = 'a' WHERE position = ?", [position])?;
+            }
+            insert_rows(300)
+        };
+        storage.write(write_rows).unwrap();
+        commit_messages(&mut storage, 0..1);
+        assert_eq!(count_verified_messages(&copy_with_log(&directory, &read_log(&directory))).unwrap(), 1);
+    }
+}
+
+#[test]
 fn reader_keeps_its_snapshot_while_pages_change() {
     let (_directory, mut storage) = create_compact_storage();
     commit_messages(&mut storage, 0..100);
