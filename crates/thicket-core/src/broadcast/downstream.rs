@@ -181,6 +181,10 @@ impl Downstream {
         rooms: &[RoomId],
     ) {
         let Some(child) = self.children.by_station.get_mut(&station) else { return };
+        // A child ignores those reports while it only listens.
+        if child.interest.count_servers() == 0 {
+            self.outgoing.reported_unavailable.clear();
+        }
         child.interest.apply_graft(servers, rooms);
         child.interest.toggle_absent_servers(absent_servers);
         child.rooms = Arc::new(child.interest.build_room_set(&view.config.federation));
@@ -196,8 +200,6 @@ impl Downstream {
             .control
             .push_back(Control::Item(NetItem::Subscribed { station, count: child.subscription_count }));
         self.children.update_rooms();
-        // A child ignores those reports while it only listens.
-        self.outgoing.reported_unavailable.clear();
         self.reconsider_filtered();
     }
 

@@ -66,6 +66,8 @@ pub enum Action {
         is_live: bool,
     },
     MarkUnavailable(LogId, RangeSet),
+    /// The log's text below this has expired at the sender.
+    RecordExpiry(LogId, u32),
     /// Another server has stored this message of this one.
     MarkForwarded(LogIndex, u32),
     /// These messages are stored.
@@ -202,6 +204,7 @@ impl Broadcaster {
         for NetState { upstream, downstream, sent_ends, .. } in &mut self.nets {
             if let Some(upstream) = upstream {
                 upstream.update_log(view, log, sent_ends);
+                upstream.report_gaps(view, log);
                 if upstream.supplies_origin(view.logs[log].id.origin) {
                     let live = upstream.outgoing.live.get(&log).map(|live| live.unresolved.clone());
                     let requested = upstream.outgoing.find_requested(log).map(|(sequences, _)| sequences);
@@ -220,6 +223,8 @@ impl Broadcaster {
                     upstream.as_ref().is_some_and(|upstream| upstream.supplies_origin(view.logs[log].id.origin));
                 downstream.update_log(view, log, sent_ends, goes_up);
                 let Downstream { outgoing, children, .. } = downstream;
+                let supplier = children.find_supplier(view.logs[log].id.origin);
+                outgoing.report_gaps(view, log, supplier.map_or(0, |station| 1 << station));
                 let live = outgoing.live.get(&log).zip(children.find_live_rooms(view, log));
                 needs.extend(live.map(|(live, rooms)| (live.unresolved.clone(), rooms.clone())));
                 let requested = outgoing.find_requested(log);

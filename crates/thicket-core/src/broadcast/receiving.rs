@@ -18,6 +18,7 @@ use crate::range_set::{OPEN_END, RangeSet};
 use crate::replication::View;
 use crate::room_set::RoomSet;
 use crate::wire::bits::DecodeResult;
+use crate::wire::expiry::{EXPIRY_KIND, decode_expiry};
 use crate::wire::net_frame::Direction;
 use crate::wire::net_item::{LogReference, NetItem};
 
@@ -134,6 +135,9 @@ impl Broadcaster {
             Statement::Item(NetItem::Optional { kind: PRICE_KIND, bits }) if !is_from_child => {
                 let upstream = self.nets[stream.net.0].upstream.iter_mut();
                 upstream.for_each(|upstream| upstream.price_level = decode_price_level(&bits));
+            }
+            Statement::Item(NetItem::Optional { kind: EXPIRY_KIND, bits }) => {
+                self.actions.extend(decode_expiry(&bits).map(|(log, end)| Action::RecordExpiry(log, end)));
             }
             Statement::Item(NetItem::Optional { kind: HINT_KIND, bits }) => {
                 self.actions.push(Action::Hint { stream, station, bits });

@@ -26,6 +26,8 @@ pub const TYPICAL_ITEM_BITS: usize = 48;
 pub const TYPICAL_REQUESTED_BITS: usize = 64;
 /// A changed query is sent at most this often.
 pub const QUERY_INTERVAL_S: f64 = 30.0;
+/// A query is told what is unavailable after this time, in which a server that keeps text longer can answer.
+pub const QUERY_GAP_DELAY_S: f64 = 600.0;
 /// An urgent message takes at most this many earlier messages of its log along.
 pub const MAX_PROMOTED_COUNT: u32 = 4;
 /// The share of a net's rate at which the queue of one stream is assumed to drain.

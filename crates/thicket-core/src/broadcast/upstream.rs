@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use super::incoming::Incoming;
 use super::outgoing::{Control, Outgoing};
+use super::tuning::QUERY_GAP_DELAY_S;
 use super::{SentEnds, find_first_unsent};
 use crate::log::LogIndex;
 use crate::message::ServerId;
@@ -138,6 +139,13 @@ impl Upstream {
         self.outgoing.schedule_request(log);
     }
 
+    /// Tells the parent which of the messages of `log` that it waits for are unavailable, unless it is their origin.
+    pub fn report_gaps(&mut self, view: &View, log: LogIndex) {
+        if view.logs[log].id.origin != self.parent {
+            self.outgoing.report_gaps(view, log, 0);
+        }
+    }
+
     /// Tells the parent of messages that it has not mentioned in two audits. Their origin may be gone or have lost them, and the
     /// parent then has to search for them.
     pub fn audit_logs(&mut self, view: &View) {
@@ -186,9 +194,12 @@ impl Upstream {
         self.lost_sequences.get_mut(&log).map(|(_, unrequested)| std::mem::take(unrequested)).unwrap_or_default()
     }
 
-    /// Sends what this station has stored, now or later, of each query whose time has come.
+    /// Sends what this station has stored, now or later, of each query whose time has come, and in the end what is unavailable.
     pub fn answer_queries(&mut self, view: &View) {
-        for (&log, (sequences, _)) in self.queries.iter_mut().filter(|(_, (_, due_at))| *due_at <= view.now) {
+        for (&log, (sequences, due_at)) in self.queries.iter_mut().filter(|(_, (_, due_at))| *due_at <= view.now) {
+            if view.now.get_seconds_since(*due_at) >= QUERY_GAP_DELAY_S && view.logs[log].id.origin != self.parent {
+                self.outgoing.queue_gaps(view, log, sequences);
+            }
             let known = sequences.get_intersection(&(0..view.logs[log].state.known_end).into());
             let stored = known.get_difference(&view.find_unstored(log, &known));
             if !stored.is_empty() {

@@ -132,6 +132,7 @@ impl Engine {
                         .into_iter()
                         .for_each(|log| drop(self.logs.mark_unavailable(store, log, &sequences)));
                 }
+                Action::RecordExpiry(log, end) => self.logs.record_remote_expiry(log, end),
                 Action::MarkForwarded(log, sequence) => self.record_forwarded(store, None, log, sequence..sequence + 1),
                 Action::CoverStored(log, stored) => {
                     stored

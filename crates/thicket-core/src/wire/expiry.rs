@@ -10,11 +10,15 @@ const END_ORDER: u32 = 8;
 
 /// The text of `log` below `end` has expired.
 pub fn encode_expiry(log: LogId, end: u32) -> Record {
+    Record::Optional { kind: EXPIRY_KIND, body: encode_expiry_body(log, end) }
+}
+
+pub fn encode_expiry_body(log: LogId, end: u32) -> Payload {
     let mut writer = BitWriter::default();
     write_server(log.origin, &mut writer);
     writer.write_bits(log.incarnation, 32);
     writer.write_golomb(end, END_ORDER);
-    Record::Optional { kind: EXPIRY_KIND, body: writer.into_payload() }
+    writer.into_payload()
 }
 
 pub fn decode_expiry(body: &Payload) -> DecodeResult<(LogId, u32)> {

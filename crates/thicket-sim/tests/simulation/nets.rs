@@ -2,6 +2,7 @@
 
 mod access;
 mod fixtures;
+mod gaps;
 mod replication;
 mod retirement;
 mod status;

@@ -1,6 +1,7 @@
 //! What waits for one outgoing stream. `writing` and `catch_up` turn it into items.
 
 mod catch_up;
+mod gaps;
 mod queue;
 mod urgent;
 mod writing;
@@ -44,6 +45,8 @@ pub enum Control {
     Extent(LogIndex),
     /// The same for a child whose origin may have lost messages. It is withdrawn if that child shows that it has not.
     ExtentForOrigin(LogIndex),
+    /// Says that these messages are unavailable.
+    Gaps(LogIndex, RangeSet),
 }
 
 /// A message that is sent in parts.
@@ -169,6 +172,7 @@ impl Outgoing {
         // Another station has other rooms, and may ask for messages that were sent before.
         (request.audience, request.scanned) = (request.audience | audience, RangeSet::default());
         request.open_start.take_if(|_| sequences.is_open());
+        self.reported_unavailable.entry(log).and_modify(|reported| reported.subtract(sequences));
         if let Some(live) = self.live.get_mut(&log) {
             live.flush_requested(sequences);
             self.due_logs.insert(log);

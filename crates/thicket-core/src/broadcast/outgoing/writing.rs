@@ -12,7 +12,6 @@ use crate::message::{LogId, Message, MessageKind, Payload, Priority};
 use crate::range_set::RangeSet;
 use crate::replication::View;
 use crate::wire::net_frame::SYMBOL_BITS;
-use crate::wire::net_item::NetItem;
 
 impl Outgoing {
     /// Ends the current symbol, and prepares the stream for a receiver that has nothing of it so far.
@@ -79,6 +78,7 @@ impl Outgoing {
                     self.due_logs.insert(log);
                 }
             }
+            Some(Control::Gaps(log, gaps)) => self.write_gaps(view, log, &gaps),
             None => return false,
         }
         true
@@ -129,11 +129,9 @@ impl Outgoing {
         audience: Option<u32>,
     ) {
         let skipped = RangeSet::from(sequences.start..sequences.end - u32::from(message.is_some()));
-        let unavailable = view.logs[log].get_unavailable().get_intersection(&skipped);
-        if !unavailable.is_empty() && !self.reported_unavailable.entry(log).or_default().is_superset(&unavailable) {
-            let (index, sequences) = (self.writer.find_or_name_log(&view.logs[log]), view.logs[log].get_unavailable());
-            self.reported_unavailable.insert(log, sequences.clone());
-            self.writer.write_item(&NetItem::Unavailable { log: index, sequences });
+        let gaps = self.take_unreported_gaps(view, log, &skipped);
+        if !gaps.is_empty() {
+            self.write_gaps(view, log, &gaps);
         }
         self.writer.write_answer(
             (&view.config.federation, view.minute),
