@@ -157,6 +157,8 @@ impl Downstream {
         let was_subscribed =
             self.children.by_station.remove(&station).is_some_and(|child| child.subscription_count > 0);
         self.children.update_rooms();
+        // The other children may have entered the stream after these.
+        self.outgoing.renewals.clear();
         self.outgoing.requests.retain(|_, request| {
             request.audience &= !(1 << station);
             request.audience != 0
@@ -323,7 +325,7 @@ impl Downstream {
 }
 
 impl Children {
-    fn get_audience(&self) -> u32 {
+    pub fn get_audience(&self) -> u32 {
         self.by_station.keys().fold(0, |audience, station| audience | 1 << station)
     }
 }

@@ -14,6 +14,7 @@ mod incoming;
 mod optional;
 mod outgoing;
 mod receiving;
+mod second_copies;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -59,6 +60,7 @@ pub enum Action {
     AddLog(LogId, LogDescriptor, u32),
     /// Stores `message`. With `rooms`, the node then holds every message of those rooms within `sequences`.
     Answer {
+        peer: NetPeer,
         log: LogId,
         sequences: Range<u32>,
         message: Option<Arc<Message>>,
@@ -68,8 +70,10 @@ pub enum Action {
     MarkUnavailable(LogId, RangeSet),
     /// The log's text below this has expired at the sender.
     RecordExpiry(LogId, u32),
-    /// Another server has stored this message of this one.
-    MarkForwarded(LogIndex, u32),
+    /// The station has stored this message of this server.
+    MarkForwarded(NetPeer, LogIndex, u32),
+    /// The station lacks a message that it had confirmed.
+    MarkCopiesLost(NetPeer),
     /// These messages are stored.
     CoverStored(LogIndex, RangeSet),
     /// A record that `peer` has sent to this server.

@@ -2,10 +2,12 @@
 //! as the session lasts.
 
 use super::outgoing::Control;
+use super::second_copies::PROBE_KIND;
 use super::{Action, Broadcaster};
 use crate::config::{Config, MAX_NET_STATIONS};
 use crate::message::{NetId, NetPeer, Payload, ServerId};
 use crate::net::StreamId;
+use crate::replication::View;
 use crate::room_set::RoomSet;
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::net_frame::Direction;
@@ -15,6 +17,16 @@ use crate::wire::net_item::{MAX_PART_BITS, NetItem};
 const STATION_BITS: u32 = MAX_NET_STATIONS.ilog2();
 /// The kind of an item that holds a record for all children: the record's kind as `golomb(0)`, and then its body.
 const ANNOUNCEMENT_KIND: u32 = 1;
+
+/// Returns the item of a record for `station` in a stream in `direction`, or `None` if it exceeds [`MAX_PART_BITS`].
+pub(super) fn build_item(direction: Direction, station: usize, kind: u32, body: &Payload) -> Option<NetItem> {
+    let mut writer = BitWriter::default();
+    if direction == Direction::Down {
+        writer.write_bits(station as u32, STATION_BITS);
+    }
+    writer.write_payload(body);
+    (writer.get_bit_count() <= MAX_PART_BITS).then(|| NetItem::Optional { kind, bits: writer.into_payload() })
+}
 
 impl Broadcaster {
     /// Lists the parents and children that exchange messages with this server, each with the direction toward it.
@@ -51,14 +63,8 @@ impl Broadcaster {
         let Some((_, direction)) = self.list_peers(config).into_iter().find(|(other, _)| *other == peer) else {
             return;
         };
-        let mut writer = BitWriter::default();
-        if direction == Direction::Down {
-            writer.write_bits(peer.station as u32, STATION_BITS);
-        }
-        writer.write_payload(body);
-        let outgoing = self.get_outgoing_mut(StreamId { net: peer.net, direction });
-        if let Some(outgoing) = outgoing.filter(|_| writer.get_bit_count() <= MAX_PART_BITS) {
-            outgoing.requests_to_send.push_back(NetItem::Optional { kind, bits: writer.into_payload() });
+        if let Some(outgoing) = self.get_outgoing_mut(StreamId { net: peer.net, direction }) {
+            outgoing.requests_to_send.extend(build_item(direction, peer.station, kind, body));
         }
     }
 
@@ -75,14 +81,7 @@ impl Broadcaster {
     }
 
     /// Handles an item from `station` on the incoming `stream`.
-    pub(super) fn handle_optional(
-        &mut self,
-        stream: StreamId,
-        station: usize,
-        own_station: usize,
-        kind: u32,
-        bits: &Payload,
-    ) {
+    pub(super) fn handle_optional(&mut self, view: &View, stream: StreamId, station: usize, kind: u32, bits: &Payload) {
         let mut reader = BitReader::new(bits);
         if (stream.direction, kind) == (Direction::Down, ANNOUNCEMENT_KIND) {
             if let (Ok(kind), Ok(body)) = (reader.read_golomb(0), reader.read_payload(reader.get_remaining_bits())) {
@@ -90,10 +89,15 @@ impl Broadcaster {
             }
             return;
         }
+        let own_station = view.config.find_own_station(stream.net);
         let is_addressee =
             stream.direction == Direction::Up || reader.read_bits(STATION_BITS) == Ok(own_station as u32);
         if is_addressee && let Ok(body) = reader.read_payload(reader.get_remaining_bits()) {
-            self.actions.push(Action::Optional { peer: NetPeer { net: stream.net, station }, kind, body });
+            let peer = NetPeer { net: stream.net, station };
+            match kind {
+                PROBE_KIND => self.handle_probe(view, peer, stream.direction, &body),
+                _ => self.actions.push(Action::Optional { peer, kind, body }),
+            }
         }
     }
 }

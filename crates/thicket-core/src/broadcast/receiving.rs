@@ -12,7 +12,7 @@ use super::tuning::MAX_INHERITED_AGE_S;
 use super::upstream::Upstream;
 use super::{Action, Broadcaster, NetState};
 use crate::log::LogIndex;
-use crate::message::{LogId, Message, NetId};
+use crate::message::{LogId, Message, NetId, NetPeer};
 use crate::net::StreamId;
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::replication::View;
@@ -69,10 +69,11 @@ impl Broadcaster {
         self.actions.push(Action::ReviewAll);
     }
 
-    pub fn handle_acknowledgement(&mut self, stream: StreamId, symbols: Range<u64>) {
+    pub fn handle_acknowledgement(&mut self, stream: StreamId, station: usize, symbols: Range<u64>) {
         let forwarded =
             self.get_outgoing_mut(stream).map(|outgoing| outgoing.take_forwarded(symbols)).unwrap_or_default();
-        self.actions.extend(forwarded.into_iter().map(|(log, sequence)| Action::MarkForwarded(log, sequence)));
+        let holder = NetPeer { net: stream.net, station };
+        self.actions.extend(forwarded.into_iter().map(|(log, sequence)| Action::MarkForwarded(holder, log, sequence)));
     }
 
     fn get_incoming(&mut self, stream: StreamId, station: usize) -> Option<&mut Incoming> {
@@ -143,7 +144,7 @@ impl Broadcaster {
                 self.actions.push(Action::Hint { stream, station, bits });
             }
             Statement::Item(NetItem::Optional { kind, bits }) => {
-                self.handle_optional(stream, station, own, kind, &bits)
+                self.handle_optional(view, stream, station, kind, &bits)
             }
             Statement::Item(_) => {}
         }
@@ -169,15 +170,20 @@ impl Broadcaster {
         if is_live && let Some((upstream, index)) = upstream.as_mut().zip(view.logs.find_log(log)) {
             upstream.handle_live_answer(index, sequences.clone());
         }
+        let peer = NetPeer { net: stream.net, station };
         let rooms = match &upstream {
             Some(upstream) => upstream.find_answered_rooms(log.origin, is_live).filter(|_| is_live || is_own_request),
             None => Some(RoomSet::get_universal().clone()),
         };
         if let Some((index, message)) = view.logs.find_log(log).zip(message.as_ref()) {
             upstream.into_iter().for_each(|upstream| upstream.exclude_message(index, message.id.sequence));
-            self.actions.extend(view.logs[index].is_own.then_some(Action::MarkForwarded(index, message.id.sequence)));
+            self.actions.extend(view.logs[index].is_own.then_some(Action::MarkForwarded(
+                peer,
+                index,
+                message.id.sequence,
+            )));
         }
-        self.actions.push(Action::Answer { log, sequences, message, rooms, is_live });
+        self.actions.push(Action::Answer { peer, log, sequences, message, rooms, is_live });
     }
 
     fn add_request(&mut self, request: ReceivedRequest) {

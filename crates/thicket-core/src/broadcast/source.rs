@@ -29,7 +29,13 @@ impl StreamSource for BroadcastSource<'_> {
                 upstream.outgoing.take_bits(view, &|_, _| RoomSet::get_universal().clone(), min_bits)
             }
             (Direction::Down, _, Some(Downstream { outgoing, children, .. })) => {
-                outgoing.take_bits(view, &|audience, log| children.find_requested_rooms(view, audience, log), min_bits)
+                // A new copy is for any child, whatever its rooms.
+                let renewed_logs = Vec::from_iter(outgoing.renewals.keys().copied());
+                let find_rooms = |audience, log| match renewed_logs.contains(&log) {
+                    true => RoomSet::get_universal().clone(),
+                    false => children.find_requested_rooms(view, audience, log),
+                };
+                outgoing.take_bits(view, &find_rooms, min_bits)
             }
             _ => Payload::default(),
         };

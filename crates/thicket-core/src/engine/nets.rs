@@ -7,17 +7,21 @@ use crate::config::Config;
 use crate::event::Event;
 use crate::health::ReportPeer;
 use crate::log::LogIndex;
-use crate::message::{MessageId, MessageKind, Neighbor, NetId, NetPeer};
-use crate::net::{NetEvent, Nets};
+use crate::message::{MessageId, MessageKind, Neighbor, NetId, NetPeer, ServerId};
+use crate::net::{NetEvent, Nets, StreamId};
+use crate::replication::RenewalScope;
 use crate::room_set::RoomSet;
 use crate::storage::Store;
 use crate::time::Instant;
+use crate::wire::net_frame::Direction;
 use crate::wire::receipt::decode_net_receipt;
 
 /// The last station of a net answers a query after this time, which leaves an origin elsewhere time to get the answer.
 const MAX_ANSWER_DELAY_S: f64 = 120.0;
 /// A search on a net takes up to this many cycles more: a request and its answer, each over two hops of two cycles.
 const SEARCH_CYCLE_COUNT: f64 = 8.0;
+/// The limit on the new copies that wait for a stream or for its acknowledgement.
+const MAX_RENEWED_MESSAGES: usize = 64;
 
 /// A datagram to offer to the modem of a net now.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,6 +59,28 @@ impl Engine {
         })
     }
 
+    fn get_station_server(&self, peer: NetPeer) -> ServerId {
+        self.config.nets[peer.net.0].stations[peer.station].server
+    }
+
+    /// Checks in a new session that `peer`, which lies in `direction`, still has the copies that it has confirmed.
+    fn probe_holder(&mut self, peer: NetPeer, direction: Direction) {
+        if let Some(probe) = self.replicator.copies.find_probe(self.get_station_server(peer)) {
+            self.broadcaster.send_probe(StreamId { net: peer.net, direction }, peer.station, probe);
+        }
+    }
+
+    /// Makes the copies that no link can take on a net.
+    pub(super) fn renew_copies_on_nets(&mut self, now: Instant, store: &mut Store) {
+        let view = build_view!(self, now, store);
+        let has_link = view.links.get_active().iter().any(|&link| view.links.is_responsive(link));
+        let Some(stream) = self.broadcaster.choose_renewal_stream(&view).filter(|_| !has_link) else { return };
+        // A silent holder may return, so its copies are not worth a budget that live messages need.
+        let scope = self.config.nets[stream.net.0].budget.map_or(RenewalScope::All, |_| RenewalScope::Overdue);
+        let batch = self.replicator.copies.choose_batch(&view, scope, MAX_RENEWED_MESSAGES);
+        self.broadcaster.renew_copies(stream, batch);
+    }
+
     /// Returns the text messages that have arrived, whether or not they were stored already.
     fn handle_net_events(&mut self, now: Instant, store: &mut Store) -> Vec<MessageId> {
         let mut arrivals = Vec::new();
@@ -64,9 +90,11 @@ impl Engine {
                 NetEvent::ParentChanged { net, parent } => {
                     self.broadcaster.set_parent(&view, net, parent);
                     self.end_reports(ReportPeer::NetParent(net));
+                    parent.into_iter().for_each(|station| self.probe_holder(NetPeer { net, station }, Direction::Up));
                 }
                 NetEvent::ChildJoined { net, station } => {
                     self.broadcaster.add_child(&view, net, station);
+                    self.probe_holder(NetPeer { net, station }, Direction::Down);
                     self.reachability.repeat_report(ReportPeer::NetChildren(net));
                     self.backlog_reports.repeat_report(ReportPeer::NetChildren(net));
                 }
@@ -78,7 +106,9 @@ impl Engine {
                     }
                     self.broadcaster.remove_child(net, station);
                 }
-                NetEvent::Acknowledged { stream, symbols } => self.broadcaster.handle_acknowledgement(stream, symbols),
+                NetEvent::Acknowledged { stream, station, symbols } => {
+                    self.broadcaster.handle_acknowledgement(stream, station, symbols)
+                }
                 NetEvent::Received { stream, station, bytes } => {
                     if let Err(error) = self.broadcaster.read_stream(&view, stream, station, bytes) {
                         tracing::debug!(
@@ -105,7 +135,7 @@ impl Engine {
                     self.logs.raise_known_end(log, end);
                     self.logs.mark_changed(log);
                 }
-                Action::Answer { log, sequences, message, rooms, is_live } => {
+                Action::Answer { peer, log, sequences, message, rooms, is_live } => {
                     let Some(log) = self.logs.find_log(log) else { continue };
                     let (server, has_rooms) = (self.config.server.0, rooms.is_some());
                     tracing::trace!(
@@ -122,6 +152,9 @@ impl Engine {
                     rooms.iter().for_each(|rooms| self.logs.add_coverage(log, sequences.clone(), rooms));
                     self.logs.mark_changed(log);
                     if let Some(message) = new_message {
+                        if self.logs[log].is_own && message.kind != MessageKind::Lineage {
+                            self.replicator.copies.add_message(self.get_station_server(peer), &message);
+                        }
                         self.start_recovery.history_count += u64::from(!is_live);
                         self.publish_message(now, store, log, &message, is_live);
                     }
@@ -133,7 +166,10 @@ impl Engine {
                         .for_each(|log| drop(self.logs.mark_unavailable(store, log, &sequences)));
                 }
                 Action::RecordExpiry(log, end) => self.logs.record_remote_expiry(log, end),
-                Action::MarkForwarded(log, sequence) => self.record_forwarded(store, None, log, sequence..sequence + 1),
+                Action::MarkForwarded(peer, log, sequence) => {
+                    self.record_forwarded(store, self.get_station_server(peer), log, sequence..sequence + 1)
+                }
+                Action::MarkCopiesLost(peer) => self.replicator.copies.mark_lost(self.get_station_server(peer)),
                 Action::CoverStored(log, stored) => {
                     stored
                         .iter()

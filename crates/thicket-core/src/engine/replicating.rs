@@ -52,7 +52,7 @@ impl Engine {
                 }
                 Action::MarkForwarded(link, log, sequences) => {
                     self.replicator.record_forwarded(link, log, sequences.clone());
-                    self.record_forwarded(store, Some(self.config.links[link.0].peer), log, sequences);
+                    self.record_forwarded(store, self.config.links[link.0].peer, log, sequences);
                 }
             }
         }

@@ -11,21 +11,19 @@ use crate::storage::Store;
 use crate::time::Instant;
 
 impl Engine {
-    /// Records that a neighbour has stored `sequences` of this server's `log`. Without `holder`, their copies are not renewed.
+    /// Records that `holder` has stored `sequences` of this server's `log`.
     pub(super) fn record_forwarded(
         &mut self,
         store: &mut Store,
-        holder: Option<ServerId>,
+        holder: ServerId,
         log: LogIndex,
         sequences: Range<u32>,
     ) {
-        if let Some(holder) = holder {
-            let (id, copies) = (self.logs[log].id, &mut self.replicator.copies);
-            copies.record_confirmation(holder, id, &sequences.clone().into());
-            for sequence in self.admission.backlog.list_unstored(log, sequences.clone()) {
-                let message = store.read_message(MessageId { log: id, sequence });
-                message.iter().for_each(|message| copies.add_message(holder, message));
-            }
+        let (id, copies) = (self.logs[log].id, &mut self.replicator.copies);
+        copies.record_confirmation(holder, id, &sequences.clone().into());
+        for sequence in self.admission.backlog.list_unstored(log, sequences.clone()) {
+            let message = store.read_message(MessageId { log: id, sequence });
+            message.iter().for_each(|message| copies.add_message(holder, message));
         }
         if self.admission.backlog.remove_messages(log, sequences, true) {
             self.report_forwarded();
@@ -64,8 +62,11 @@ impl Engine {
         copies.review_entries(&review, &mut self.logs, store, |logs, store, log, audience| {
             let (minute, config, links, forest) = (self.minute, &*self.config, &self.links, &self.forest);
             let view = View { now, minute, config, links, logs, forest, messages: store.into() };
-            self.replicator.find_requested(&view, log, audience)
+            let mut requested = self.replicator.find_requested(&view, log, audience);
+            requested.union_with(&self.broadcaster.find_requested(log));
+            requested
         });
         self.replicator.copies = copies;
+        self.renew_copies_on_nets(now, store);
     }
 }

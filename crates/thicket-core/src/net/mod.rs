@@ -81,8 +81,8 @@ pub enum NetEvent {
     },
     /// The next whole symbols of an incoming stream.
     Received { stream: StreamId, station: usize, bytes: Vec<u8> },
-    /// A receiver has stored these symbols, counted from the start of the outgoing stream.
-    Acknowledged { stream: StreamId, symbols: Range<u64> },
+    /// `station` has stored these symbols, counted from the start of the outgoing stream.
+    Acknowledged { stream: StreamId, station: usize, symbols: Range<u64> },
 }
 
 pub struct Nets {

@@ -111,7 +111,7 @@ impl ParentSession {
             Reply::Accept(acknowledgement, start) => (acknowledgement, Some(start)),
         };
         if let Some(symbols) = self.outbound.sender.handle_acknowledgement(self.parent, acknowledgement, settled_at) {
-            events.push(NetEvent::Acknowledged { stream: self.outbound.id, symbols });
+            events.push(NetEvent::Acknowledged { stream: self.outbound.id, station: self.parent, symbols });
             if self.is_joined() || start.is_some() {
                 (self.answered_at, self.unanswered_count, self.waiting_since) = (now, 0, Instant::NEVER);
             }
@@ -258,7 +258,7 @@ impl ChildSessions {
                 }
                 if let Some(symbols) = outbound.sender.handle_acknowledgement(station, acknowledgement, settled_at) {
                     child.has_confirmed = true;
-                    events.push(NetEvent::Acknowledged { stream: outbound.id, symbols });
+                    events.push(NetEvent::Acknowledged { stream: outbound.id, station, symbols });
                 }
             }
         }

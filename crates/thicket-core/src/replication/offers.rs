@@ -61,18 +61,13 @@ impl Offers {
         let link = links.max_by_key(|&link| (is_unmetered(link), view.config.links[link.0].bps.to_bits()));
         let Some((link, peer)) = link.and_then(|link| Some((link, peers.get_mut(&link)?))) else { return };
         // A silent holder may return, so its copies are not worth an allowance that live messages need.
-        let (scope, mut limit) = match view.links.get_spent_share(link) {
+        let (scope, limit) = match view.links.get_spent_share(link) {
             None => (RenewalScope::All, MAX_OFFERED_MESSAGES),
             Some(..MAX_RENEWAL_BUDGET_SHARE) => (RenewalScope::Overdue, MAX_METERED_RENEWALS),
             Some(_) => (RenewalScope::Required, MAX_METERED_RENEWALS),
         };
-        limit = limit.min(MAX_OFFERED_MESSAGES - offered.len());
-        for (log, renewals) in copies.list_renewals(scope) {
-            let batch = RangeSet::from_iter(renewals.iter().flatten().take(limit));
-            limit -= batch.count_below(OPEN_END) as usize;
-            let damaged = view.find_unstored(log, &batch);
-            copies.remove_unstored(view.logs[log].id, &damaged);
-            offered.extend(batch.get_difference(&damaged).iter().flatten().map(|sequence| (log, sequence)));
+        for (log, batch) in copies.choose_batch(view, scope, limit.min(MAX_OFFERED_MESSAGES - offered.len())) {
+            offered.extend(batch.iter().flatten().map(|sequence| (log, sequence)));
         }
         let previous = self.offered.entry(link).or_default();
         let added: Vec<_> = offered.difference(previous).copied().collect();

@@ -12,6 +12,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::tuning::*;
+use super::view::View;
 use crate::log::{LogIndex, Logs};
 use crate::message::{LogId, Message, RoomId, ServerId};
 use crate::range_set::{OPEN_END, RangeSet};
@@ -276,7 +277,7 @@ impl SecondCopies {
     }
 
     /// Stops waiting for a new copy of `sequences` of `log`, which are no longer stored here.
-    pub fn remove_unstored(&mut self, log: LogId, sequences: &RangeSet) {
+    fn remove_unstored(&mut self, log: LogId, sequences: &RangeSet) {
         let entries = self.groups.iter_mut().filter(|(key, _)| key.1 == log).flat_map(|(_, entries)| entries);
         for unconfirmed in entries.filter_map(|entry| entry.unconfirmed.as_mut()) {
             unconfirmed.sequences.subtract(sequences);
@@ -363,8 +364,21 @@ impl SecondCopies {
         }
     }
 
+    /// Returns up to `limit` stored messages that need a new copy.
+    pub fn choose_batch(&mut self, view: &View, scope: RenewalScope, mut limit: usize) -> BTreeMap<LogIndex, RangeSet> {
+        let mut batches = self.list_renewals(scope);
+        for (&log, batch) in &mut batches {
+            *batch = batch.iter().flatten().take(limit).collect();
+            limit -= batch.count_below(OPEN_END) as usize;
+            let damaged = view.find_unstored(log, batch);
+            self.remove_unstored(view.logs[log].id, &damaged);
+            batch.subtract(&damaged);
+        }
+        batches
+    }
+
     /// Returns the messages that needed a new copy at the last review.
-    pub fn list_renewals(&self, scope: RenewalScope) -> BTreeMap<LogIndex, RangeSet> {
+    fn list_renewals(&self, scope: RenewalScope) -> BTreeMap<LogIndex, RangeSet> {
         let is_included = |renewal: &&Renewal| match scope {
             RenewalScope::Required => renewal.is_required,
             RenewalScope::Overdue => renewal.is_overdue,

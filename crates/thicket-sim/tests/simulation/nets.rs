@@ -5,6 +5,7 @@ mod fixtures;
 mod gaps;
 mod replication;
 mod retirement;
+mod second_copies;
 mod status;
 
 use thicket_core::{NetStatus, Receipts, RoomId, ServerId, TimelineEntry};

@@ -97,6 +97,8 @@ pub struct Outgoing {
     /// The bits that catch-up may send ahead of live messages.
     catch_up_credit: isize,
     pub reported_unavailable: BTreeMap<LogIndex, RangeSet>,
+    /// This server's messages that are sent again because their holder is gone, until a receiver acknowledges them.
+    pub renewals: BTreeMap<LogIndex, RangeSet>,
     /// This server's own messages, each with the number of symbols of the stream up to its end.
     own_messages: VecDeque<(u64, LogIndex, u32)>,
     /// The text messages written without a request, for tracing.
@@ -190,6 +192,7 @@ impl Outgoing {
     /// Keeps the stream from sending a message that its receiver has.
     pub fn exclude_message(&mut self, log: LogIndex, sequence: u32) {
         self.remove_requested(log, sequence..sequence + 1);
+        self.end_renewal(log, sequence);
         if let Some(live) = self.live.get_mut(&log).filter(|live| live.unresolved.contains(sequence)) {
             live.unresolved.remove(sequence..sequence + 1);
             live.filtered.insert(sequence..sequence + 1);
@@ -216,7 +219,21 @@ impl Outgoing {
     pub fn take_forwarded(&mut self, symbols: Range<u64>) -> Vec<(LogIndex, u32)> {
         let first = self.own_messages.partition_point(|&(end, ..)| end <= symbols.start);
         let last = self.own_messages.partition_point(|&(end, ..)| end <= symbols.end);
-        self.own_messages.drain(first..last).map(|(_, log, sequence)| (log, sequence)).collect()
+        let forwarded = Vec::from_iter(self.own_messages.drain(first..last).map(|(_, log, sequence)| (log, sequence)));
+        forwarded.iter().for_each(|&(log, sequence)| self.end_renewal(log, sequence));
+        forwarded
+    }
+
+    fn end_renewal(&mut self, log: LogIndex, sequence: u32) {
+        if let Some(sequences) = self.renewals.get_mut(&log) {
+            sequences.remove(sequence..sequence + 1);
+            self.renewals.retain(|_, sequences| !sequences.is_empty());
+        }
+    }
+
+    /// Returns the messages of this server's `log` that are written and not acknowledged.
+    pub fn find_unacknowledged(&self, log: LogIndex) -> RangeSet {
+        self.own_messages.iter().filter(|&&(_, other, _)| other == log).map(|&(.., sequence)| sequence).collect()
     }
 
     pub fn count_live_messages(&self) -> usize {

@@ -169,16 +169,3 @@ fn known_issue_overloaded_net_with_several_relays_accepts_messages_that_arrive_a
     }
     assert_at_most(run_scenario(&scenario).0.latency.all.max.expect("every message is delivered"), 3600.0);
 }
-
-#[test]
-#[should_panic(expected = "the message is lost")]
-fn known_issue_second_copy_on_net_is_not_renewed_after_its_holder_has_lost_its_disk() {
-    let mut scenario = build_office_net(&build_direwolf_1200(), 2, &[]);
-    scenario.rooms[EVEN_NODES_ROOM].nodes = vec![OFFICE, GATEWAY];
-    scenario.add_cut(START_S, 3600.0, 0);
-    scenario.add_room_message(START_S + 600.0, GATEWAY, EVEN_NODES_ROOM, Priority::Normal, "12 injured");
-    scenario.add_node_fault(START_S + 1200.0, Some(5.0), 2, NodeFault::Wipe);
-    scenario.add_node_fault(START_S + 3300.0, Some(300.0), GATEWAY, NodeFault::Wipe);
-    let (_, events) = run_scenario(&scenario);
-    assert!(events.find_shown_time_s(OFFICE, "12 injured").is_some(), "the message is lost");
-}
