@@ -20,7 +20,7 @@ const MAX_COVERED_DISK_LOSSES: usize = 2;
 const RECORD_RETURN_S: f64 = 600.0;
 /// A fault excuses a frame that is declared lost too early for this long after its end, while the link's estimates recover.
 const LATE_FRAME_EXCUSE_S: f64 = 600.0;
-/// A frame that this many later ones have been offered behind is late whatever its length.
+/// A frame that this many later ones have been offered behind is judged as one without content.
 const MAX_TRACKED_OFFERS: usize = 256;
 
 #[derive(Default)]
@@ -161,7 +161,8 @@ impl FrameChecker {
         let mut offers_us = self.recent_offers_us[index][link.get_direction(from)].iter();
         // A trace has times in milliseconds.
         let offer_us = offers_us.find(|(time_us, _)| time_us / 1000 == period_us.start / 1000);
-        let airtime_end_us = offer_us.map_or(period_us.start, |&(_, end_us)| end_us);
+        let min_airtime_us = convert_seconds_to_us(8.0 * link.get_wire_bytes(0) as f64 / f64::from(link.bps));
+        let airtime_end_us = offer_us.map_or(period_us.start.saturating_add(min_airtime_us), |&(_, end_us)| end_us);
         let max_latency_s = f64::from(link.latency_ms) / 1000.0 * (1.0 + link.jitter);
         let fault_period_s =
             convert_us_to_seconds(period_us.start) - LATE_FRAME_EXCUSE_S..convert_us_to_seconds(period_us.end);

@@ -238,6 +238,20 @@ fn late_frame_excuses_a_resend_only_beyond_its_own_airtime_or_near_a_fault() {
 }
 
 #[test]
+fn late_frame_with_unknown_offer_has_airtime_of_empty_frame() {
+    // The overhead takes 2 s, and the latency is 1 s.
+    let build_run = |arrival_s| {
+        let (messages, offered_us) = (&MESSAGE_IDS[1..], Some(2000 * SECOND));
+        let arrival = FrameEvent::Arrive { link: 0, to: MEMBER, messages, offered_us, is_late: true };
+        let mut run = Run::new_saved().add_transfer(30, 0).add_offer(1990, ORIGIN, 20);
+        run.scenario.links[0].frame_overhead_bytes = 200;
+        run.add_event(arrival_s, Event::Frame(arrival)).add_transfer(2030, 1)
+    };
+    build_run(2002).assert_violations(&[RedundancyExceeded]);
+    build_run(2005).assert_violations(&[]);
+}
+
+#[test]
 fn outage_that_outlasts_the_run_excuses_delivery() {
     let mut run = Run::new_saved().add_fault(21, MEMBER, NodeFault::Kill);
     run.assert_violations(&[Undelivered]);
