@@ -6,9 +6,9 @@
 
 **Cause.** A new server requests each log from its start, and showed every `Gap` that met its needs.
 
-**Fix.** During its first catch-up, a server that is no founder and has not learned of a lost disk treats expired text as history from before its join. A
-restart during that catch-up ends this, so the rest can still show as gaps.
+**Fix.** During its first catch-up, a server that is no founder and has not learned of a lost disk treats expired text as history from before its join. That state was
+first kept in memory, so a restart during the catch-up brought the false gaps back. It is now stored, with the time of the first start.
 
-**Cost.** None.
+**Cost.** A restart more than a day after that time still ends it, because text that was due at the server may have expired by then, and a false gap is better than a hidden one.
 
-**Test.** `text_that_expired_before_server_was_added_is_no_gap` in `log/tests.rs`.
+**Test.** `text_that_expired_before_server_was_added_is_no_gap` and `first_catch_up_of_added_server_continues_after_restart_within_a_day` in `log/tests.rs`.

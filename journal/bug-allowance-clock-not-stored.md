@@ -10,7 +10,6 @@ allowed, which ends their starvation, was in memory too.
 **Fix.** The ledger is stored at least every minute while it has slots, also for a standby link, together with that time. The upkeep debt still starts at 0:
 storing it would make each start wait for its session, and so delay urgent messages.
 
-**Cost.** One small commit a minute on a server with an allowance. Time for which a silent camp is off is still not credited, since only a neighbour can vouch
-for it.
+**Cost.** One small commit a minute on a server with an allowance. [Time without power](bug-spent-allowance-gets-no-credit.md) was a separate bug.
 
 **Test.** `spent_allowance_renews_at_node_that_restarts_often`.

@@ -12,4 +12,11 @@ lasts about 2.5 hours. After a longer cut the old interval remains: the margin i
 
 **Cost.** After such a restart, a short cut ends later.
 
-**Test.** `link_returns_soon_after_cut_during_which_both_ends_restarted`.
+The margin also applied for ever in a cut. After one window of running time, whatever the ledger lacked has expired, so the limit now ends then.
+
+**Why the rest cannot be fixed.** Two histories look the same to a server that starts during a cut: a restart with an unspent allowance, and a start from a disk image after which 91% was spent.
+In the second it may spend only the 9% that remain, and the budget has to hold across two such starts. At 100 kB a day and 76 bytes a handshake, 4.5% is 59 handshakes, one in 1,460 s
+over a cut of a day, with nothing left for the session. So a server that keeps its budget cannot notice the end of every cut within 15 minutes
+(`known_issue_link_returns_late_after_long_cut_during_which_both_ends_restarted`). The present limit leaves room for the sessions, and gives one handshake in 3,300 s. The interval falls in proportion to a larger budget.
+
+**Test.** `link_returns_soon_after_cut_during_which_both_ends_restarted` and `handshakes_are_not_limited_by_margin_one_window_after_start`.

@@ -9,7 +9,9 @@
 **Fix.** `link/ledger_indexes.rs` stores the name that belongs to each index. Older ledgers get the names at their positions. A budget with an unknown name
 takes over the fullest ledger whose name is gone.
 
-**Cost.** A new metered link that replaces one to the same peer starts with that one's spending. If the replaced link is then added again within the window, it
-starts empty.
+**Cost.** A new metered link that replaces one to the same peer starts with that one's spending.
 
-**Test.** `spending_follows_link_or_modem_through_removal_reordering_and_renaming` and `ledgers_without_names_keep_their_positions_unless_links_were_removed`.
+**A second bug.** If the replaced link was added again within its window, it started empty and could exceed its budget. The model that wrote the first fix found that by reading. A name whose
+ledger is taken over now keeps a copy, which ages with its successor's clock and is added to the ledger that the name gets when it returns.
+
+**Test.** `replaced_link_or_modem_that_is_added_again_has_its_spending`, `spending_follows_link_or_modem_through_removal_reordering_and_renaming` and `ledgers_without_names_keep_their_positions_unless_links_were_removed`.

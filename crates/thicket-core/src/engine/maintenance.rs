@@ -38,7 +38,7 @@ impl Engine {
             Timer::SampleCatchUp => {
                 self.start_recovery.update_progress(&build_view!(self, now, store), &self.replicator);
                 self.sample_completeness(now);
-                self.logs.is_joining &= !self.start_recovery.is_finished();
+                self.logs.update_joining(store, self.minute, self.start_recovery.is_finished());
                 let backlogs = self.catch_up.update_progress(&build_view!(self, now, store));
                 backlogs
                     .into_iter()
@@ -93,7 +93,7 @@ impl Engine {
         }
         let unreachable = self.reachability.list_unreachable_servers();
         self.links.select_peers(now, self.forest.is_in_minority(), &unreachable, &mut self.rng);
-        self.links.update_allowances(now, store);
+        self.links.update_allowances(now, self.minute, store);
         let has_traffic = self.has_traffic(now);
         for link in self.links.get_active().to_vec() {
             self.links[link].set_traffic_time(self.forest.get_traffic_time().filter(|_| self.forest.is_parent(link)));

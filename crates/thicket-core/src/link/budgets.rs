@@ -5,7 +5,7 @@
 
 use super::Links;
 use super::ledger_indexes::LedgerIndexes;
-use super::medium::allowance::{Allowance, AllowanceTimes, Announcement, Ledger};
+use super::medium::allowance::{Allowance, AllowanceTimes, Announcement, Ledger, StopRecord};
 use crate::config::Config;
 use crate::link::tuning::PROMPT_DIAL_COUNT;
 use crate::message::LinkId;
@@ -38,7 +38,8 @@ impl Links {
         stored: &StoredState,
         store: &mut Store,
     ) -> Result<(), StorageError> {
-        self.ledger_indexes = LedgerIndexes::load(config, stored, store)?;
+        let returned_ledgers;
+        (self.ledger_indexes, returned_ledgers) = LedgerIndexes::load(config, stored, store)?;
         for link in (0..self.links.len()).map(LinkId) {
             let (ledger_keys, peer_key) = self.list_state_keys(link);
             self[link].exchange.peer_spending = stored.get_value(peer_key)?.unwrap_or_default();
@@ -47,7 +48,10 @@ impl Links {
                 if let Some(allowance) = allowance {
                     // State version 4 has only the ledger.
                     let normal_allowed_s = stored.get_value::<(Ledger, f64)>(key).ok().flatten().map(|value| value.1);
-                    allowance.load_ledger(now, stored.get_value(key)?.unwrap_or_default(), normal_allowed_s);
+                    let stop_record =
+                        stored.get_value::<(Ledger, f64, StopRecord)>(key).ok().flatten().map(|value| value.2);
+                    let ledger = returned_ledgers.get(&key).cloned().or(stored.get_value(key)?).unwrap_or_default();
+                    allowance.load_ledger(now, ledger, normal_allowed_s, stop_record.unwrap_or_default());
                 }
             }
         }
@@ -69,12 +73,15 @@ impl Links {
     }
 
     /// Lets the allowances notice that slots have expired.
-    pub fn update_allowances(&mut self, now: Instant, store: &mut Store) {
+    pub fn update_allowances(&mut self, now: Instant, minute: u32, store: &mut Store) {
         // The clock of a standby link's own ledger runs too.
         let is_standby = |link: &LinkId| self[*link].pacer.allowance.is_some() && !self.active.contains(link);
         let standby = (0..self.links.len()).take_while(|_| self.has_budget).map(LinkId).filter(is_standby);
         for link in Vec::from_iter(self.active.iter().copied().chain(standby)) {
-            self.list_allowances_mut(link).into_iter().flatten().for_each(|allowance| allowance.update_times(now));
+            for allowance in self.list_allowances_mut(link).into_iter().flatten() {
+                allowance.record_wall_clock(minute);
+                allowance.update_times(now);
+            }
             let paced_bps = self.list_allowances(link).into_iter().flatten().map(Allowance::get_paced_bps);
             self[link].path.paced_bps = paced_bps.fold(f64::INFINITY, f64::min);
             self.save_spending(link, store);

@@ -1,7 +1,7 @@
 //! Gives each link and modem the index under which its spending is stored, whatever its position in the configuration.
 //!
 //! The index follows the name. A budget with an unknown name takes over the fullest ledger whose name is gone, so that
-//! renaming does not reset it.
+//! renaming does not reset it. The name that is gone keeps a copy, in case it was another link and returns.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +19,9 @@ pub(super) struct LedgerIndexes {
 
 /// The stored names by index: of the links to each peer, and under `None` of the modems. State version 4 has none.
 type LedgerNames = BTreeMap<Option<ServerId>, BTreeMap<usize, String>>;
+
+/// By peer and name: the index that another name has taken over, and its ledger at that time.
+type ReplacedLedgers = BTreeMap<(Option<ServerId>, String), (usize, Ledger)>;
 
 /// The name of a link or a modem, and whether it has a budget.
 type Owner<'a> = (&'a str, bool);
@@ -47,9 +50,43 @@ fn assign_indexes(
     indexes.into_iter().flatten().collect()
 }
 
+/// Stores a copy of each ledger that has changed its name, and adds such a copy to the ledger of a name that has returned.
+/// Returns the latter ledgers.
+fn move_replaced_ledgers(
+    stored: &StoredState,
+    store: &mut Store,
+    [old_names, new_names]: [&LedgerNames; 2],
+) -> Result<BTreeMap<StateKey, Ledger>, StorageError> {
+    let mut replaced: ReplacedLedgers = stored.get_value(StateKey::ReplacedLedgers)?.unwrap_or_default();
+    let mut returned = BTreeMap::new();
+    for (&peer, names) in new_names {
+        let get_key = |index| peer.map_or(StateKey::ModemLedger(index), |peer| StateKey::LinkLedger(peer, index));
+        let read_ledger = |index| stored.get_value::<Ledger>(get_key(index)).map(Option::unwrap_or_default);
+        for (&index, name) in names {
+            let mut ledger = read_ledger(index)?;
+            if let Some(old_name) = old_names.get(&peer).and_then(|names| names.get(&index)).filter(|old| *old != name)
+            {
+                replaced.insert((peer, old_name.clone()), (index, ledger.clone()));
+            }
+            // At its old index, the ledger still includes the copy.
+            if let Some((old_index, copy)) = replaced.remove(&(peer, name.clone())).filter(|copy| copy.0 != index) {
+                ledger.add_replaced(&copy, &read_ledger(old_index)?);
+                store.put_value(get_key(index), &ledger);
+                returned.insert(get_key(index), ledger);
+            }
+        }
+    }
+    store.put_value(StateKey::ReplacedLedgers, &replaced);
+    Ok(returned)
+}
+
 impl LedgerIndexes {
-    /// Stores the names if they have changed.
-    pub fn load(config: &Config, stored: &StoredState, store: &mut Store) -> Result<Self, StorageError> {
+    /// Stores the names if they have changed. Also returns the ledgers that then differ from those in `stored`.
+    pub fn load(
+        config: &Config,
+        stored: &StoredState,
+        store: &mut Store,
+    ) -> Result<(Self, BTreeMap<StateKey, Ledger>), StorageError> {
         let mut spent_bytes = BTreeMap::<_, BTreeMap<_, _>>::new();
         for key in stored.list_keys() {
             let (peer, index) = match key {
@@ -74,11 +111,13 @@ impl LedgerIndexes {
                     .into_iter(),
             )
         }));
+        let mut returned = BTreeMap::new();
         if names != stored_names {
+            returned = move_replaced_ledgers(stored, store, [&stored_names, &names])?;
             store.put_value(StateKey::LedgerNames, &names);
         }
         let links = config.links.iter().filter_map(|link| indexes.get_mut(&Some(link.peer))?.next()).collect();
-        Ok(Self { links, modems: indexes.remove(&None).into_iter().flatten().collect() })
+        Ok((Self { links, modems: indexes.remove(&None).into_iter().flatten().collect() }, returned))
     }
 }
 
@@ -136,11 +175,18 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the link has lost its ledger")]
-    fn known_issue_replaced_link_that_is_added_again_has_empty_ledger() {
-        let mut store = Store { error: None, storage: MemoryStorage::default() };
-        assert_eq!([["satellite"], ["backup"]].map(|names| spend_on_last_link(&mut store, &names, false)), [0, 1]);
-        assert!(spend_on_last_link(&mut store, &["backup", "satellite"], false) > 0, "the link has lost its ledger");
+    fn replaced_link_or_modem_that_is_added_again_has_its_spending() {
+        for uses_modems in [false, true] {
+            let mut store = Store { error: None, storage: MemoryStorage::default() };
+            let starts: [&[&str]; 5] = [
+                &["satellite"],
+                &["backup"],
+                &["backup", "satellite"],
+                &["backup", "satellite"],
+                &["satellite", "backup"],
+            ];
+            assert_eq!(starts.map(|names| spend_on_last_link(&mut store, names, uses_modems)), [0, 1, 1, 2, 2]);
+        }
     }
 
     #[test]

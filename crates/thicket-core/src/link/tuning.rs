@@ -163,6 +163,10 @@ pub const UNPACED_BUDGET_SHARE: f64 = 0.65;
 pub const NORMAL_BUDGET_SHARE: f64 = 0.79;
 pub const URGENT_BUDGET_SHARE: f64 = 0.88;
 pub const FRAME_BUDGET_SHARE: f64 = 0.91;
+/// This much of the last share is kept for the first session after a long stop, in which a neighbour credits that time.
+pub const STOP_CREDIT_BUDGET_SHARE: f64 = 0.01;
+/// The credit is given for a neighbour's record of the last announcement, or of one of this many before it.
+pub const MAX_EARLIER_ANNOUNCEMENTS: usize = 8;
 /// Once messages are paced, acknowledgements and records are paced to stay below this share, after a burst of this share.
 pub const UPKEEP_BUDGET_SHARE: f64 = 0.83;
 pub const UPKEEP_BURST_SHARE: f64 = 0.02;

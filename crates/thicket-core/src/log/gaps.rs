@@ -11,6 +11,8 @@ use crate::room_set::RoomSet;
 use crate::storage::{StateKey, Store};
 
 const AGING_INTERVAL_S: f64 = 6.0 * 3600.0;
+/// A first catch-up continues after a restart within this time. Later, text that was due at this server may have expired.
+const MAX_JOIN_MINUTES: u32 = 24 * 60;
 
 fn add_ranges(ranges: &mut Vec<Range<u32>>, added: &RangeSet) {
     let mut merged = RangeSet::from_ranges(ranges);
@@ -49,6 +51,20 @@ impl Logs {
         let history_end = if is_all_history { OPEN_END } else { history_end };
         let expired_end = if self.is_retired(index) { self[index].get_known_expired_end() } else { OPEN_END };
         self[index].get_unavailable().get_intersection(&(0..history_end.min(expired_end)).into())
+    }
+
+    /// Stores whether the first catch-up of an added server still lasts. Call it before anything is received, and periodically.
+    pub fn update_joining(&mut self, store: &mut Store, minute: u32, has_caught_up: bool) {
+        if self.is_joining && self.join_minute.is_none() {
+            self.join_minute = Some(minute);
+            store.put_value(StateKey::JoinMinute, &minute);
+        }
+        let is_overdue =
+            self.has_restarted_join && self.join_minute.is_some_and(|start| start.abs_diff(minute) >= MAX_JOIN_MINUTES);
+        if self.is_joining && (has_caught_up || is_overdue || self.is_rolled_back()) {
+            self.is_joining = false;
+            store.delete_value(StateKey::JoinMinute);
+        }
     }
 
     pub fn record_remote_expiry(&mut self, id: LogId, end: u32) {

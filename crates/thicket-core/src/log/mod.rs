@@ -167,7 +167,10 @@ pub struct Logs {
     own_rooms: Arc<RoomSet>,
     retired_servers: BTreeSet<ServerId>,
     /// Set during the first catch-up of a server that was added to a running federation.
-    pub is_joining: bool,
+    is_joining: bool,
+    /// The wall clock at the start of that catch-up, and whether that was in an earlier run.
+    join_minute: Option<u32>,
+    has_restarted_join: bool,
     /// See [`Self::age_logs`].
     unaged_s: f64,
     /// The logs whose timeline may be able to advance, and what has been released from them.

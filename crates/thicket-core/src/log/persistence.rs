@@ -35,6 +35,9 @@ impl Logs {
             stored.get_value(StateKey::UrgentOnlyOverrides)?.unwrap_or_default();
         urgent_only_overrides.keys().for_each(|&index| configured_rooms.restrict_to_urgent(index.into()));
         let configured_rooms = Arc::new(configured_rooms);
+        let is_new = usize::from(config.server.0) >= config.federation.get_founder_count()
+            && !stored.list_keys().any(|key| matches!(key, StateKey::Log(_)));
+        let join_minute: Option<u32> = stored.get_value(StateKey::JoinMinute)?;
         let mut logs = Self {
             server: config.server,
             federation: config.federation.clone(),
@@ -49,8 +52,9 @@ impl Logs {
             urgent_only_overrides,
             have_rooms_changed: false,
             retired_servers: stored.get_value(StateKey::RetiredServers)?.unwrap_or_default(),
-            is_joining: usize::from(config.server.0) >= config.federation.get_founder_count()
-                && !stored.list_keys().any(|key| matches!(key, StateKey::Log(_))),
+            is_joining: is_new || join_minute.is_some(),
+            join_minute,
+            has_restarted_join: join_minute.is_some(),
             unaged_s: stored.get_value(StateKey::UnagedTime)?.unwrap_or_default(),
             ready: Vec::new(),
             releases: Default::default(),

@@ -43,6 +43,10 @@ pub(crate) enum StateKey {
     Unused19,
     /// The messages of this server that a neighbour has stored, or under `None` those that one has lost.
     HeldCopies(Option<ServerId>, LogId),
+    /// Present during the first catch-up of a server that was added to a running federation, with the minute of its start.
+    JoinMinute,
+    /// The ledgers of the links and modems that others have replaced.
+    ReplacedLedgers,
 }
 
 impl StateKey {

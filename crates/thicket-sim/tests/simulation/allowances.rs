@@ -297,8 +297,23 @@ fn known_issue_link_returns_late_after_long_cut_during_which_both_ends_restarted
 }
 
 #[test]
-#[should_panic(expected = "the time without power is not credited")]
-fn known_issue_fully_spent_allowance_does_not_renew_without_power() {
+fn handshakes_are_not_limited_by_margin_one_window_after_start() {
+    let mut scenario = build_metered_star(1);
+    scenario.add_cut(START_S, 2.0 * DAY_S, 0);
+    scenario.add_node_fault(START_S, Some(5.0), 0, NodeFault::Kill);
+    scenario.add_room_message(START_S + 10.0, 0, ALL_NODES_ROOM, Priority::Urgent, "order");
+    let mut simulator = start_simulator(&scenario);
+    let [first_bytes, last_bytes] = [1.1, 1.9].map(|day_count| {
+        run_until_second(&mut simulator, day_count * DAY_S);
+        get_spent_bytes(&simulator)
+    });
+    assert!(last_bytes - first_bytes > BUDGET.bytes / 50, "bytes={}", last_bytes - first_bytes);
+    assert_at_most((last_bytes - first_bytes) as f64, 0.1 * BUDGET.bytes as f64);
+    assert_convergence(simulator);
+}
+
+#[test]
+fn fully_spent_allowance_renews_without_power() {
     let (mut scenario, start_s) = build_paced_link();
     (0..60).for_each(|index| scenario.add_node_fault(start_s + f64::from(index) * 60.0, Some(1.0), 0, NodeFault::Kill));
     scenario.add_node_fault(0.2 * DAY_S, Some(1.3 * DAY_S), 0, NodeFault::Kill);

@@ -38,6 +38,12 @@ impl Ledger {
         self.slots.iter().map(|slot| slot.bytes).sum()
     }
 
+    /// Adds the spending of `replaced`, whose clock `successor` has continued.
+    pub fn add_replaced(&mut self, replaced: &Self, successor: &Self) {
+        let offset_s = self.clock_s - successor.clock_s.max(replaced.clock_s);
+        replaced.slots.iter().for_each(|slot| self.insert_slot(Slot { end_s: slot.end_s + offset_s, ..*slot }));
+    }
+
     fn insert_slot(&mut self, slot: Slot) {
         self.slots.insert(self.slots.partition_point(|other| other.end_s <= slot.end_s), slot);
         self.total_bytes += slot.bytes;
@@ -67,6 +73,15 @@ impl Ledger {
             later_bytes -= bytes;
         }
     }
+}
+
+/// What is stored after a [`Ledger`], to credit the time for which the node is stopped.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct StopRecord {
+    /// The wall clock. It only suggests when a neighbour has time to credit.
+    minute: Option<u32>,
+    /// The announcements before the ledger's own, which a neighbour may not have received, each with its reading of the clock.
+    earlier_announcements: VecDeque<(Spending, f64)>,
 }
 
 /// When each kind of frame may be offered.
@@ -128,6 +143,10 @@ pub struct Allowance {
     has_recovered: bool,
     /// Until this time, the ledger may lack spending that a neighbour knows of, and `margin` limits all frames.
     confirmed_at: Instant,
+    started_at: Instant,
+    stop_record: StopRecord,
+    /// Whether the wall clock has jumped ahead of the ledger's clock by a slot or more.
+    may_have_stopped: bool,
     margin: TokenBucket,
     next_dial_at: Instant,
     /// Paces normal messages at `paced_bps` once most of the budget is spent.
@@ -162,6 +181,9 @@ impl Allowance {
             initial_bound: 0,
             has_recovered: false,
             confirmed_at: Instant::NEVER,
+            started_at: now,
+            stop_record: StopRecord::default(),
+            may_have_stopped: false,
             margin: TokenBucket::default(),
             next_dial_at: now,
             pacing: TokenBucket::default(),
@@ -179,21 +201,33 @@ impl Allowance {
     }
 
     /// Continues from the ledger of an earlier run. Call it before the first offer.
-    pub fn load_ledger(&mut self, now: Instant, ledger: Ledger, normal_allowed_s: Option<f64>) {
+    pub fn load_ledger(
+        &mut self,
+        now: Instant,
+        ledger: Ledger,
+        normal_allowed_s: Option<f64>,
+        stop_record: StopRecord,
+    ) {
         (self.saved_clock_s, self.normal_allowed_s) = (ledger.clock_s, normal_allowed_s.unwrap_or(ledger.clock_s));
         (self.initial_total_bytes, self.initial_bound) = (ledger.total_bytes, ledger.announced.total_units);
-        self.ledger = ledger;
+        (self.ledger, self.stop_record) = (ledger, stop_record);
         self.times.normal_at = Instant::NEVER;
         self.update_times(now);
     }
 
     /// Returns the arguments for [`Self::load_ledger`] if they have changed. They must be durable before the next datagram or record
     /// leaves the node.
-    pub fn take_unsaved_ledger(&mut self) -> Option<(Ledger, f64)> {
+    pub fn take_unsaved_ledger(&mut self) -> Option<(Ledger, f64, StopRecord)> {
         (!std::mem::replace(&mut self.is_saved, true)).then(|| {
             self.saved_clock_s = self.ledger.clock_s;
-            (self.ledger.clone(), self.normal_allowed_s)
+            (self.ledger.clone(), self.normal_allowed_s, self.stop_record.clone())
         })
+    }
+
+    /// Call it periodically, from the start on.
+    pub fn record_wall_clock(&mut self, minute: u32) {
+        let elapsed_minutes = self.stop_record.minute.replace(minute).map_or(0, |last| minute.saturating_sub(last));
+        self.may_have_stopped |= 60.0 * f64::from(elapsed_minutes) >= self.window_s / ALLOWANCE_SLOT_COUNT;
     }
 
     pub fn get_times(&self) -> AllowanceTimes {
@@ -212,7 +246,7 @@ impl Allowance {
 
     /// Returns the bytes that may be spent without a slot expiring, the reserve for urgent messages included.
     pub fn get_remaining_bytes(&self) -> u64 {
-        (FRAME_BUDGET_SHARE * self.budget_bytes - self.get_window_bytes()) as u64
+        ((FRAME_BUDGET_SHARE - STOP_CREDIT_BUDGET_SHARE) * self.budget_bytes - self.get_window_bytes()) as u64
     }
 
     pub fn get_spent_share(&self) -> f64 {
@@ -293,9 +327,9 @@ impl Allowance {
         (PREPAID_BUDGET_SHARE * self.budget_bytes) as u64
     }
 
-    /// Returns an upper bound of the bytes that were recorded after the ledger's announcement.
-    fn count_unannounced_bytes(&self) -> u64 {
-        let bound_bytes = u64::from(self.ledger.announced.total_units.saturating_sub(1)) * SPENDING_UNIT_BYTES;
+    /// Returns an upper bound of the bytes that were recorded after the announcement of `announced`.
+    fn count_unannounced_bytes(&self, announced: Spending) -> u64 {
+        let bound_bytes = u64::from(announced.total_units.saturating_sub(1)) * SPENDING_UNIT_BYTES;
         let announced_bytes = bound_bytes.saturating_sub(self.lead_bytes as u64);
         self.ledger.total_bytes.saturating_sub(announced_bytes).max(self.prepaid_bytes)
     }
@@ -309,7 +343,10 @@ impl Allowance {
             let missing_bytes = total_bytes.saturating_sub(self.initial_total_bytes).min(window_bytes);
             if self.confirmed_at == Instant::NEVER && !self.has_recovered {
                 // The neighbour's bound includes what a restored ledger has of the present window.
-                let earlier_bytes = self.ledger.count_window_bytes().saturating_sub(self.count_unannounced_bytes());
+                let earlier_bytes = self
+                    .ledger
+                    .count_window_bytes()
+                    .saturating_sub(self.count_unannounced_bytes(self.ledger.announced));
                 self.ledger.remove_oldest_bytes((earlier_bytes + missing_bytes).saturating_sub(window_bytes));
             }
             // Only the lead can have been spent since the announcement.
@@ -319,12 +356,18 @@ impl Allowance {
             (self.initial_total_bytes, self.initial_bound, self.has_recovered) =
                 (total_bytes, recorded.total_units, true);
             self.ledger.total_bytes = self.ledger.total_bytes.max(total_bytes);
-        } else if recorded == self.ledger.announced {
+        } else if let Some(announced_s) = self.find_announcement_time_s(recorded) {
             // The neighbour's clock has kept running while this node was stopped.
-            let stopped_s = (self.ledger.announced_s + RATE_MARGIN * age_s - self.ledger.clock_s).max(0.0);
-            self.ledger.add_stopped_time(stopped_s, self.count_unannounced_bytes());
+            let stopped_s = (announced_s + RATE_MARGIN * age_s - self.ledger.clock_s).max(0.0);
+            self.ledger.add_stopped_time(stopped_s, self.count_unannounced_bytes(recorded));
         }
         self.update_times(now);
+    }
+
+    fn find_announcement_time_s(&self, spending: Spending) -> Option<f64> {
+        let earlier = self.stop_record.earlier_announcements.iter().copied();
+        let mut announcements = earlier.chain([(self.ledger.announced, self.ledger.announced_s)]);
+        announcements.find(|&(other, _)| other == spending).map(|(_, time_s)| time_s)
     }
 
     /// Records that a neighbour has said what it knows. If it `is_last`, no other neighbour is waited for.
@@ -344,6 +387,9 @@ impl Allowance {
             && count_units(total_bytes + lead_bytes / 2.0) > self.ledger.announced.total_units
         {
             let window_units = count_units(window_bytes + self.prepaid_bytes as f64 + lead_bytes);
+            let earlier = &mut self.stop_record.earlier_announcements;
+            earlier.push_back((self.ledger.announced, self.ledger.announced_s));
+            earlier.drain(..earlier.len().saturating_sub(MAX_EARLIER_ANNOUNCEMENTS));
             self.ledger.announced = Spending { total_units: count_units(total_bytes + lead_bytes), window_units };
             (self.ledger.announced_s, self.is_saved) = (self.ledger.clock_s, false);
         }
@@ -359,17 +405,21 @@ impl Allowance {
         let excess_bits = 8.0 * (self.upkeep_debt_bytes - UPKEEP_BURST_SHARE * self.budget_bytes);
         let find_time =
             |share: f64| self.find_free_time(now, window_bytes + self.max_frame_bytes - share * self.budget_bytes);
-        let get_margin_time = |share: f64| self.margin.get_refill_time(share * self.window_s).min(self.confirmed_at);
+        // Whatever the ledger lacked at the start has left the window by then.
+        let complete_at = self.confirmed_at.min(self.started_at.add_seconds(self.window_s));
+        let get_margin_time = |share: f64| self.margin.get_refill_time(share * self.window_s).min(complete_at);
+        let spent_at = find_time(FRAME_BUDGET_SHARE - STOP_CREDIT_BUDGET_SHARE);
+        let asks_for_credit = self.may_have_stopped && self.confirmed_at == Instant::NEVER;
         let upkeep_at =
             if excess_bits > 0.0 { now.add_seconds(excess_bits / self.upkeep_bps) } else { Instant::default() };
         let normal_at = find_time(NORMAL_BUDGET_SHARE).max(self.pacing.get_refill_time(0.0));
         // `UPKEEP_BUDGET_SHARE` exceeds `NORMAL_BUDGET_SHARE`, so the records that a backlog causes can block it indefinitely.
         let is_starved = self.ledger.clock_s - self.normal_allowed_s > self.window_s;
         self.times = AllowanceTimes {
-            frame_at: find_time(FRAME_BUDGET_SHARE).max(get_margin_time(1.0)),
+            frame_at: if asks_for_credit { find_time(FRAME_BUDGET_SHARE) } else { spent_at }.max(get_margin_time(1.0)),
             upkeep_at,
             dial_at: get_margin_time(UNCONFIRMED_DIAL_SHARE),
-            redial_at: self.next_dial_at.min(self.confirmed_at),
+            redial_at: self.next_dial_at.min(complete_at).max(spent_at),
             session_start_at: upkeep_at.min(find_time(UPKEEP_BUDGET_SHARE)),
             urgent_at: find_time(URGENT_BUDGET_SHARE),
             normal_at,
@@ -430,7 +480,7 @@ mod tests {
     /// Returns an allowance that has started with `ledger` and spent `byte_count` bytes.
     fn spend_bytes(ledger: &Ledger, is_confirmed: bool, byte_count: usize) -> Allowance {
         let mut allowance = Allowance::new(Instant::default(), DAY_BUDGET, 76, 268).unwrap();
-        allowance.load_ledger(Instant::default(), ledger.clone(), None);
+        allowance.load_ledger(Instant::default(), ledger.clone(), None, StopRecord::default());
         if is_confirmed {
             allowance.confirm_ledger(Instant::default(), true);
         }
@@ -444,6 +494,18 @@ mod tests {
         let mut allowance = spend_bytes(&spend_bytes(&before_stop.ledger, false, 20_000).ledger, false, 0);
         allowance.recover_spending(Instant::default(), before_stop.get_announcement(), 100_000.0);
         assert!((20_000.0..23_000.0).contains(&allowance.get_window_bytes()), "{}", allowance.get_window_bytes());
+    }
+
+    #[test]
+    fn stopped_time_is_credited_if_neighbor_has_missed_last_announcements() {
+        let mut before_stop = spend_bytes(&Ledger::default(), true, 30_000);
+        let recorded = before_stop.get_announcement();
+        (0..30).for_each(|_| before_stop.record_offer(Instant::default(), 100));
+        assert_ne!(before_stop.get_announcement(), recorded);
+        let mut allowance = Allowance::new(Instant::default(), DAY_BUDGET, 76, 268).unwrap();
+        allowance.load_ledger(Instant::default(), before_stop.ledger, None, before_stop.stop_record);
+        allowance.recover_spending(Instant::default(), recorded, 100_000.0);
+        assert!((3000.0..6000.0).contains(&allowance.get_window_bytes()), "{}", allowance.get_window_bytes());
     }
 
     #[test]
