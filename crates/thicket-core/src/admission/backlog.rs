@@ -1,6 +1,7 @@
 //! This server's own messages that other servers could not show without it.
 //!
-//! A message is *unsent* until a neighbour has stored it, and also the lineage records that precede it.
+//! A message is *unsent* until a neighbour has stored it, and also the lineage records that precede it. In a room that is not
+//! configured, the same holds for the room changes before it, which may have the room's creation, an invitation or its key.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -54,8 +55,10 @@ pub struct Backlog {
     /// The messages and the lineage records that no neighbour is known to have stored.
     messages: BTreeMap<MessageKey, UnsentMessage>,
     lineage_records: BTreeSet<MessageKey>,
-    /// The messages that a neighbour has stored, until [`Self::take_forwarded`] returns them.
-    stored_messages: BTreeSet<MessageKey>,
+    /// The room changes among `messages`.
+    room_changes: BTreeSet<MessageKey>,
+    /// The messages that a neighbour has stored, with their rooms, until [`Self::take_forwarded`] returns them.
+    stored_messages: BTreeMap<MessageKey, RoomId>,
     /// What may be unsent and is in none of those, such as the messages of earlier runs of this node.
     unread: BTreeMap<LogIndex, Range<u32>>,
     /// The encrypted ones of `messages` that were read from the store, and are not yet charged to their users.
@@ -132,6 +135,7 @@ impl Backlog {
                 self.urgent_bits.add_message(&unsent);
             }
             self.messages.insert((log, id.sequence), unsent);
+            self.room_changes.extend((kind == MessageKind::Directory).then_some((log, id.sequence)));
         }
     }
 
@@ -145,7 +149,8 @@ impl Backlog {
             if unsent.is_urgent {
                 self.urgent_bits.remove_message(&unsent);
             }
-            self.stored_messages.extend(is_stored.then_some(key));
+            self.room_changes.remove(&key);
+            self.stored_messages.extend(is_stored.then_some((key, unsent.room)));
             removed_count += 1;
         }
         removed_count > 0
@@ -156,28 +161,48 @@ impl Backlog {
         self.messages.range((log, sequences.start)..(log, sequences.end)).map(|(&(_, sequence), _)| sequence)
     }
 
-    /// Removes and returns the stored messages that no unsent or unwritten lineage record precedes.
+    /// Removes and returns the stored messages that no unsent or unwritten record precedes which they depend on.
     pub fn take_forwarded(&mut self, logs: &Logs) -> Vec<MessageKey> {
         // The current stripes take turns, and the records of all earlier logs precede them.
         let positions =
             self.lineage_records.iter().map(|&(log, sequence)| if logs.is_current(log) { sequence } else { 0 });
         let end = positions.min().unwrap_or(u32::MAX);
-        let is_forwarded =
-            |&(log, sequence): &MessageKey| sequence < end && (logs.has_header() || !logs.is_current(log));
-        self.stored_messages.extract_if(.., is_forwarded).collect()
+        let find_first_change = |log| self.room_changes.range((log, 0)..).next().copied();
+        let first_changes =
+            Vec::from_iter(std::iter::successors(find_first_change(0), |first| find_first_change(first.0 + 1)));
+        let follows_change = |log, sequence| {
+            first_changes.iter().any(|&(other, first)| match other == log || logs.is_current(other) {
+                true => first <= sequence && logs.is_current(other) == logs.is_current(log),
+                false => true,
+            })
+        };
+        let is_forwarded = |&(log, sequence): &MessageKey, room: &mut RoomId| {
+            sequence < end
+                && (logs.has_header() || !logs.is_current(log))
+                && (room.get_configured_index().is_some() || !follows_change(log, sequence))
+        };
+        self.stored_messages.extract_if(.., is_forwarded).map(|(key, _)| key).collect()
     }
 
     /// Returns the first sequence number of `log` that may be unsent.
     pub fn find_first_unsent(&self, log: LogIndex) -> Option<u32> {
         let keys = (log, 0)..(log + 1, 0);
-        let firsts = [&self.lineage_records, &self.stored_messages].map(|set| set.range(keys.clone()).next());
-        let firsts = firsts.into_iter().flatten().chain(self.messages.range(keys.clone()).next().map(|(key, _)| key));
-        firsts.map(|&(_, sequence)| sequence).chain(self.unread.get(&log).map(|unread| unread.start)).min()
+        let firsts = [
+            self.lineage_records.range(keys.clone()).next(),
+            self.stored_messages.range(keys.clone()).next().map(|(key, _)| key),
+            self.messages.range(keys).next().map(|(key, _)| key),
+        ];
+        firsts
+            .into_iter()
+            .flatten()
+            .map(|&(_, sequence)| sequence)
+            .chain(self.unread.get(&log).map(|unread| unread.start))
+            .min()
     }
 
     pub fn contains_message(&self, log: LogIndex, sequence: u32) -> bool {
         self.messages.contains_key(&(log, sequence))
-            || self.stored_messages.contains(&(log, sequence))
+            || self.stored_messages.contains_key(&(log, sequence))
             || self.unread.get(&log).is_some_and(|unread| unread.contains(&sequence))
     }
 

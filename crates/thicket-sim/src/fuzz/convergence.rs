@@ -4,6 +4,7 @@ use thicket_core::{BitClass, TimelineEntry};
 
 use super::FuzzFailure;
 use super::conditions::has_allowance;
+use super::copies::check_second_copies;
 use crate::analysis::Network;
 use crate::checker::CheckResult;
 use crate::scenario::{FaultKind, MICROSECONDS_PER_SECOND, NodeFault, NodeSelector, Scenario};
@@ -177,6 +178,10 @@ fn run_idle_window(simulator: &mut Simulator, max_frame_count: u64) -> Result<()
 
 /// Checks that each tree spans the federation and that no node waits for anything, unless a node is permanently cut off.
 fn check_settled(simulator: &Simulator) -> Result<(), FuzzFailure> {
+    // A net's acknowledgements name no holder.
+    if simulator.get_scenario().nets.is_empty() {
+        check_second_copies(simulator)?;
+    }
     if has_permanent_outage(simulator) {
         return Ok(());
     }

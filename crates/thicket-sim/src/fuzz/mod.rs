@@ -4,6 +4,7 @@
 mod campaign;
 mod conditions;
 mod convergence;
+mod copies;
 mod faults;
 mod random;
 mod relation_checks;
@@ -68,6 +69,9 @@ const SHORT_CONTACT_REMAINDER: u64 = 5;
 /// From this seed on, one in `ROSTER_CHANGE_PERIOD` changes the roster, unless it changes rooms or has no faults.
 pub const FIRST_ROSTER_SEED: u64 = 200_000_000;
 const ROSTER_CHANGE_PERIOD: u64 = 4;
+/// From that seed on, one in this many has messages for a dead server, and then loses the neighbours that hold them.
+const DEAD_RECIPIENT_PERIOD: u64 = 8;
+const DEAD_RECIPIENT_REMAINDER: u64 = 2;
 
 fn has_roster_changes(seed: u64, mode: FuzzMode) -> bool {
     seed >= FIRST_ROSTER_SEED
@@ -126,6 +130,12 @@ impl FuzzCase {
             if seed >= FIRST_EXTENDED_SEED && seed % SHORT_CONTACT_PERIOD == SHORT_CONTACT_REMAINDER {
                 conditions::add_short_contacts(rng, &mut scenario);
             }
+        }
+        if seed >= FIRST_ROSTER_SEED
+            && seed % DEAD_RECIPIENT_PERIOD == DEAD_RECIPIENT_REMAINDER
+            && matches!(mode, FuzzMode::Faults | FuzzMode::Nets)
+        {
+            copies::add_dead_recipient(rng, &mut scenario);
         }
         if has_roster_changes(seed, mode) {
             roster::add_death(rng, &mut scenario);

@@ -1,6 +1,8 @@
 //! Every message gets a copy beyond its origin, and the origin knows which ones have one.
 
-use thicket_core::Event;
+use thicket_core::directory::{Access, Description, UserId};
+use thicket_core::{Draft, Event, MessageId, MessageKind, ServerId};
+use thicket_sim::fuzz::{FIRST_ROSTER_SEED, FuzzMode};
 use thicket_sim::scenario::{Budget, FaultKind, NodeFault, Priority, Room, Scenario};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
@@ -279,4 +281,34 @@ fn copy_that_expired_at_its_holder_is_not_sent_again() {
     assert!(!simulator.get_disk(1).contents.has_message(id));
     run_until_second(&mut simulator, SEND_S + 900.0);
     assert_eq!(count_sends(&simulator), 2, "the copy has crossed its link again");
+}
+
+#[test]
+fn urgent_message_is_unsent_until_creation_of_its_room_is_forwarded() {
+    let mut scenario = build_network(1200, (1..10).map(|leaf| (0, leaf)));
+    scenario.links[0].bps = 300;
+    (0..20).for_each(|index| scenario.add_message(SEND_S, 1, &format!("{index:0200}")));
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, SEND_S + 1.0);
+    let (user, payload) = ("amina".into(), b"three casualties".to_vec().into());
+    let description = Description { name: "medical".to_owned(), access: Access::InviteOnly, is_urgent: false };
+    let invitees = [0, 2, 3, 4, 5, 6, 7, 8, 9].map(|node| UserId { server: ServerId(node), name: "jean".into() });
+    let room = simulator.call_node(1, |core, now| core.create_room(now, &user, description, invitees.into()));
+    let room = room.unwrap().unwrap().unwrap();
+    let draft = Draft { room, kind: MessageKind::Text, priority: thicket_core::Priority::Urgent, user, payload };
+    let id = simulator.call_node(1, |core, now| core.send_message(now, draft)).unwrap().unwrap().unwrap();
+    let is_forwarded = |&second: &u32| {
+        run_until_second(&mut simulator, SEND_S + f64::from(second));
+        simulator.call_node(1, |core, _| core.is_forwarded(id)).unwrap().unwrap()
+    };
+    assert!((2..900).find(is_forwarded).is_some());
+    let mut records = (21..id.sequence).map(|sequence| MessageId { sequence, ..id }).peekable();
+    assert!(records.peek().is_some() && records.all(|record| simulator.get_disk(0).contents.has_message(record)));
+}
+
+#[test]
+fn fixed_fuzz_seeds_with_dead_recipient_pass() {
+    for seed in (FIRST_ROSTER_SEED + 2..).step_by(8).take(5) {
+        assert_seeds_pass(seed..seed + 1, FuzzMode::Faults);
+    }
 }
