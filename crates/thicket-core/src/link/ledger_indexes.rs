@@ -76,7 +76,10 @@ fn move_replaced_ledgers(
             }
         }
     }
-    store.put_value(StateKey::ReplacedLedgers, &replaced);
+    match replaced.is_empty() {
+        true => store.delete_value(StateKey::ReplacedLedgers),
+        false => store.put_value(StateKey::ReplacedLedgers, &replaced),
+    }
     Ok(returned)
 }
 

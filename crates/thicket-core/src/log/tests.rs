@@ -592,12 +592,15 @@ fn logs_of_first_release_keep_its_text_model() {
 }
 
 #[test]
-#[should_panic(expected = "expired history is shown as a gap")]
-fn known_issue_added_server_that_restarts_in_first_catch_up_shows_gap() {
-    let (mut reader, (_, messages)) = (Run::start(2, 1, MemoryStorage::default()), run_starts(1));
-    reader.receive_messages(&messages[..1]);
-    let mut reader = Run::start(2, 2, reader.copy_disk());
-    let index = reader.find_origin_log(1);
-    reader.logs.mark_unavailable(&mut reader.store, index, &(1..11).into());
-    assert_eq!(reader.describe_timeline(), "", "expired history is shown as a gap");
+fn first_catch_up_of_added_server_continues_after_restart_within_a_day() {
+    for (has_caught_up, restart_minute, has_gap) in [(false, 1600, false), (false, 2500, true), (true, 1600, true)] {
+        let (mut reader, (_, messages)) = (Run::start(2, 1, MemoryStorage::default()), run_starts(1));
+        reader.logs.update_joining(&mut reader.store, 1000, has_caught_up);
+        reader.receive_messages(&messages[..1]);
+        let mut reader = Run::start(2, 2, reader.copy_disk());
+        reader.logs.update_joining(&mut reader.store, restart_minute, false);
+        let index = reader.find_origin_log(1);
+        reader.logs.mark_unavailable(&mut reader.store, index, &(1..11).into());
+        assert_eq!(reader.describe_timeline().contains("1..11"), has_gap, "restart_minute={restart_minute}");
+    }
 }
