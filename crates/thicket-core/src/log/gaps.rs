@@ -154,7 +154,9 @@ impl Logs {
         let log = &mut self.logs[index];
         let end = log.state.expired_end.min(log.state.shown_end);
         if end > 0 && log.is_own {
-            log.coverage.insert(0..end, RoomSet::get_universal());
+            // A record that a repair has lost is in a gap, and is still requested.
+            let covered = RangeSet::from(0..end).get_difference(&log.get_gaps());
+            covered.iter().for_each(|range| log.coverage.insert(range, RoomSet::get_universal()));
         }
     }
 }
