@@ -150,6 +150,11 @@ impl<S: Storage + 'static> Node<S> {
         self.engine.as_ref().map_or(0, |engine| engine.links[link].counters.late_frames)
     }
 
+    /// Returns the fragments in the last datagram from `link`, each as its message, its bytes and the bytes of all fragments.
+    pub fn list_last_fragments(&self, link: LinkId) -> &[(MessageId, u32, u32)] {
+        self.engine.as_ref().map_or(&[], |engine| engine.list_last_fragments(link))
+    }
+
     /// Like [`Self::handle_datagram`], for a datagram from any station of `net`.
     pub fn handle_net_datagram(&mut self, now: Instant, net: NetId, datagram: &[u8]) -> Option<Vec<MessageId>> {
         self.apply_input(|engine, store| engine.handle_net_datagram(now, store, net, datagram)).ok()?

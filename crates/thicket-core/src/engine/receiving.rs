@@ -20,6 +20,7 @@ impl Engine {
         link: LinkId,
         datagram: &[u8],
     ) -> Option<Vec<MessageId>> {
+        self.replicator.get_session_mut(link).into_iter().for_each(|session| session.last_fragments.clear());
         let reception = self.links.handle_datagram(now, link, datagram, &mut self.rng)?;
         self.links.activate_link(link);
         if reception.is_new_session {
@@ -45,6 +46,10 @@ impl Engine {
             self.end_session(now, link);
         }
         Some(arrivals)
+    }
+
+    pub fn list_last_fragments(&self, link: LinkId) -> &[(MessageId, u32, u32)] {
+        self.replicator.get_session(link).map_or(&[], |session| &session.last_fragments)
     }
 
     fn handle_frame(

@@ -7,6 +7,7 @@ use std::ops::Range;
 use fixedbitset::FixedBitSet;
 
 use super::faults::FAULT_LEAD_S;
+use super::fragments::FragmentChecker;
 use super::messages::get_or_insert_entry;
 use super::nets::NetChecker;
 use super::{CLOCK_TOLERANCE_US, Context, ViolationKind};
@@ -44,6 +45,7 @@ pub(super) struct FrameChecker {
     media: Media,
     meters: OfferMeters,
     pub(super) nets: NetChecker,
+    pub(super) fragments: FragmentChecker,
     /// Offers minus arrivals, by link and direction.
     outstanding_frames: Vec<[u64; 2]>,
     /// The time of the last offer, by link and direction.
@@ -91,6 +93,7 @@ impl FrameChecker {
             meters: OfferMeters::new(scenario, &media),
             media,
             nets: NetChecker::new(scenario, redundancy),
+            fragments: FragmentChecker::new(redundancy),
             outstanding_frames: vec![[0; 2]; scenario.links.len()],
             last_offer_us: vec![[0; 2]; scenario.links.len()],
             recent_offers_us: vec![Default::default(); scenario.links.len()],
@@ -249,6 +252,7 @@ impl FrameChecker {
             }
         }
         let lead_us = convert_seconds_to_us(FAULT_LEAD_S) + CLOCK_TOLERANCE_US;
+        self.fragments.count_fragments(context, now_us.saturating_sub(lead_us));
         while let Some((link, offered_us, arrival)) =
             self.pending_crossings.pop_front_if(|(.., arrival)| get_age_us(arrival) > lead_us)
         {

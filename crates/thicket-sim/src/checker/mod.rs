@@ -5,6 +5,7 @@
 
 mod deliveries;
 mod faults;
+mod fragments;
 mod frames;
 mod messages;
 mod nets;
@@ -25,6 +26,7 @@ use crate::input::FileError;
 use crate::scenario::{Action, FaultKind, NodeFault, Scenario, convert_seconds_to_us, convert_us_to_seconds};
 use deliveries::{DeliveryChecker, PairStatus};
 use faults::FaultTimeline;
+pub use fragments::Fragment;
 use frames::{FrameChecker, Observation};
 use messages::{Content, MessageTable};
 use replies::{Reply, ReplyChecker};
@@ -160,6 +162,13 @@ impl<'a> Checker<'a> {
         if let Some(frames) = &mut self.frames {
             let time_us = truncate_to_milliseconds(record.time_us);
             frames.record_frame(&mut self.context, &FrameRecord { time_us, ..*record });
+        }
+    }
+
+    /// Like [`Self::record_frame`], for a fragment in the last frame that has arrived. The files do not list fragments.
+    pub fn record_fragment(&mut self, time_us: u64, fragment: Fragment) {
+        if let Some(frames) = &mut self.frames {
+            frames.fragments.record_fragment(truncate_to_milliseconds(time_us), fragment);
         }
     }
 

@@ -9,6 +9,7 @@ use thicket_core::{
 
 use super::observations::Observation;
 use super::{SimulationError, Simulator};
+use crate::checker::Fragment;
 use crate::history::{self, FrameEvent, FrameRecord, HistoryEvent};
 use crate::link_model::{Arrival, Output, compute_serialization_us};
 use crate::recorder::HintOutcome;
@@ -53,10 +54,12 @@ impl Simulator<'_> {
         if self.now_us < self.healthy_paths.end_us {
             self.healthy_paths.record_arrival(arrival, &self.links.get_counters(arrival.link));
         }
+        let mut fragments = Vec::new();
         let (ids, is_late) = match self.links.get_media().get_medium(arrival.link) {
             Medium::Link(_) => {
                 let late_count = core.count_late_frames(link_id);
                 let ids = core.handle_datagram(now, link_id, &arrival.datagram).unwrap_or_default();
+                fragments.extend_from_slice(core.list_last_fragments(link_id));
                 for record in core.get_storage_mut().inserted_changes.drain(..) {
                     if self.now_us < self.healthy_paths.end_us {
                         self.delays.record_change_arrival(self.now_us, arrival.to, record);
@@ -74,6 +77,10 @@ impl Simulator<'_> {
             let sent = is_late.then(|| sent_messages.iter().find(|(frame_id, _)| *frame_id == arrival.frame_id));
             let ids = SmallVec::from_slice(sent.flatten().map_or(&ids, |(_, ids)| ids));
             self.add_observation(Observation::Arrival(Arrival { datagram: Vec::new(), ..*arrival }, ids, is_late));
+        }
+        for (id, bytes, total_bytes) in fragments {
+            let Arrival { link, to, offered_us, .. } = *arrival;
+            self.add_observation(Observation::Fragment(Fragment { link, to, offered_us, id, bytes, total_bytes }));
         }
         self.flush_node(arrival.to)
     }

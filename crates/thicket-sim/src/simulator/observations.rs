@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 use thicket_core::{Event, MessageId};
 
 use super::{SimulationError, Simulator};
+use crate::checker::Fragment;
 use crate::history::{FrameEvent, FrameRecord, HistoryEvent};
 use crate::link_model::{Arrival, Transmission};
 use crate::scenario::Medium;
@@ -30,6 +31,7 @@ pub(super) enum Observation {
     },
     /// An arrival without its datagram, and the messages in that datagram.
     Arrival(Arrival, SmallVec<[MessageId; 2]>, bool),
+    Fragment(Fragment),
     Event {
         node: usize,
         event: Event,
@@ -74,6 +76,10 @@ impl Simulator<'_> {
             Observation::Transmission(transmission) => self.recorder.record_frame(&transmission.into()),
             Observation::MessageOffer { id, to, serialization_us } => {
                 self.delays.record_offer(self.now_us, id, to, serialization_us)
+            }
+            Observation::Fragment(fragment) => {
+                let time_us = self.now_us;
+                self.get_checker_mut().record_fragment(time_us, fragment)
             }
             Observation::Arrival(arrival, ids, is_late) => self.record_arrival(&arrival, &ids, is_late),
             Observation::Event { node, event } => self.record_event(node, event),

@@ -186,6 +186,24 @@ fn message_in_flight_at_disk_loss_belongs_to_earlier_count() {
 }
 
 #[test]
+fn fragments_of_message_add_up_to_its_length_across_restarts_of_receiver() {
+    for (fault, last_bytes, violation_count) in
+        [(NodeFault::Kill, 100, 0), (NodeFault::Kill, 101, 1), (NodeFault::Wipe, 300, 0)]
+    {
+        let run = Run::new_delivered().add_fault(100, MEMBER, fault);
+        let mut checker = run.feed_checker();
+        for (time_s, bytes) in [(50, 200), (200, last_bytes)] {
+            let (offered_us, id) = (time_s * SECOND, thicket_core::MessageId::MIN);
+            let fragment =
+                thicket_sim::checker::Fragment { link: 0, to: MEMBER, offered_us, id, bytes, total_bytes: 300 };
+            checker.record_fragment(offered_us + SECOND, fragment);
+        }
+        let violations = checker.finish().violations;
+        assert_eq!(violations.iter().filter(|violation| violation.kind == RedundancyExceeded).count(), violation_count);
+    }
+}
+
+#[test]
 fn crash_excuses_only_frame_that_arrived_just_before_it() {
     let build_run =
         |kill_s| Run::new_delivered().add_fault(kill_s, MEMBER, NodeFault::Kill).add_crossing(60, MEMBER, 1);

@@ -43,6 +43,7 @@ impl Session {
                 }
                 Item::Fragment { sequence, is_live, total_length, offset, bytes, .. } => {
                     let (id, is_stored) = (MessageId { log: log.id, sequence }, |id| view.has_message(id));
+                    self.last_fragments.push((id, bytes.len() as u32, total_length));
                     let (body, is_repeated) =
                         self.reassembler.add_fragment(id, total_length, offset, &bytes, is_stored)?;
                     arrivals.extend(is_repeated.then_some(id));

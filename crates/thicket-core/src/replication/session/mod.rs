@@ -19,7 +19,7 @@ use super::fragments::Reassembler;
 use super::tuning::MAX_QUERY_RANGES;
 use super::view::{Action, View};
 use crate::log::LogIndex;
-use crate::message::{LinkId, LogId};
+use crate::message::{LinkId, LogId, MessageId};
 use crate::range_set::RangeSet;
 use crate::wire::bits::{DecodeResult, check_below};
 use crate::wire::control::{LogName, LogRecord};
@@ -45,6 +45,8 @@ pub struct Session {
     pub decompressor: Decompressor,
     /// Passes to the link's next session, so that a long message resumes after a cut.
     pub reassembler: Reassembler,
+    /// The message, the length and the message's whole length of each fragment in the last datagram, for tracing.
+    pub last_fragments: Vec<(MessageId, u32, u32)>,
     actions: Vec<Action>,
     /// The number of records in `actions`.
     queued_record_count: u64,
@@ -64,6 +66,7 @@ impl Session {
             compressor: Compressor::default(),
             decompressor: Decompressor::default(),
             reassembler,
+            last_fragments: Vec::new(),
             actions: Vec::new(),
             queued_record_count: 0,
         }
