@@ -155,7 +155,8 @@ mod tests {
         let remaining_bytes = links.get_remaining_budget_bytes(link).unwrap();
         links.record_offer(now, link, &[0; 10_000]);
         links.save_spending(link, store);
-        (BUDGET.bytes - remaining_bytes) / 10_000
+        // A tenth of the budget never counts as remaining.
+        (BUDGET.bytes * 95 / 100 - remaining_bytes) / 10_000
     }
 
     #[test]
