@@ -7,11 +7,17 @@
 **Cause.** The question's clock was below those of the lost messages. The camp that had them raised the question above them, but not the answer, whose clock came from the question's.
 
 **Fix.** Once a server knows that it has lost messages, its next message in each room advances the clock by 65,536. It does so again when its earlier logs are complete.
-The fault remains for a message that is written before a neighbour has revealed the loss, or after a later restart, or if the lost messages are further ahead than that.
+That alone failed for a question from before a neighbour had revealed the loss, or from a later start. So the table `loss_ranks` keeps the rank from which a room's clock has to jump.
+The origin fills it for all its rooms when it shows its notice of the loss. Any other server fills it for a room in which it has raised a message, or in which one precedes that notice in its log,
+and so makes the jump with its answer.
+
+**Limits.** The answer can still sort first if the lost messages are over 65,536 ahead of all that its server has, or if that server runs an older release. So it can if its server has raised nothing, and
+it is written between the arrival of the question and that of the notice behind it.
 
 **Rejected.** Raising the answer too. Clocks cannot tell it from the messages that the lost ones had answered. Raising only explicit replies would put their senders' later messages after
-the plain answers to those.
+the plain answers to those. A jump in every room at each notice: servers get it at different times, so each would add its own.
 
 **Cost.** About 4 bytes for the jump on each link, and for each message that crosses it. A room's clock allows about 1,000 jumps, and then stops jumping.
 
-**Tests.** `answer_follows_the_question_of_an_origin_whose_lost_messages_neither_server_has` in the daemon's `history.rs`.
+**Tests.** `answer_follows_the_question_of_an_origin_whose_lost_messages_neither_server_has`, `answer_follows_a_question_from_before_the_disk_loss_was_revealed` and
+`answer_follows_a_question_from_a_later_start_than_the_one_that_revealed_the_disk_loss` in the daemon's `history.rs`.

@@ -12,6 +12,7 @@ mod error;
 pub mod history;
 mod identity;
 mod integrity;
+mod loss_ranks;
 mod origin_ranks;
 mod reader;
 pub mod recovery;

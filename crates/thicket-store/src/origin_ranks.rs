@@ -2,7 +2,7 @@
 //!
 //! A server that has lost its disk may write before it has its history back, with a clock below that of its own earlier
 //! messages. Every server that shows such a message raises its rank above theirs, whichever of them it shows first.
-//! Messages that are marked as recovered take no part.
+//! Messages that are marked as recovered take no part, unless their log goes on to report the loss.
 
 use std::cmp::Ordering;
 use std::collections::HashMap;
@@ -14,7 +14,10 @@ use thicket_core::{
 };
 
 use crate::history::{OrderKey, raise_rank};
-use crate::rows::{decode_delivery, decode_log, encode_delivery};
+use crate::loss_ranks::{record_loss, record_own_loss};
+use crate::rows::{
+    MESSAGE_COLUMN_COUNT, MESSAGE_COLUMNS, decode_delivery, decode_log, decode_message, encode_delivery, encode_log,
+};
 use crate::timeline::{clamp_integer, find_position};
 
 struct RankedRow {
@@ -125,7 +128,45 @@ impl OriginRanks {
         let summary = self.load_summary(connection, message, get_clock_start(message))?;
         let rank = if delivery == Delivery::InOrder { own_rank.max(summary.max_in_order_rank) } else { own_rank };
         summary.record_row(rank, message.id.log, delivery);
+        if rank > own_rank {
+            record_loss(connection, message.room, message.id.log)?;
+        }
         Ok(rank)
+    }
+
+    /// Handles the messages that precede the disk loss `notice` in its log, whose origin wrote them before it knew of the loss.
+    /// If it was cut off, they were shown as recovered, since no record had put them in order.
+    pub fn apply_disk_loss(
+        &mut self,
+        connection: &Connection,
+        notice: &Message,
+        delivery: Delivery,
+        notice_position: u64,
+    ) -> Result<()> {
+        let mut statement = connection.prepare(&format!(
+            "SELECT {MESSAGE_COLUMNS}, rank, position, delivery FROM messages CROSS JOIN timeline ON position = timeline_position
+             WHERE log = ? AND sequence < ? AND room_clock > 0 AND message = messages.id ORDER BY sequence"
+        ))?;
+        let decode_row = |row: &rusqlite::Row<'_>| {
+            let get_unsigned = |offset| row.get::<_, i64>(MESSAGE_COLUMN_COUNT + offset).map(|value| value as u64);
+            let key = OrderKey { rank: get_unsigned(0)?, position: get_unsigned(1)? };
+            Ok((decode_message(row)?, key, decode_delivery(row, MESSAGE_COLUMN_COUNT + 2)?))
+        };
+        let log = notice.id.log;
+        let rows: Vec<_> =
+            statement.query_map(params![encode_log(log), notice.id.sequence], decode_row)?.collect::<Result<_>>()?;
+        for (message, key, own_delivery) in rows.into_iter().filter(|(message, ..)| message.kind.is_chat()) {
+            // A notice that is in order proves that its log is the origin's newest.
+            if (delivery, own_delivery) == (Delivery::InOrder, Delivery::Recovered) {
+                let log_ranks = &self.load_summary(connection, &message, get_clock_start(&message))?.log_ranks;
+                let older_ranks = log_ranks.iter().filter(|(other, _)| **other != log).map(|(_, ranks)| *ranks.end());
+                if let Some(rank) = older_ranks.max().filter(|&rank| rank > key.rank) {
+                    raise_rank(connection, message.room, key, rank, notice_position)?;
+                }
+            }
+            record_loss(connection, message.room, log)?;
+        }
+        record_own_loss(connection, log)
     }
 
     /// Returns whether a row of fetched history from the origin of `message`, possibly its own, has at least its rank.
@@ -157,7 +198,7 @@ impl OriginRanks {
             |ordering| rows.iter().filter(move |row| order.compare_message(row.id, message.id) == ordering);
         let Some(own_row) = rows.iter().find(|row| row.id == message.id) else { return Ok(()) };
         let mut previous = select_rows(Ordering::Less).next_back().map(|row| row.key).unwrap_or_default();
-        for &RankedRow { key, .. } in [own_row].into_iter().chain(select_rows(Ordering::Greater)) {
+        for &RankedRow { key, id, .. } in [own_row].into_iter().chain(select_rows(Ordering::Greater)) {
             let rank = key.rank.max(if key.position < previous.position {
                 get_next_rank(previous.rank)
             } else {
@@ -166,6 +207,7 @@ impl OriginRanks {
             if rank > key.rank {
                 self.0.remove(&(message.room, message.id.log.origin));
                 raise_rank(connection, message.room, key, rank, own_row.key.position)?;
+                record_loss(connection, message.room, id.log)?;
             }
             previous = OrderKey { rank, ..key };
         }

@@ -328,6 +328,9 @@ fn append_to_timeline(
         ])?;
     set_position(position)?;
     record_epoch(connection, position, epoch_tag)?;
+    if message.kind == MessageKind::DISK_LOSS {
+        origin_ranks.apply_disk_loss(connection, message, delivery, position as u64)?;
+    }
     Ok(true)
 }
 
@@ -439,6 +442,10 @@ impl Storage for SqliteStorage {
 
     fn get_last_rank(&mut self, room: RoomId) -> Result<u64, StorageError> {
         self.read(|connection| Ok(get_last_rank(connection, room)? as u64))
+    }
+
+    fn find_loss_rank(&mut self, room: RoomId) -> Result<Option<u64>, StorageError> {
+        self.read(|connection| crate::loss_ranks::find_loss_rank(connection, room))
     }
 
     fn list_gaps(&mut self, log: LogId) -> Result<Vec<Range<u32>>, StorageError> {

@@ -101,14 +101,16 @@ impl Logs {
     ///
     /// After a disk loss, that includes own messages which have not returned. A server that has them sorts the new message after
     /// them by itself, but an answer from a server that lacks them needs the higher clock too. The clock jumps once while the
-    /// earlier logs return, and once afterwards.
+    /// earlier logs return, and once afterwards. For what an origin wrote before it knew of its loss, the answer makes the jump.
     pub fn get_last_rank(&mut self, store: &mut Store, room: RoomId) -> u64 {
         let shown_rank = store.run_operation(|storage| storage.get_last_rank(room));
         let rank = shown_rank.max(self.writer.stored_ranks.get(&room).copied().unwrap_or(0));
-        let is_advanced = self.is_rolled_back()
-            && rank >> RANK_CLOCK_SHIFT < u64::from(MAX_ROOM_CLOCK / 2)
-            && self.writer.advanced_rooms.insert((room, self.are_earlier_logs_complete()));
-        if is_advanced { rank + (ROLLBACK_CLOCK_STEP << RANK_CLOCK_SHIFT) } else { rank }
+        let is_advanced =
+            self.is_rolled_back() && self.writer.advanced_rooms.insert((room, self.are_earlier_logs_complete()));
+        let loss_rank =
+            if is_advanced { Some(rank) } else { store.run_operation(|storage| storage.find_loss_rank(room)) };
+        let loss_rank = loss_rank.filter(|rank| rank >> RANK_CLOCK_SHIFT < u64::from(MAX_ROOM_CLOCK / 2));
+        loss_rank.map_or(rank, |loss_rank| rank.max(loss_rank + (ROLLBACK_CLOCK_STEP << RANK_CLOCK_SHIFT)))
     }
 
     pub fn is_rolled_back(&self) -> bool {

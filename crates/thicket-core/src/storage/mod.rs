@@ -85,6 +85,12 @@ pub trait Storage {
     /// Returns the highest [rank](Message::get_rank) that has been shown in `room`, also of a deleted message, or 0.
     fn get_last_rank(&mut self, room: RoomId) -> Result<u64, StorageError>;
 
+    /// Returns the last rank that `room` had at the latest sign of a disk loss after which other servers may raise one of its
+    /// messages, or one that this server is yet to write. A storage that raises no ranks has none.
+    fn find_loss_rank(&mut self, _room: RoomId) -> Result<Option<u64>, StorageError> {
+        Ok(None)
+    }
+
     /// Returns the sequence numbers of each gap of `log` in the timeline, oldest first.
     fn list_gaps(&mut self, log: LogId) -> Result<Vec<Range<u32>>, StorageError>;
 

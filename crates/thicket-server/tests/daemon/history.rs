@@ -79,8 +79,8 @@ async fn late_arrival_sorts_further_up_and_is_unread_and_last_in_order_of_arriva
     assert_eq!(jean.count_unread().await, json!([1, 0]));
 }
 
-#[tokio::test]
-async fn message_sent_from_an_empty_disk_stays_after_the_earlier_ones_of_its_camp() {
+/// If `is_isolated`, `hq` stays cut off until it has shown its new message, which then has no record of its position.
+async fn assert_message_from_empty_disk_follows_earlier_ones(is_isolated: bool) {
     let deployment = Deployment::new(&build_chain(""));
     let [hq, relay, field] = start_chain(&deployment).await;
     let jean = Client::add_user(&field, "jean");
@@ -94,9 +94,27 @@ async fn message_sent_from_an_empty_disk_stays_after_the_earlier_ones_of_its_cam
     std::fs::remove_dir_all(deployment.load_config("hq").data_directory).unwrap();
     let hq = deployment.start_server("hq").await;
     send_text(&hq, "fourth").await.unwrap();
+    if is_isolated {
+        wait_for_texts(&hq, &["fourth"]).await;
+    }
     let _relay = deployment.start_server("relay").await;
-    wait_for_message_count(&jean, "operations", 4).await;
+    // Only the notice of the loss puts a message in order that is marked as recovered.
+    let is_in_order = |page: &serde_json::Value| {
+        page["messages"][3]["recovered"] == false
+            || page["messages"][3].is_object() && page["disk_losses"][0].is_object()
+    };
+    jean.wait_for_reply("/v1/rooms/operations/messages", is_in_order).await;
     assert_eq!(list_history(&jean, "operations").await, ["first", "second", "third", "fourth"]);
+}
+
+#[tokio::test]
+async fn message_sent_from_an_empty_disk_stays_after_the_earlier_ones_of_its_camp() {
+    assert_message_from_empty_disk_follows_earlier_ones(false).await;
+}
+
+#[tokio::test]
+async fn message_sent_from_an_empty_disk_during_a_long_cut_moves_after_the_earlier_ones_of_its_camp() {
+    assert_message_from_empty_disk_follows_earlier_ones(true).await;
 }
 
 #[tokio::test]
@@ -178,8 +196,15 @@ async fn camp_that_joins_an_open_room_reports_earlier_messages_and_fetches_them_
     assert_eq!(wait_for_page(&["boil all water", "shift change"]).await["has_earlier"], false);
 }
 
+#[derive(PartialEq)]
+enum QuestionTime {
+    BeforeContact,
+    AfterContact,
+    AfterRestart,
+}
+
 /// `relay` loses its disk while only `hq` has its last messages, and asks a question that `field` answers.
-async fn assert_answer_follows_question_after_disk_loss(is_asked_before_contact: bool) {
+async fn assert_answer_follows_question_after_disk_loss(time: QuestionTime) {
     let deployment = Deployment::new(&build_chain(""));
     let [hq, relay, field] = start_chain(&deployment).await;
     let [amina, omar, jean] =
@@ -198,9 +223,9 @@ async fn assert_answer_follows_question_after_disk_loss(is_asked_before_contact:
         server.stop().await.unwrap();
     }
     std::fs::remove_dir_all(deployment.load_config("relay").data_directory).unwrap();
-    let relay = deployment.start_server("relay").await;
-    let omar = Client::add_user(&relay, "omar");
-    if is_asked_before_contact {
+    let mut relay = deployment.start_server("relay").await;
+    let mut omar = Client::add_user(&relay, "omar");
+    if time == QuestionTime::BeforeContact {
         omar.send_text("operations", "question").await;
     }
     let field = deployment.start_server("field").await;
@@ -210,7 +235,18 @@ async fn assert_answer_follows_question_after_disk_loss(is_asked_before_contact:
         client.wait_for_reply("/v1/rooms/operations/messages", has_body).await;
     };
     wait_for_body(&omar, "second").await;
-    if !is_asked_before_contact {
+    if time != QuestionTime::AfterContact {
+        let has_notice = |page: &serde_json::Value| page["disk_losses"][0].is_object();
+        for client in [&omar, &jean] {
+            client.wait_for_reply("/v1/rooms/operations/messages", has_notice).await;
+        }
+    }
+    if time == QuestionTime::AfterRestart {
+        relay.stop().await.unwrap();
+        relay = deployment.start_server("relay").await;
+        omar = Client::new(&relay, &omar.token);
+    }
+    if time != QuestionTime::BeforeContact {
         omar.send_text("operations", "question").await;
     }
     wait_for_body(&jean, "question").await;
@@ -224,11 +260,15 @@ async fn assert_answer_follows_question_after_disk_loss(is_asked_before_contact:
 
 #[tokio::test]
 async fn answer_follows_the_question_of_an_origin_whose_lost_messages_neither_server_has() {
-    assert_answer_follows_question_after_disk_loss(false).await;
+    assert_answer_follows_question_after_disk_loss(QuestionTime::AfterContact).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "the answer is out of order")]
-async fn known_issue_answer_precedes_a_question_from_before_the_disk_loss_was_revealed() {
-    assert_answer_follows_question_after_disk_loss(true).await;
+async fn answer_follows_a_question_from_before_the_disk_loss_was_revealed() {
+    assert_answer_follows_question_after_disk_loss(QuestionTime::BeforeContact).await;
+}
+
+#[tokio::test]
+async fn answer_follows_a_question_from_a_later_start_than_the_one_that_revealed_the_disk_loss() {
+    assert_answer_follows_question_after_disk_loss(QuestionTime::AfterRestart).await;
 }

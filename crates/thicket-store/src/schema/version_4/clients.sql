@@ -63,3 +63,11 @@ END;
 CREATE TRIGGER key_stored AFTER INSERT ON sent_messages BEGIN
     DELETE FROM texts_without_key WHERE log = new.log AND sequence = new.sequence;
 END;
+
+-- The highest rank that `room` had when this server learned that `log` follows a disk loss. See `loss_ranks.rs`.
+CREATE TABLE loss_ranks (
+    room INTEGER NOT NULL,
+    log INTEGER NOT NULL,
+    rank INTEGER NOT NULL,
+    PRIMARY KEY (room, log)
+) STRICT, WITHOUT ROWID;
