@@ -45,6 +45,9 @@ pub(super) fn reconcile_tables(connection: &Connection, losses: &Losses, report:
     if report.outdated_tables.contains("decoded_bodies") {
         connection.execute("DELETE FROM decoded_bodies", [])?;
     }
+    if has_lost("sent_messages") || has_lost("texts_without_key") {
+        connection.execute("REPLACE INTO texts_without_key SELECT * FROM derived_texts_without_key", [])?;
+    }
     if has_lost("timeline_marks") {
         connection
             .execute_batch("DELETE FROM timeline_marks; INSERT INTO timeline_marks SELECT * FROM marked_timeline")?;
