@@ -92,6 +92,11 @@ impl TextCodec {
         Ok(model.decode_with_limit(&payload.bytes, payload.bit_count, max_token_count)?)
     }
 
+    /// Unlike [`Self::find_model`], this does not verify the first built-in model.
+    pub(crate) fn has_model(&self, text_model: u32) -> bool {
+        text_model == FIRST_BUILTIN_TEXT_MODEL || self.find_model(text_model).is_some()
+    }
+
     pub(crate) fn find_model(&self, text_model: u32) -> Option<&Model> {
         self.loaded_models.get(&text_model).or_else(|| match text_model {
             BUILTIN_TEXT_MODEL => Some(Model::get_builtin()),

@@ -21,6 +21,7 @@ pub use handle::{CallError, NodeHandle};
 use inputs::{InputReceiver, create_input_channel};
 use thicket_core::{Event, Instant, LinkId, MessageId, MessageKind, NetId, Node, StorageError};
 use thicket_store::SqliteStorage;
+use thicket_store::client::messages::find_unknown_text_model;
 use tokio::sync::{broadcast, watch};
 
 use crate::config::{LoadedFiles, ResolvedConfig};
@@ -78,6 +79,12 @@ impl Driver {
         let trace = files.config.testing.trace_file.as_deref().map(TraceWriter::open).transpose();
         let unix_time_s = clock.get_unix_time_ms() / 1000;
         let mut node = Node::new(resolved.core.clone(), storage, generate_secret(), clock.get_now(), unix_time_s)?;
+        let is_known_model = |model| files.codec.has_model(model);
+        // The status reports a failure of the storage by itself.
+        let unknown_model = node
+            .get_storage_mut()
+            .get_reader_pool()
+            .read(|connection| find_unknown_text_model(connection, is_known_model));
         Ok(Self {
             rooms: rooms::PublishedRooms::load(&mut node, &resolved.core)?,
             node,
@@ -88,7 +95,7 @@ impl Driver {
             clock,
             events: broadcast::Sender::new(EVENT_CAPACITY),
             roster: watch::Sender::new(Arc::new(roster)),
-            unknown_text_model: None,
+            unknown_text_model: unknown_model.unwrap_or_default(),
             conflict_count: 0,
             alert_tracker: AlertTracker::default(),
             last_conflict_id: None,

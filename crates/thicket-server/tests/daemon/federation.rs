@@ -173,6 +173,13 @@ async fn text_in_unknown_model_is_relayed_and_readable_once_model_is_loaded() {
     let model_name = format!("text model {:08x}", model.get_id().to_u32());
     assert_contains(&read_texts(&relay)[0], &[&model_name, "text.additional_models"]);
     assert_contains(get_report(&relay).await, &[&model_name]);
+    for server in [hq, field, relay] {
+        server.stop().await.unwrap();
+    }
+    let relay = start_server("relay", TextConfig::default()).await;
+    assert_contains(get_report(&relay).await, &[&model_name]);
     relay.stop().await.unwrap();
-    assert_eq!(read_texts(&start_server("relay", decoding_only).await), ["trained model", "built-in model"]);
+    let relay = start_server("relay", decoding_only).await;
+    assert_eq!(read_texts(&relay), ["trained model", "built-in model"]);
+    assert!(!get_report(&relay).await.to_string().contains(&model_name));
 }

@@ -170,6 +170,23 @@ pub fn find_decoded_body(connection: &Connection, position: u64) -> Result<Optio
     statement.query_row([position as i64], |row| row.get(0)).optional()
 }
 
+/// Returns the text model of a shown text for which `is_known` is false, if there is one. All messages of a log have one model.
+pub fn find_unknown_text_model(connection: &Connection, is_known: impl Fn(u32) -> bool) -> Result<Option<u32>> {
+    let mut next_log =
+        connection.prepare("SELECT log, text_model FROM messages WHERE log > ? ORDER BY log, sequence LIMIT 1")?;
+    let mut shown_text = connection.prepare(
+        "SELECT 1 FROM messages WHERE log = ? AND text_model = ? AND has_text AND timeline_position NOT NULL",
+    )?;
+    let mut previous_log = -1;
+    while let Some((log, model)) = next_log.query_row([previous_log], |row| <(i64, u32)>::try_from(row)).optional()? {
+        if !is_known(model) && shown_text.exists(params![log, model])? {
+            return Ok(Some(model));
+        }
+        previous_log = log;
+    }
+    Ok(None)
+}
+
 /// Returns the room of the stored message `id`.
 pub fn find_room(connection: &Connection, id: MessageId) -> Result<Option<RoomId>> {
     let mut statement = connection.prepare_cached("SELECT room FROM messages WHERE log = ? AND sequence = ?")?;
