@@ -31,7 +31,10 @@ pub fn format_room(roster: &Roster, room: RoomId) -> String {
 
 /// Like [`format_room`], but `seeded-INDEX` for a seeded room, whose name may be ambiguous.
 pub fn format_path_id(roster: &Roster, room: RoomId) -> String {
-    room.get_seed_index().map_or_else(|| format_room(roster, room), |index| format!("{SEEDED_PREFIX}{index}"))
+    let Some(index) = room.get_seed_index() else { return format_room(roster, room) };
+    // A seeded room may have such a name, which takes precedence. Leading zeros avoid it.
+    let mut ids = (0..).map(|zero_count| format!("{SEEDED_PREFIX}{}{index}", "0".repeat(zero_count)));
+    ids.find(|id| roster.find_room(id).is_none()).expect("the iterator is endless")
 }
 
 /// Parses an identifier that is not a name. The room need not exist.

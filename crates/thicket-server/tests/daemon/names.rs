@@ -135,3 +135,15 @@ async fn matrix_message_that_starts_with_the_word_room_is_urgent() {
         assert_eq!(event["content"]["thicket.priority"] == "urgent", index < urgent_bodies.len(), "{body:?}");
     }
 }
+
+#[tokio::test]
+async fn path_id_selects_its_room_although_a_seeded_room_is_named_like_one() {
+    let deployment = Deployment::new(&SINGLE_CAMP.replace("'operations' }", "'operations' }, { name = 'seeded-0' }"));
+    let server = deployment.start_server("hq").await;
+    let amina = Client::add_user(&server, "amina");
+    amina.call_api("POST /v1/rooms/seeded-0/join", json!({})).await;
+    for name in ["operations", "seeded-0"] {
+        let path_id = get_string(&amina.fetch_json(&format!("/v1/rooms/{name}")).await, "path_id");
+        assert_eq!(amina.fetch_json(&format!("/v1/rooms/{path_id}")).await["name"], name);
+    }
+}
