@@ -8,6 +8,7 @@ use std::num::NonZeroUsize;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
+use futures_util::future::OptionFuture;
 use lru::LruCache;
 use thicket_codec::DecodeError;
 use thicket_core::{BusyReason, Message, MessageId, Payload, Priority, ServerId};
@@ -54,6 +55,8 @@ pub(super) struct SenderPermit {
 pub(super) struct Coder {
     codec: Arc<TextCodec>,
     thread_permits: [Arc<Semaphore>; 3],
+    /// For each queue of long texts, held from the start of a coding until the pause after it has ended.
+    pacing_locks: [Arc<SenderLock>; 3],
     sender_locks: Mutex<HashMap<SenderKey, Weak<SenderLock>>>,
     /// Each is empty while its message is being decoded.
     bodies: Mutex<LruCache<MessageId, Arc<SetOnce<Body>>>>,
@@ -64,6 +67,7 @@ impl Coder {
         Self {
             codec,
             thread_permits: THREAD_COUNTS.map(|count| Arc::new(Semaphore::new(count))),
+            pacing_locks: Default::default(),
             sender_locks: Mutex::default(),
             bodies: Mutex::new(LruCache::new(CACHED_BODY_COUNT)),
         }
@@ -98,15 +102,17 @@ impl Coder {
 
     /// Cancelling this leaves at most the coding that has begun.
     pub async fn encode_text(&self, SenderPermit { guard, queue }: SenderPermit, text: String) -> Result<Payload> {
+        let pacing_lock = (queue != Queue::Short).then(|| self.pacing_locks[queue as usize].clone().lock_owned());
+        let pacing_guard = OptionFuture::from(pacing_lock).await;
         let (thread_permit, codec) = (self.acquire_thread(queue).await, self.codec.clone());
         let encode_text = move || {
             let started_at = Instant::now();
             let payload = codec.encode_text(&text);
             drop(thread_permit);
             if queue != Queue::Short {
-                // Decoding is slower than coding. Without this pause, one sender could put every receiver ever further behind.
+                // Decoding is slower than coding. Without this pause, one server could put every receiver ever further behind.
                 let pause = tokio::time::sleep(started_at.elapsed());
-                tokio::spawn(async move { (pause.await, drop(guard)) });
+                tokio::spawn(async move { (pause.await, drop((guard, pacing_guard))) });
             }
             payload
         };
@@ -155,6 +161,26 @@ mod tests {
     use thicket_core::{LogId, MessageKind, RoomId};
 
     use super::*;
+
+    #[tokio::test]
+    async fn long_texts_of_different_senders_are_coded_one_after_another() {
+        let coder = Coder::new(Arc::default());
+        let encode_text = async |user: &str| {
+            let text = "-".repeat(4096);
+            let permit = coder.wait_for_sender((ServerId(0), user.into()), Priority::Normal, &text).await.unwrap();
+            coder.encode_text(permit, text).await.unwrap()
+        };
+        let mut encodings = std::pin::pin!(futures_util::future::join(encode_text("amina"), encode_text("jean")));
+        let threads = &coder.thread_permits[Queue::LongNormal as usize];
+        let mut free_count = usize::MAX;
+        std::future::poll_fn(|context| {
+            let result = encodings.as_mut().poll(context);
+            free_count = free_count.min(threads.available_permits());
+            result
+        })
+        .await;
+        assert!(free_count > 0, "both texts were coded at once");
+    }
 
     #[tokio::test]
     async fn text_is_decoded_once_and_a_short_one_does_not_wait_for_a_long_one() {

@@ -7,6 +7,7 @@ use futures_util::stream::FuturesUnordered;
 use serde_json::json;
 use thicket_core::Priority::{Normal, Urgent};
 use thicket_core::{Message, MessageId, RoomId, Storage};
+use thicket_server::Server;
 
 use crate::client::*;
 use crate::remote_messages::*;
@@ -15,6 +16,19 @@ use crate::support::*;
 /// Takes about a second to code or decode, and 50 bytes on a link.
 fn build_long_text() -> String {
     "-".repeat(8192)
+}
+
+async fn show_long_texts(server: &Server, room: RoomId, count: u32) {
+    let template = build_message(server, 1, Normal, &build_long_text());
+    let write_rows = server.get_context().node.call(move |node, _| {
+        for sequence in 1..=count {
+            let id = MessageId { sequence, ..template.id };
+            let message = Arc::new(Message { id, room, room_clock: sequence, ..Message::clone(&template) });
+            node.get_storage_mut().insert_message(&message).unwrap();
+            node.get_storage_mut().show_message(&message, thicket_core::Delivery::InOrder).unwrap();
+        }
+    });
+    write_rows.await.unwrap();
 }
 
 #[tokio::test]
@@ -44,16 +58,7 @@ async fn stream_does_not_wait_for_the_long_texts_of_another_room() {
     let [amina, jean] = ["amina", "jean"].map(|name| Client::add_user(&server, name));
     amina.call_api("POST /v1/rooms/bulk/join", json!({})).await;
     let (mut amina_stream, mut jean_stream) = (amina.open_stream("", "").await, jean.open_stream("", "").await);
-    let template = build_message(&server, 1, Normal, &build_long_text());
-    let write_rows = server.get_context().node.call(move |node, _| {
-        for sequence in 1..=60 {
-            let (id, room) = (MessageId { sequence, ..template.id }, RoomId::from_configured_index(1));
-            let message = Arc::new(Message { id, room, room_clock: sequence, ..Message::clone(&template) });
-            node.get_storage_mut().insert_message(&message).unwrap();
-            node.get_storage_mut().show_message(&message, thicket_core::Delivery::InOrder).unwrap();
-        }
-    });
-    write_rows.await.unwrap();
+    show_long_texts(&server, RoomId::from_configured_index(1), 60).await;
     show_message(&server, &build_message(&server, 61, Urgent, "evacuate")).await;
     assert_eq!(jean_stream.read_event("message").await.unwrap().1["body"], "evacuate");
     assert!(amina.fetch_json("/v1/search?query=x").await["unsearched_count"].as_u64().unwrap() > 0);
@@ -64,6 +69,22 @@ async fn stream_does_not_wait_for_the_long_texts_of_another_room() {
                 && get_string(&message, "message_id").ends_with(&format!("-{sequence}"))
         );
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the urgent message waited for a long text")]
+async fn known_issue_urgent_message_waits_for_the_long_texts_before_it_in_its_room() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let mut stream = Client::add_user(&server, "jean").open_stream("", "").await;
+    show_long_texts(&server, RoomId::from_configured_index(0), 2).await;
+    show_message(&server, &build_message(&server, 3, Urgent, "evacuate")).await;
+    let mut message = json!({});
+    while message["body"] != "evacuate" {
+        message = stream.read_event("message").await.unwrap().1;
+    }
+    // Only a preview may overtake its origin's earlier messages.
+    assert!(message["previewed"] == true, "the urgent message waited for a long text");
 }
 
 #[tokio::test]

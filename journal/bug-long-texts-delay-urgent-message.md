@@ -1,0 +1,18 @@
+# An urgent message waits for the decoding of long texts in its room
+
+**Found by** a model that reproduced the known limits on real processes.
+
+**How it showed.** After eight texts of 8 kB on a fast link, an urgent message took under 6 s on an idle machine, and 18 s on an overloaded one.
+
+**Cause.** A client gets a room's messages in order, and the longest text takes up to 2.6 s to decode. Each user paused after a long text, but two users of one server could code faster than a receiver
+decodes, so the wait had no bound.
+
+**Partial fix.** The pause is now the server's. One origin's long texts of one priority then take less than one thread to decode, and no backlog grows. The wait for the texts that are already there remains,
+such as those of a catch-up or of several origins.
+
+**Rejected.** Padding a code until its airtime covers its decoding: the code's length marks its end, so it has no room for padding. Sending such texts uncoded, which turns 50 bytes into 8 kB on a link.
+Letting the urgent message pass: its origin's order allows only a preview, and a preview needs a position before the long text, which has its own before anybody knows that it is long.
+
+**Cost.** A long text can wait for those of other users, by up to 3 s each.
+
+**Tests.** `long_texts_of_different_senders_are_coded_one_after_another` in `service/coding.rs`. `known_issue_urgent_message_waits_for_the_long_texts_before_it_in_its_room` in the daemon's `client_limits.rs` shows the rest.
