@@ -1,7 +1,7 @@
 //! Bounds the number of client connections, and how long one may go without reading.
 //!
-//! A new connection is never refused, since a client that held all others would then lock everybody out. Instead the oldest
-//! connection of whoever has the most is closed. A connection belongs to its address until a request on it has a valid token.
+//! A new connection is never refused, since a client that held all others would then lock everybody out. Instead, of whoever has the
+//! most, the one that has been idle for longest is closed. A connection belongs to its address until a request on it has a valid token.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -11,7 +11,7 @@ use std::net::IpAddr;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Extension;
 use axum::http::Extensions;
@@ -40,27 +40,41 @@ enum Owner {
     User(Option<Arc<str>>),
 }
 
+#[derive(Clone)]
+struct Connection {
+    /// Cancelling it closes the connection.
+    token: CancellationToken,
+    /// When it was opened or last written to. An event stream is written to at least every 15 s.
+    used_at: Arc<Mutex<Instant>>,
+}
+
+impl Connection {
+    fn new() -> Self {
+        Self { token: CancellationToken::new(), used_at: Arc::new(Mutex::new(Instant::now())) }
+    }
+}
+
 #[derive(Default)]
 struct Registry {
     next_id: u64,
     owners: HashMap<u64, Owner>,
-    /// Each owner's connections by ID, which is their order of age. Cancelling a token closes its connection.
-    connections: HashMap<Owner, BTreeMap<u64, CancellationToken>>,
+    /// Each owner's connections by ID, which is their order of age.
+    connections: HashMap<Owner, BTreeMap<u64, Connection>>,
 }
 
 impl Registry {
-    fn remove_connection(&mut self, id: u64) -> Option<CancellationToken> {
+    fn remove_connection(&mut self, id: u64) -> Option<Connection> {
         let owner = self.owners.remove(&id)?;
         let connections = self.connections.get_mut(&owner)?;
-        let token = connections.remove(&id);
+        let connection = connections.remove(&id);
         if connections.is_empty() {
             self.connections.remove(&owner);
         }
-        token
+        connection
     }
 
-    fn insert_connection(&mut self, id: u64, owner: Owner, token: CancellationToken) {
-        self.connections.entry(owner.clone()).or_default().insert(id, token);
+    fn insert_connection(&mut self, id: u64, owner: Owner, connection: Connection) {
+        self.connections.entry(owner.clone()).or_default().insert(id, connection);
         self.owners.insert(id, owner.clone());
         match owner {
             Owner::Address(_) => {
@@ -77,13 +91,12 @@ impl Registry {
             return;
         }
         let groups = self.connections.iter().filter(|(owner, _)| is_counted(owner)).map(|(_, connections)| connections);
-        let excess_ids =
-            groups.clone().filter_map(|connections| Some((connections.len(), Reverse(*connections.keys().next()?))));
-        if groups.map(BTreeMap::len).sum::<usize>() > limit
-            && let Some((_, Reverse(id))) = excess_ids.max()
-            && let Some(token) = self.remove_connection(id)
+        if groups.clone().map(BTreeMap::len).sum::<usize>() > limit
+            && let Some(group) = groups.max_by_key(|group| (group.len(), Reverse(group.keys().next())))
+            && let Some((&id, _)) = group.iter().min_by_key(|(_, connection)| *lock_mutex(&connection.used_at))
+            && let Some(connection) = self.remove_connection(id)
         {
-            token.cancel();
+            connection.token.cancel();
         }
     }
 }
@@ -112,9 +125,9 @@ pub(crate) fn assign_connection(extensions: &Extensions, session: &Session) {
     let owner = Owner::User(session.device.as_ref().and(session.get_user().ok()).cloned());
     let mut registry = lock_mutex(registry);
     if registry.owners.get(id) != Some(&owner)
-        && let Some(token) = registry.remove_connection(*id)
+        && let Some(connection) = registry.remove_connection(*id)
     {
-        registry.insert_connection(*id, owner, token);
+        registry.insert_connection(*id, owner, connection);
     }
 }
 
@@ -132,18 +145,19 @@ impl LimitingAcceptor {
 
     fn register_stream(&self, stream: TcpStream) -> io::Result<LimitedStream> {
         stream.set_nodelay(true)?;
-        let (address, token) = (stream.peer_addr()?.ip().to_canonical(), CancellationToken::new());
+        let (address, connection) = (stream.peer_addr()?.ip().to_canonical(), Connection::new());
         let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let available_count = file_limit - RESERVED_FILE_COUNT.min(file_limit / 2);
         let mut registry = lock_mutex(&self.registry);
         registry.next_id += 1;
         let id = registry.next_id;
-        registry.insert_connection(id, Owner::Address(address), token.clone());
+        registry.insert_connection(id, Owner::Address(address), connection.clone());
         registry.enforce_limit(available_count.min(MAX_CONNECTION_COUNT as u64) as usize, |_| true);
         Ok(LimitedStream {
             stream,
             handle: ConnectionHandle { registry: self.registry.clone(), id, next_tracker: Arc::default() },
-            eviction: Box::pin(token.cancelled_owned()),
+            eviction: Box::pin(connection.token.cancelled_owned()),
+            used_at: connection.used_at,
             write_timeout: self.write_timeout,
             write_deadline: None,
             tracker: None,
@@ -168,6 +182,7 @@ pub(crate) struct LimitedStream {
     stream: TcpStream,
     handle: ConnectionHandle,
     eviction: Pin<Box<WaitForCancellationFutureOwned>>,
+    used_at: Arc<Mutex<Instant>>,
     write_timeout: Duration,
     /// Set while a write is blocked.
     write_deadline: Option<Pin<Box<Sleep>>>,
@@ -223,6 +238,7 @@ impl AsyncWrite for LimitedStream {
         }
         if let result @ Poll::Ready(_) = Pin::new(&mut self.stream).poll_write(context, bytes) {
             self.write_deadline = None;
+            *lock_mutex(&self.used_at) = Instant::now();
             return result;
         }
         let timeout = self.write_timeout;
@@ -261,12 +277,26 @@ mod tests {
         let (user, [phone, flood]) =
             (Owner::User(Some("amina".into())), [1, 2].map(|host| Owner::Address([10, 0, 0, host].into())));
         let owners = [user, phone].into_iter().chain(std::iter::repeat_n(flood, MAX_GROUP_CONNECTION_COUNT + 1));
-        let (mut registry, mut tokens) = (Registry::default(), Vec::new());
+        let (mut registry, mut connections) = (Registry::default(), Vec::new());
         for (id, owner) in (0..).zip(owners) {
-            tokens.push(CancellationToken::new());
-            registry.insert_connection(id, owner, tokens[id as usize].clone());
+            connections.push(Connection::new());
+            registry.insert_connection(id, owner, connections[id as usize].clone());
         }
-        assert_eq!(Vec::from_iter((0..tokens.len()).filter(|&id| tokens[id].is_cancelled())), [2, 3]);
+        assert_eq!(Vec::from_iter((0..connections.len()).filter(|&id| connections[id].token.is_cancelled())), [2, 3]);
+    }
+
+    #[tokio::test]
+    async fn limit_closes_an_idle_connection_before_an_older_stream() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (acceptor, mut clients, mut streams) =
+            (LimitingAcceptor::new(Duration::from_secs(120)), Vec::new(), Vec::new());
+        for _ in 0..2 {
+            clients.push(TcpStream::connect(listener.local_addr().unwrap()).await.unwrap());
+            streams.push(acceptor.register_stream(listener.accept().await.unwrap().0).unwrap());
+        }
+        streams[0].write_all(b":\n\n").await.unwrap();
+        lock_mutex(&acceptor.registry).enforce_limit(1, |_| true);
+        assert_eq!([streams[0].write(b":").await.is_ok(), streams[1].write(b":").await.is_ok()], [true, false]);
     }
 
     #[tokio::test]
