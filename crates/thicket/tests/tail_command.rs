@@ -6,19 +6,8 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 
-#[test]
-fn tail_reads_all_requested_lines_and_outlasts_a_bad_gateway() {
-    let build_message = |body: &str| json!({"room": "operations", "message_id": body, "body": body, "shown_at_ms": 1});
-    let build_page =
-        |body| json!({"messages": [build_message(body)], "has_more": true, "previous": "1_1", "next": "2_1"});
-    let responses = [
-        (200, json!({"room": "operations"}).to_string()),
-        (200, build_page("second").to_string()),
-        (200, build_page("first").to_string()),
-        (502, "Bad Gateway".to_owned()),
-        (200, format!("id: 3_1\nevent: message\ndata: {}\n\n", build_message("third"))),
-        (401, "{}".to_owned()),
-    ];
+/// Returns `field` of each line that `thicket tail operations` prints, if its requests get `responses` in turn.
+fn run_tail(responses: Vec<(u16, String)>, field: &str) -> Vec<Value> {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {
@@ -34,6 +23,38 @@ fn tail_reads_all_requested_lines_and_outlasts_a_bad_gateway() {
     });
     let arguments = ["tail", "operations", "--json", "--lines", "2", "--token", "token", "--url", &url];
     let output = Command::new(env!("CARGO_BIN_EXE_thicket")).args(arguments).output().unwrap();
-    let lines = output.stdout.lines().map(|line| line.unwrap().parse::<Value>().unwrap()["body"].take());
-    assert_eq!(Vec::from_iter(lines), ["first", "second", "third"], "{output:?}");
+    output.stdout.lines().map(|line| line.unwrap().parse::<Value>().unwrap()[field].take()).collect()
+}
+
+#[test]
+fn tail_reads_all_requested_lines_and_outlasts_a_bad_gateway() {
+    let build_message = |body: &str| json!({"room": "operations", "message_id": body, "body": body, "shown_at_ms": 1});
+    let build_page =
+        |body| json!({"messages": [build_message(body)], "has_more": true, "previous": "1_1", "next": "2_1"});
+    let responses = vec![
+        (200, json!({"room": "operations"}).to_string()),
+        (200, build_page("second").to_string()),
+        (200, build_page("first").to_string()),
+        (502, "Bad Gateway".to_owned()),
+        (200, format!("id: 3_1\nevent: message\ndata: {}\n\n", build_message("third"))),
+        (401, "{}".to_owned()),
+    ];
+    assert_eq!(run_tail(responses, "body"), ["first", "second", "third"]);
+}
+
+#[test]
+fn tail_of_a_room_omits_the_gaps_of_servers_outside_it() {
+    let build_gap =
+        |origin: &str| json!({"origin": origin, "first_message_id": origin, "message_count": 1, "shown_at_ms": 1});
+    let page = json!({"gaps": [build_gap("member")]}).to_string();
+    let events = ["outsider", "member"].map(|origin| format!("id: 3_1\nevent: gap\ndata: {}\n\n", build_gap(origin)));
+    let responses = vec![
+        (200, json!({"room": "operations"}).to_string()),
+        (200, json!({"messages": [], "has_more": false, "next": "2_1"}).to_string()),
+        (200, events.concat()),
+        (200, page.clone()),
+        (200, page),
+        (401, "{}".to_owned()),
+    ];
+    assert_eq!(run_tail(responses, "origin"), ["member"]);
 }

@@ -128,6 +128,7 @@ impl Tail {
                     let SseEvent::Message(event) = event? else { continue };
                     match &*event.event {
                         "ready" if std::mem::take(&mut is_first_connection) => self.print_previews()?,
+                        "gap" | "disk_loss" if self.is_gap_of_other_room(&event.data.parse()?) => {}
                         "message" | "preview" | "gap" | "disk_loss" => self.print_entry(&event.data.parse()?)?,
                         name @ ("withdrawal" | "acknowledgements") => {
                             self.print_relation(name, &event.data.parse()?)?
@@ -139,6 +140,16 @@ impl Tail {
                 reader.consume(byte_count);
             }
         }
+    }
+
+    /// A gap has no room, and the stream has those of all joined rooms. The page after the cursor has those of one.
+    fn is_gap_of_other_room(&self, gap: &Value) -> bool {
+        let (Some(room), Some(cursor)) = (&self.command.room, &self.cursor) else { return false };
+        let query = [("after", cursor.split_once('-').map_or(&**cursor, |(cursor, _)| cursor)), ("limit", "1")];
+        self.fetch_json(&["rooms", room, "messages"], &query).is_ok_and(|page| {
+            let mut gaps = ["gaps", "disk_losses"].into_iter().filter_map(|field| page[field].as_array()).flatten();
+            gaps.all(|other| other["first_message_id"] != gap["first_message_id"])
+        })
     }
 
     /// `name` is the type of the event whose data is `entry`.
