@@ -7,9 +7,9 @@ mention.
 
 **Cause.** Any preview before the sync token counted as received.
 
-**Fix.** The token records the last urgent preview that a sync passed without sending it. Only later ones count as received.
+**Fix.** The token records the urgent previews that a sync passed without sending them. Only the others count as received.
 
-**Cost.** One short query for each sync that advances. A preview before an omitted one notifies twice.
+**Cost.** One short query for each sync that advances.
 
 **Tests.** `urgent_message_notifies_a_client_whose_sync_omitted_its_preview` in the daemon's `previewed_messages.rs`.
 `urgent_message_notifies_a_client_that_was_offline_during_its_preview` in the daemon's `matrix_sync.rs`.

@@ -56,3 +56,4 @@ pub use tree::plan_layout;
 pub use wire::descriptor::Placement;
 pub use wire::payload_length::count_payload_length_bits;
 pub use wire::receipt::Receipts;
+pub use wire::relation::prepend_target;

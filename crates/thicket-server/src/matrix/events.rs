@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
-use std::ops::Range;
 use std::sync::Arc;
 
 use serde_json::{Map, Value, json};
@@ -12,7 +11,8 @@ use thicket_store::client::messages::SentMessage;
 
 use super::ids::{format_address, format_room_id, format_user_id};
 use super::relations::{
-    add_relations, format_reaction_redactions, format_reactions, format_redactions, format_restored_reactions,
+    add_relations, format_reaction_redactions, format_reactions, format_redactions, format_repeated_edits,
+    format_restored_reactions, format_restored_text,
 };
 use super::responses::{Content, Event};
 use crate::service::{
@@ -37,22 +37,19 @@ pub fn get_key_scope(session: &Session, room: RoomId) -> String {
     format!("{:x}/{}", room.0, session.device.as_deref().unwrap_or_default())
 }
 
-/// The client has had every preview within `known_positions`.
-pub fn format_entry(session: &Session, room: RoomId, entry: &Entry, known_positions: Range<u64>) -> Vec<Event> {
+/// `has_preview` tells whether the client has had the preview at a position.
+pub fn format_entry(session: &Session, room: RoomId, entry: &Entry, has_preview: impl Fn(u64) -> bool) -> Vec<Event> {
     let mut outdated_acknowledgements = &[][..];
     if let Item::Message(message) | Item::Preview(message) = &entry.item {
         outdated_acknowledgements = &message.outdated_acknowledgements;
     }
     let event = match &entry.item {
         Item::Withdrawal(withdrawal) => {
-            return format_redactions(session, withdrawal).chain(format_restored_reactions(withdrawal)).collect();
+            let events = format_redactions(session, withdrawal).chain(format_restored_text(withdrawal));
+            return events.chain(format_restored_reactions(withdrawal)).collect();
         }
         Item::Acknowledgements(batch) => return format_reactions(session, batch),
-        Item::Message(message) => format_message(
-            session,
-            message,
-            message.preview_position.is_some_and(|position| known_positions.contains(&position)),
-        ),
+        Item::Message(message) => format_message(session, message, message.preview_position.is_some_and(has_preview)),
         Item::Preview(message) => format_preview(message),
         Item::Gap(gap) => {
             let body = if gap.is_disk_loss() {
@@ -74,7 +71,8 @@ pub fn format_entry(session: &Session, room: RoomId, entry: &Entry, known_positi
         }
     };
     let redactions = format_reaction_redactions(&event, outdated_acknowledgements);
-    [event].into_iter().chain(redactions).collect()
+    let edits = if let Item::Message(message) = &entry.item { format_repeated_edits(message) } else { Vec::new() };
+    [event].into_iter().chain(edits).chain(redactions).collect()
 }
 
 /// Returns an event of its own, since a client would leave the message where the preview is if they shared an ID.

@@ -151,7 +151,7 @@ async fn list_messages(
     connection.record_entries(&service, &session, &page.entries);
     let mut reply = json!({"start": PaginationToken { cursor: from.unwrap_or(page.start), gap_start }.to_string()});
     reply["chunk"] =
-        json!(Vec::from_iter(page.entries.iter().flat_map(|entry| format_entry(&session, room.id, entry, 0..0))));
+        json!(Vec::from_iter(page.entries.iter().flat_map(|entry| format_entry(&session, room.id, entry, |_| false))));
     reply["state"] = json!(format_inferred_members(&service, &room, list_senders(&page.entries)));
     if !page.entries.is_empty() {
         reply["end"] = end.to_string().into();

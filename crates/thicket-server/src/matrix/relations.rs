@@ -16,6 +16,8 @@ use crate::service::{
 const ACKNOWLEDGEMENT_KEYS: [&str; 4] = ["✅", "👍", "✔", "☑"];
 /// Clients show an edit in place of its original, with the original's reactions. So one for an earlier text needs a key of its own.
 const OUTDATED_ACKNOWLEDGEMENT_KEY: &str = "✅ before the correction";
+/// Ends the ID of an edit that is not the event of a correction.
+const EDIT_ID_SUFFIX: &str = ".edit";
 
 fn get_target(relation: &Value) -> Result<&str> {
     let event_id = &relation["event_id"];
@@ -122,13 +124,45 @@ pub fn format_corrections(message: &MessageView) -> Vec<Event> {
     message.corrections.iter().filter(|_| message.corrects.is_none()).map(format_correction).collect()
 }
 
+fn format_repeated_edit_id(correction_id: &str) -> String {
+    format!("${correction_id}{EDIT_ID_SUFFIX}")
+}
+
+/// Returns an edit for each correction of `message` that a client may have only as a message of its own. A client that gets
+/// any edit event takes the text from those events, and no longer from the bundled one.
+pub fn format_repeated_edits(message: &MessageView) -> Vec<Event> {
+    let edits = message.corrections.iter().zip(format_corrections(message));
+    let detached_edits = edits.filter(|(correction, _)| correction.is_detached);
+    detached_edits
+        .map(|(correction, edit)| Event { event_id: format_repeated_edit_id(&correction.message_id), ..edit })
+        .collect()
+}
+
+fn format_withdrawal_id(id: impl std::fmt::Display, is_held: bool) -> String {
+    format!("{}{id}", if is_held { PREVIEW_ID_PREFIX } else { "$" })
+}
+
+/// Returns an edit with the text that is current after the withdrawal of a correction.
+pub fn format_restored_text(view: &WithdrawalView) -> Option<Event> {
+    let text = view.restored_text.as_ref()?;
+    let event = super::events::format_text(text, false);
+    let event_id = format_withdrawal_id(&view.message_id, view.is_held) + EDIT_ID_SUFFIX;
+    Some(Event { event_id, content: format_edit(&event.content, &text.message_id), ..event })
+}
+
 /// Returns the redaction of the target, and then one for each other event that has shown or acknowledged its text.
 pub fn format_redactions<'a>(session: &'a Session, view: &'a WithdrawalView) -> impl Iterator<Item = Event> + 'a {
     let message_ids = [&view.withdraws].into_iter().chain(&*view.correction_ids).map(|id| format!("${id}"));
     let preview_ids = view.previewed_ids.iter().map(|id| format!("{PREVIEW_ID_PREFIX}{id}"));
-    let event_ids = message_ids.chain(preview_ids).chain(view.outdated_acknowledgements.iter().map(format_reaction_id));
+    let restoration_ids =
+        view.outdated_restorations.iter().map(|&(id, is_held)| format_withdrawal_id(id, is_held) + EDIT_ID_SUFFIX);
+    let edit_ids = view.detached_ids.iter().map(|id| format_repeated_edit_id(id)).chain(restoration_ids);
+    let event_ids = message_ids
+        .chain(preview_ids)
+        .chain(edit_ids)
+        .chain(view.outdated_acknowledgements.iter().map(format_reaction_id));
     // In a limited timeline, a client takes an ID that it knows as proof that it has all earlier events.
-    let first_id = format!("{}{}", if view.is_held { PREVIEW_ID_PREFIX } else { "$" }, view.message_id);
+    let first_id = format_withdrawal_id(&view.message_id, view.is_held);
     let sent_message = view.sent_message.as_ref().filter(|_| !view.is_held);
     let format_redaction = move |(index, redacts): (usize, String)| Event {
         event_type: "m.room.redaction",

@@ -53,13 +53,15 @@ impl History {
             TimelineItem::Message(message, _) if message.kind == MessageKind::DISK_LOSS => {
                 build_gap(message.id, 0, convert_minute_to_ms(message.sent_minute))?
             }
-            TimelineItem::Message(message, _) | TimelineItem::Preview(message)
+            TimelineItem::Message(ref message, _) | TimelineItem::Preview(ref message)
                 if message.kind == MessageKind::WITHDRAWAL =>
             {
-                let Some(view) = self.build_withdrawal_view(connection, cache, &message, row.shown_at_ms)? else {
+                let Some(view) = self.build_withdrawal_view(connection, cache, message, row.shown_at_ms)? else {
                     return Ok(None);
                 };
-                Item::Withdrawal(Box::new(WithdrawalView { is_held, ..view }))
+                let mut view = WithdrawalView { is_held, ..view };
+                self.add_restored_text(connection, cache, (&row, message), &mut view)?;
+                Item::Withdrawal(Box::new(view))
             }
             TimelineItem::Message(message, _) if message.kind.is_acknowledgement() => {
                 let Some(batch) = self.build_acknowledgement_batch(connection, cache, message.id, row.shown_at_ms)?

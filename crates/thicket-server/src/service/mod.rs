@@ -24,6 +24,7 @@ mod previews;
 mod profiles;
 mod recent_messages;
 mod relations;
+mod restored_texts;
 mod room_history;
 mod rooms;
 mod search;

@@ -23,17 +23,17 @@ use super::{
 /// A message lists at most this many of its latest corrections. All of them are in the timeline too.
 const MAX_LISTED_CORRECTIONS: usize = 20;
 
-struct Correction {
+pub(super) struct Correction {
     row: TimelineRow,
-    message: Message,
-    edit_time_ms: u64,
+    pub message: Message,
+    pub edit_time_ms: u64,
 }
 
 /// The corrections and the first withdrawal of one message.
-struct Revisions {
+pub(super) struct Revisions {
     /// Oldest first.
-    corrections: Vec<Correction>,
-    withdrawal: Option<(TimelineRow, Message)>,
+    pub corrections: Vec<Correction>,
+    pub withdrawal: Option<(TimelineRow, Message)>,
 }
 
 impl Revisions {
@@ -44,7 +44,8 @@ impl Revisions {
             (1..).zip(list_related_rows(connection, &relations, MessageKind::CORRECTION, room)?)
         {
             let time_ms = refine_timestamp_ms(convert_minute_to_ms(message.sent_minute), Some(row.shown_at_ms));
-            edit_time_ms = (time_ms + revision).max(edit_time_ms + 1);
+            // The time between two edits is for a text that a withdrawal restores.
+            edit_time_ms = (time_ms + 2 * revision).max(edit_time_ms + 2);
             corrections.push(Correction { row, message, edit_time_ms });
         }
         let withdrawal = list_related_rows(connection, &relations, MessageKind::WITHDRAWAL, room)?.into_iter().next();
@@ -67,7 +68,7 @@ pub(super) struct RelationCache {
 }
 
 impl RelationCache {
-    fn load_revisions(&mut self, connection: &Connection, order: Order) -> rusqlite::Result<Arc<Revisions>> {
+    pub fn load_revisions(&mut self, connection: &Connection, order: Order) -> rusqlite::Result<Arc<Revisions>> {
         let key = (order.id, order.room);
         if let Some(revisions) = self.revisions.get(&key) {
             return Ok(revisions.clone());
@@ -99,7 +100,7 @@ impl RelationCache {
 }
 
 /// Returns the message that the correction `id` corrects, or `None` for a message that is no correction.
-fn find_original(connection: &Connection, id: MessageId) -> rusqlite::Result<Option<MessageId>> {
+pub(super) fn find_original(connection: &Connection, id: MessageId) -> rusqlite::Result<Option<MessageId>> {
     Ok(find_target(connection, id)?.filter(|target| target.log.origin == id.log.origin))
 }
 
@@ -198,6 +199,7 @@ impl History {
                 sent_at_ms: convert_minute_to_ms(message.sent_minute),
                 acknowledgements: self.load_summary(connection, cache, Order { id: message.id, room })?,
                 edit_time_ms: *edit_time_ms,
+                is_detached: matches!(row.item, TimelineItem::Preview(_)) || Some(row.position) < view.position,
             });
         }
         view.corrections.reverse();
@@ -239,10 +241,13 @@ impl History {
         let Some(target) = message.get_target() else { return Ok(None) };
         let mut corrections = list_relations(connection, target)?;
         corrections.retain(|relation| (relation.kind, relation.room) == (MessageKind::CORRECTION, message.room));
-        let mut previewed_ids = Vec::new();
+        let original = find_original(connection, target)?;
+        let original_position = timeline::find_position(connection, original.unwrap_or(target))?;
+        let (mut previewed_ids, mut detached_ids) = (Vec::new(), Vec::new());
         for id in [target].into_iter().chain(corrections.iter().map(|relation| relation.message)) {
             // A withdrawal deletes the preview of a held message, so the row that follows has no `preview_position`.
-            let may_have_preview = match timeline::find_position(connection, id)? {
+            let position = timeline::find_position(connection, id)?;
+            let may_have_preview = match position {
                 Some(position) => matches!(
                     timeline::read_row(connection, position)?.item,
                     TimelineItem::Message(shown, ..) if is_previewed_when_held(&shown, self.context.server_id)
@@ -250,9 +255,12 @@ impl History {
                 None => messages::find_room(connection, id)?.is_some(),
             };
             previewed_ids.extend(may_have_preview.then(|| id.to_string()));
+            let is_correction = id != target || original.is_some();
+            let is_early = position.is_some() && position < original_position;
+            detached_ids.extend((is_correction && (may_have_preview || is_early)).then(|| id.to_string()));
         }
         let (room, mut outdated_acknowledgements, mut restored_acknowledgements) = (message.room, Vec::new(), None);
-        if let Some(original) = find_original(connection, target)? {
+        if let Some(original) = original {
             let revisions = cache.relations.load_revisions(connection, Order { id: original, room })?;
             let corrections = &revisions.corrections[..];
             outdated_acknowledgements = list_acknowledgement_ids(connection, Order { id: target, room }, corrections)?;
@@ -280,8 +288,11 @@ impl History {
             sent_at_ms: convert_minute_to_ms(message.sent_minute),
             shown_at_ms,
             previewed_ids: previewed_ids.into(),
+            detached_ids: detached_ids.into(),
             outdated_acknowledgements,
             restored_acknowledgements,
+            restored_text: None,
+            outdated_restorations: Vec::new(),
             is_held: false,
             room_id: message.room,
             sent_message: self.find_sent_message(connection, message.id)?,

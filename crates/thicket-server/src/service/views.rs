@@ -48,7 +48,10 @@ impl Item {
                 let withdrawal_bytes = message.withdrawal.as_ref().map_or(0, |view| 24 * view.correction_ids.len());
                 message.body.len() + correction_bytes.sum::<usize>() + withdrawal_bytes
             }
-            Self::Withdrawal(withdrawal) => 128 + 24 * withdrawal.correction_ids.len(),
+            Self::Withdrawal(withdrawal) => {
+                let id_count = withdrawal.correction_ids.len() + withdrawal.outdated_restorations.len();
+                128 + 24 * id_count + withdrawal.restored_text.as_ref().map_or(0, |text| text.body.len())
+            }
             Self::Acknowledgements(batch) => 256 * batch.users.len(),
             Self::Gap(_) => 0,
         }
@@ -142,6 +145,9 @@ pub struct CorrectionView {
     /// About when it was sent, but later than for each earlier correction, whatever the sender's clock did.
     #[serde(skip)]
     pub edit_time_ms: u64,
+    /// Whether it is held, or arrived before its original. A Matrix client may then have it only as a message of its own.
+    #[serde(skip)]
+    pub is_detached: bool,
 }
 
 /// A correction, or the withdrawal of one.
@@ -181,12 +187,21 @@ pub struct WithdrawalView {
     /// The erased messages of which clients may have had a preview.
     #[serde(skip)]
     pub previewed_ids: Arc<[String]>,
+    /// The erased corrections that may have been [detached](CorrectionView::is_detached).
+    #[serde(skip)]
+    pub detached_ids: Arc<[String]>,
     /// If the target is a correction, its acknowledgements.
     #[serde(skip)]
     pub outdated_acknowledgements: Vec<AcknowledgementId>,
     /// If the target is a correction, its original and the acknowledgements of the text that is current again.
     #[serde(skip)]
     pub restored_acknowledgements: Option<(MessageId, Vec<(AcknowledgementId, AcknowledgementView)>)>,
+    /// In an entry: the target's original with the text that is current again, and with the time of that as an edit.
+    #[serde(skip)]
+    pub restored_text: Option<Box<MessageView>>,
+    /// In an entry: the earlier entries that may have had a `restored_text` of that original, as `message_id` and `is_held`.
+    #[serde(skip)]
+    pub outdated_restorations: Vec<(MessageId, bool)>,
     /// Whether this is the earlier of the two entries of a held withdrawal.
     #[serde(skip)]
     pub is_held: bool,

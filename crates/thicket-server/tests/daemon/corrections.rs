@@ -183,3 +183,35 @@ async fn withdrawal_of_a_correction_restores_the_reactions_until_the_next_correc
         assert_eq!(sync_reactions().await, acknowledged);
     }
 }
+
+#[tokio::test]
+async fn withdrawal_of_a_bundled_correction_sends_the_current_text_as_the_latest_edit() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let (amina, jean) = (Client::add_user(&server, "amina"), add_matrix_user(&server, "jean"));
+    let order = amina.send_text("operations", "give 50 mg").await;
+    let ids =
+        [correct_message(&amina, &order, "give 5 mg").await, correct_message(&amina, &order, "give 5 mg twice").await];
+    let pointer = format!("/rooms/join/{OPERATIONS}/timeline/events");
+    let mut response = jean.fetch_json("/sync").await;
+    let mut events = response.pointer(&pointer).unwrap().as_array().unwrap().clone();
+    let get_time_ms = |event: &Value| event["origin_server_ts"].as_u64();
+    let bundled_time_ms = get_time_ms(&events[0]["unsigned"]["m.relations"]["m.replace"]);
+    // Like matrix-js-sdk, this ignores the edits that are older than the bundled one.
+    let mut sync_texts = async || {
+        events.extend(sync_until(&jean, &mut response, &pointer).await.as_array().unwrap().clone());
+        let is_redacted = |event: &Value| events.iter().any(|other| other["redacts"] == event["event_id"]);
+        let mut edits =
+            Vec::from_iter(events.iter().filter(|event| get_time_ms(event) >= bundled_time_ms && !is_redacted(event)));
+        edits.sort_by_key(|event| get_time_ms(event));
+        json!(list_strings(&json!(edits), "/content/m.new_content/body"))
+    };
+    for (id, expected) in [(&ids[1], "give 5 mg"), (&ids[0], "give 50 mg")] {
+        amina.call_api(&format!("POST {MESSAGES_PATH}/{id}/withdrawal"), json!({})).await;
+        assert_eq!(sync_texts().await, json!([expected]));
+    }
+    correct_message(&amina, &order, "give none").await;
+    assert_eq!(sync_texts().await, json!(["give 50 mg", "give none"]));
+    amina.call_api(&format!("POST {MESSAGES_PATH}/{order}/withdrawal"), json!({})).await;
+    assert_eq!(sync_texts().await, json!([]));
+}

@@ -1,7 +1,7 @@
 //! What a Matrix client gets of rooms and messages that changed while it did not sync.
 
 use serde_json::{Value, json};
-use thicket_core::Priority;
+use thicket_core::{MessageKind, Priority};
 
 use crate::client::*;
 use crate::federation::build_chain;
@@ -48,6 +48,53 @@ async fn urgent_message_notifies_a_client_that_was_offline_during_its_preview() 
         events.extend(response["rooms"]["join"][OPERATIONS]["timeline"]["events"].as_array().unwrap().clone());
     }
     assert_eq!(events.iter().filter(|event| event["content"]["m.mentions"]["room"] == true).count(), 1);
+}
+
+#[tokio::test]
+async fn previewed_message_does_not_notify_again_after_a_later_preview_was_omitted() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let jean = add_matrix_user(&server, "jean");
+    let orders =
+        [(10, "received"), (11, "omitted")].map(|(clock, text)| build_message(&server, clock, Priority::Urgent, text));
+    preview_message(&server, &orders[0]).await;
+    wait_for_feed(&jean).await;
+    let since = get_string(&jean.fetch_json("/sync").await, "next_batch");
+    preview_message(&server, &orders[1]).await;
+    show_message(&server, &build_message(&server, 1, Priority::Normal, "a")).await;
+    wait_for_feed(&jean).await;
+    let response =
+        jean.fetch_json(&format!("/sync?since={since}&filter={}", json!({"room": {"timeline": {"limit": 1}}}))).await;
+    for order in &orders {
+        show_message(&server, order).await;
+    }
+    wait_for_feed(&jean).await;
+    let response = fetch_next_sync(&jean, &response).await;
+    let events = response["rooms"]["join"][OPERATIONS]["timeline"]["events"].as_array().unwrap();
+    let mentions = events.iter().map(|event| json!([event["content"]["body"], event["content"]["m.mentions"]["room"]]));
+    assert_eq!(Value::from_iter(mentions), json!([["received", null], ["omitted", true]]));
+}
+
+#[tokio::test]
+async fn original_that_follows_its_correction_comes_with_an_edit_that_a_withdrawal_redacts() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let jean = add_matrix_user(&server, "jean");
+    let mut response = jean.fetch_json("/sync").await;
+    let original = build_message(&server, 1, Priority::Normal, "convoy leaves at 06:00");
+    let correction = show_relation(&server, 2, MessageKind::CORRECTION, original.id, "convoy is cancelled").await;
+    let mut fetch_events = async || {
+        wait_for_feed(&jean).await;
+        response = fetch_next_sync(&jean, &response).await;
+        response["rooms"]["join"][OPERATIONS]["timeline"]["events"].clone()
+    };
+    assert_eq!(fetch_events().await[0]["content"]["m.relates_to"], Value::Null);
+    show_message(&server, &original).await;
+    let events = fetch_events().await;
+    assert_eq!(list_strings(&events, "/content/m.new_content/body"), ["convoy is cancelled"]);
+    assert_eq!(events[1]["content"]["m.relates_to"]["event_id"], events[0]["event_id"]);
+    show_relation(&server, 3, MessageKind::WITHDRAWAL, correction, "").await;
+    assert!(list_strings(&fetch_events().await, "/redacts").contains(&&*get_string(&events[1], "event_id")));
 }
 
 #[tokio::test]

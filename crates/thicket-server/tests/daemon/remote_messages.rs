@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use serde_json::json;
-use thicket_core::{LogId, Message, MessageId, MessageKind, Priority, RoomId, ServerId, Storage};
+use thicket_core::{
+    LogId, Message, MessageId, MessageKind, Priority, Relation, RoomId, ServerId, Storage, prepend_target,
+};
 use thicket_server::Server;
 
 use crate::client::Client;
@@ -45,6 +47,28 @@ pub async fn show_message(server: &Server, message: &Arc<Message>) -> String {
     });
     assert!(write_row.await.unwrap().unwrap());
     message.id.to_string()
+}
+
+/// Shows a message of `kind` with `target`, like one of [`build_message`].
+pub async fn show_relation(
+    server: &Server,
+    room_clock: u32,
+    kind: MessageKind,
+    target: MessageId,
+    text: &str,
+) -> MessageId {
+    let mut message = Message { kind, ..Message::clone(&build_message(server, room_clock, Priority::Normal, text)) };
+    let rest = if kind.has_text() { message.payload } else { Default::default() };
+    message.payload = prepend_target(message.id, target, &rest);
+    let message = Arc::new(message);
+    let (stored, relation) = (message.clone(), Relation { message: message.id, kind, room: message.room });
+    let write_rows = server.get_context().node.call(move |node, _| {
+        let storage = node.get_storage_mut();
+        storage.insert_message(&stored).and_then(|_| storage.put_relation(target, relation))
+    });
+    write_rows.await.unwrap().unwrap();
+    show_message(server, &message).await;
+    message.id
 }
 
 /// Deletes the message `last_id` and the earlier ones of its log, as retention does.

@@ -2,7 +2,6 @@
 
 use std::collections::btree_map::Entry::Vacant;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Arc;
 
 use serde_json::{Value, json};
@@ -10,7 +9,7 @@ use thicket_core::RoomId;
 use thicket_core::directory::{Access, Membership};
 use thicket_store::client::previews::OpenPreview;
 
-use super::token::{KnownRooms, MAX_TOKEN_ROOM_COUNT, SyncToken};
+use super::token::{KnownRooms, MAX_TOKEN_ROOM_COUNT, OmittedPreviews, SyncToken};
 use super::{Snapshot, SyncState};
 use crate::matrix::events::{self, compute_hash};
 use crate::matrix::ids::{format_address, format_room_id, parse_address};
@@ -72,7 +71,7 @@ impl ResponseBuilder {
             _ => (state.response_permits.acquire().await.ok(), self.find_room_changes(state, is_full_state).await?),
         };
         let mut token = SyncToken {
-            omitted_preview_position: 0,
+            omitted_previews: OmittedPreviews::default(),
             private_cursor: self.session.are_private_rooms_closed().then(|| {
                 self.since
                     .as_ref()
@@ -101,7 +100,7 @@ impl ResponseBuilder {
                 rooms.invite.insert(format_room_id(id), json!({"invite_state": {"events": state_events}}));
             }
         }
-        token.omitted_preview_position = self.find_omitted_preview(&sent_entries, &changes.newly_joined).await?;
+        token.omitted_previews = self.find_omitted_previews(&sent_entries, &changes.newly_joined).await?;
         for &id in &changes.left {
             let address = self.service.rooms.get_own_address(&self.session)?;
             let mut event = events::format_member(id, &address, None, Membership::Left);
@@ -120,30 +119,36 @@ impl ResponseBuilder {
         })
     }
 
-    /// Returns [`SyncToken::omitted_preview_position`] after a response with `sent_entries`. A timeline omits a preview if it
-    /// is limited, or if the message has replaced the preview and is left for a later sync.
-    async fn find_omitted_preview(&self, sent_entries: &[Arc<Entry>], new_rooms: &BTreeSet<RoomId>) -> Result<u64> {
-        let known_positions = self.get_known_positions();
-        let positions = if new_rooms.is_empty() { known_positions.end } else { 0 }..self.position.cursor.position + 1;
-        let previews = if positions.is_empty() {
-            Vec::new()
-        } else {
-            self.service.history.list_urgent_previews(positions).await?
-        };
+    /// Returns [`SyncToken::omitted_previews`] after a response with `sent_entries`. A timeline omits a preview if it is
+    /// limited, or if the message has replaced the preview and is left for a later sync.
+    async fn find_omitted_previews(
+        &self,
+        sent_entries: &[Arc<Entry>],
+        new_rooms: &BTreeSet<RoomId>,
+    ) -> Result<OmittedPreviews> {
+        let previous = self.since.as_ref().map(|since| since.omitted_previews.clone()).unwrap_or_default();
+        if new_rooms.is_empty()
+            && self.since.as_ref().is_some_and(|since| since.position.cursor == self.position.cursor)
+        {
+            return Ok(previous);
+        }
+        let positions = previous.end.saturating_add(1)..self.position.cursor.position + 1;
+        let previews = self.service.history.list_urgent_previews(positions).await?;
         let is_omitted = |preview: &&OpenPreview| {
-            (preview.preview_position >= known_positions.end || new_rooms.contains(&preview.room))
+            (new_rooms.contains(&preview.room) || !self.has_preview(preview.preview_position))
                 && self.session.has_joined(preview.room)
                 && sent_entries.iter().all(|entry| entry.cursor.position != preview.preview_position)
         };
-        let last_position = previews.iter().rfind(is_omitted).map_or(0, |preview| preview.preview_position);
-        Ok(last_position.max(known_positions.start - 1))
+        let positions = previews.iter().filter(is_omitted).map(|preview| preview.preview_position);
+        Ok(OmittedPreviews::new(previous.end, positions.collect()))
     }
 
-    /// Returns the positions of which earlier syncs have sent every urgent preview.
-    fn get_known_positions(&self) -> Range<u64> {
-        let get_positions =
-            |since: &SyncToken| since.omitted_preview_position.saturating_add(1)..since.position.cursor.position + 1;
-        self.since.as_ref().map_or(1..1, get_positions)
+    /// Returns whether an earlier sync has sent the urgent preview at `position`.
+    fn has_preview(&self, position: u64) -> bool {
+        let has_preview = |since: &SyncToken| {
+            position <= since.position.cursor.position && !since.omitted_previews.contains(position)
+        };
+        self.since.as_ref().is_some_and(has_preview)
     }
 
     async fn read_timeline(&self, room: RoomId, is_new: bool) -> Result<SyncTimeline> {
@@ -237,10 +242,11 @@ impl ResponseBuilder {
         });
         state_events.extend(events::format_inferred_members(service, room, active_users));
 
-        let known_positions = if is_new { 0..0 } else { self.get_known_positions() };
         let timeline_events = entries
             .iter()
-            .flat_map(|entry| events::format_entry(session, room.id, entry, known_positions.clone()))
+            .flat_map(|entry| {
+                events::format_entry(session, room.id, entry, |position| !is_new && self.has_preview(position))
+            })
             .collect();
         Ok(JoinedRoom {
             state: EventList { events: state_events },
