@@ -13,3 +13,4 @@ later order.
 
 **Tests.** `server_of_an_unknown_user_is_missing` in the daemon's `delivery_queries.rs`. `server_that_was_removed_from_a_seeded_room_does_not_confirm`
 is there too.
+For the page, `test_urgent_message_to_a_misspelt_name_is_not_confirmed` in `tests/clients/test_page_names.py`.

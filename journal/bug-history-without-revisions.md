@@ -11,3 +11,4 @@
 **Cost.** A returning server can get the correction of a message from before its first invitation, as a member that stays does.
 
 **Tests.** `history_is_a_suffix_within_its_limits_and_reports_what_it_omits` in `directory/tests/invitations.rs`, and `returning_server_gets_the_revisions_of_what_it_has_shown` in the simulator's `relations/history.rs`.
+For the page, `test_direct_message_that_was_withdrawn_during_its_recipients_absence_is_gone` in `tests/clients/test_page_corrections.py`.

@@ -9,3 +9,4 @@
 **Fix.** A record without a time is ignored.
 
 **Test.** `record_without_a_time_does_not_count_as_hearing_of_its_origin` in `thicket-sim/tests/simulation/status_accuracy.rs`.
+For the page, `test_camp_that_has_only_started_was_not_last_heard_of_in_1970` in `tests/clients/test_page_missing_history.py`.

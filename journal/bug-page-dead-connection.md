@@ -17,3 +17,4 @@ noticed only after up to 18 s.
 
 **Test.** `test_page_replaces_dead_connections_after_sleep_and_after_roaming` in `tests/clients/test_page_faults.py`. It disables the timeouts, so it
 cannot pass by waiting. No real phone was tried.
+`test_page_replaces_a_silent_event_stream_without_a_sign_from_the_browser` shows the stream's timeout.

@@ -16,3 +16,4 @@ unless it has written in the selected room.
 
 **Test.** `test_part_of_a_name_is_not_taken_for_a_user` and `test_removal_that_the_other_camp_cannot_confirm_says_so` in
 `tests/clients/test_page_names.py`.
+`test_part_of_a_name_needs_a_confirmation_while_the_list_is_incomplete` there shows the question for an incomplete list.

@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Test.** `test_open_search_results_follow_withdrawals_and_corrections` in `tests/clients/test_page_corrections.py`.
+`test_page_replaces_a_silent_event_stream_without_a_sign_from_the_browser` in `test_page_faults.py` shows it across a reconnection.

@@ -14,3 +14,4 @@ older messages. Search shows a warning for each of `has_earlier`, `catching_up` 
 
 **Test.** `test_returning_member_sees_where_the_invitation_left_messages_out` and
 `test_search_marks_a_preview_and_says_that_messages_are_on_their_way` in `tests/clients/test_page_missing_history.py`.
+`test_search_says_that_the_camp_gets_only_urgent_messages` there shows the third warning of a search.

@@ -18,3 +18,4 @@ messages.
 
 **Tests.** `seeded_room_does_not_capture_the_name_of_a_private_room` in the daemon's `names.rs`.
 `name_of_a_private_room_that_the_user_has_left_does_not_mean_an_open_room` is there too.
+For the page, `test_seeded_room_works_although_a_private_room_has_its_name` in `tests/clients/test_page_names.py`.

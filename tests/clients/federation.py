@@ -39,6 +39,14 @@ class Federation:
         (directory / "federation.toml").write_text(text)
         run_thicket("provision", directory / "federation.toml", "--out", directory / "site")
 
+    def add_room(self, room, name):
+        """Add a seeded room, and apply the update at the camp `name`."""
+        with (self.directory / "federation.toml").open("a") as file:
+            file.write(f'[[rooms]]\nname = "{room}"\n')
+        run_thicket("provision", self.directory / "federation.toml", "--out", self.directory / "site")
+        updates_path = self.directory / "site/roster-updates.txt"
+        run_thicket("roster", "apply", updates_path, "--config", self.get_config_path(name))
+
     def get_config_path(self, name):
         return str(self.directory / "site/camps" / name / "thicket.toml")
 

@@ -2,11 +2,11 @@
 
 import asyncio
 import secrets
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
 from dataclasses import replace
 from urllib.parse import urlsplit
 
-from support import TIMEOUT_S, wait_until
+from support import TIMEOUT_S, click_button, wait_until
 
 # At this rate, the message that `send_preview` overtakes needs over 10 s.
 PREVIEW_BPS = 200
@@ -39,9 +39,33 @@ def send_preview(federation, sender, receiver, body):
     return message_id
 
 
+async def search_messages(page, query):
+    await click_button(page, "Search")
+    await page.locator("[name=query]").fill(query)
+    await page.keyboard.press("Enter")
+
+
 async def drop_response(route):
     await route.fetch()
     await route.abort()
+
+
+@asynccontextmanager
+async def freeze_page(page):
+    """`Page.setWebLifecycleState` has no effect under Playwright, so this pauses the page's scripts."""
+    debugger = await page.context.new_cdp_session(page)
+    is_paused = asyncio.Event()
+    debugger.on("Debugger.paused", lambda _event: is_paused.set())
+    await debugger.send("Debugger.enable")
+    script = """setTimeout(() => {
+      document.dispatchEvent(new Event("freeze"));
+      debugger;
+      document.dispatchEvent(new Event("resume"));
+    })"""
+    await debugger.send("Runtime.evaluate", {"expression": script})
+    await asyncio.wait_for(is_paused.wait(), TIMEOUT_S)
+    yield
+    await debugger.send("Debugger.resume")
 
 
 class DelayedResponse:

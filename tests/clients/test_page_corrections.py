@@ -3,14 +3,16 @@
 from page_support import (
     BUSY_REPLY,
     PREVIEW_BPS,
+    drop_response,
     find_row,
     find_row_by_id,
     post_relation,
+    search_messages,
     send_filler_messages,
     send_preview,
 )
 from playwright.async_api import expect
-from support import PHONE, click_button, open_room, send_from_page
+from support import PHONE, click_button, open_room, send_from_page, wait_until
 
 
 async def test_acknowledgements_and_delivery_belong_to_one_text(colleagues, open_page):
@@ -115,10 +117,51 @@ async def test_open_search_results_follow_withdrawals_and_corrections(colleagues
     amina, jean = colleagues
     name_id, bed_id = [amina.send_message("operations", body) for body in ["patient Okoro", "patient in bed 4"]]
     page = await open_page(jean)
-    await click_button(page, "Search")
-    await page.locator("[name=query]").fill("patient")
-    await page.keyboard.press("Enter")
+    await search_messages(page, "patient")
     await expect(page.locator("#search-results .body")).to_have_count(2)
     post_relation(amina, name_id, "withdrawal")
     post_relation(amina, bed_id, "corrections", body="patient in bed 5")
     await expect(page.locator("#search-results .body")).to_have_text(["patient in bed 5"])
+
+
+async def test_correction_that_repeats_one_from_a_lost_disk_is_sent_once(start_federation, open_page):
+    federation = start_federation(["hq", "field"])
+    amina, jean = federation.add_user("hq", "amina"), federation.add_user("field", "jean")
+    message_id = amina.send_message("operations", "12")
+    for body in ["21", "25"]:
+        post_relation(amina, message_id, "corrections", body=body)
+    wait_until(lambda: len(jean.list_bodies("operations")) == 3)
+    federation.stop_server("hq")
+    federation.wipe_server("hq")
+    federation.start_server("hq")
+    amina = federation.add_user("hq", "amina")
+    wait_until(lambda: len(amina.list_bodies("operations")) == 3)
+    page = await open_page(amina)
+    await open_room(page, "operations")
+    await click_button(find_row_by_id(page, message_id), "Correct")
+    await page.locator("dialog [name=body]").fill("21")
+    await page.route("**/corrections", drop_response, times=1)
+    await click_button(page, "Send correction")
+    await expect(page.locator("dialog .error")).to_contain_text("did not answer")
+    await click_button(page, "Send correction")
+    await expect(page.locator("dialog")).to_have_count(0)
+    assert amina.list_bodies("operations") == ["12", "21", "25", "21"]
+
+
+async def test_direct_message_that_was_withdrawn_during_its_recipients_absence_is_gone(start_federation, open_page):
+    federation = start_federation(["hq", "north", "south", "field"])
+    amina, jean = federation.add_user("hq", "amina"), federation.add_user("field", "jean")
+    room = amina.call_api("rooms", {"access": "direct", "invite": ["jean@field"]})["room"]
+    message_id = amina.send_message(room, "patient Okoro")
+    wait_until(lambda: any(summary["room"] == room for summary in jean.call_api("rooms")["rooms"]))
+    wait_until(lambda: jean.list_bodies(room))
+    jean.call_api(f"rooms/{room}/leave", {})
+    wait_until(lambda: amina.call_api(f"rooms/{room}")["peer_membership"] == "left")
+    amina.call_api(f"rooms/{room}/messages/{message_id}/withdrawal", {})
+    amina.send_message("operations", "unrelated")
+    wait_until(lambda: jean.list_bodies("operations"))
+    amina.send_message(room, "welcome back")
+    page = await open_page(jean)
+    await open_room(page, "amina")
+    await expect(page.locator("#timeline")).to_contain_text("welcome back")
+    await expect(page.locator("#timeline")).not_to_contain_text("Okoro")

@@ -10,7 +10,9 @@ from page_support import (
     Proxy,
     find_row,
     find_row_by_id,
+    freeze_page,
     post_relation,
+    search_messages,
     send_filler_messages,
     send_preview,
 )
@@ -128,15 +130,9 @@ async def test_page_replaces_dead_connections_after_sleep_and_after_roaming(coll
         unanswered = await DelayedResponse.install(page, ARRIVALS)
         amina.send_message("operations", "falling asleep")
         await unanswered.wait_until_fetched()
-        # `Page.setWebLifecycleState` does not freeze a page whose focus Playwright emulates.
-        debugger = await page.context.new_cdp_session(page)
-        await page.evaluate("document.dispatchEvent(new Event('freeze'))")
-        await debugger.send("Debugger.enable")
-        await debugger.send("Debugger.pause")
-        proxy.silence_event_streams()
-        amina.send_message("operations", "frozen")
-        await debugger.send("Debugger.disable")
-        await page.evaluate("document.dispatchEvent(new Event('resume'))")
+        async with freeze_page(page):
+            proxy.silence_event_streams()
+            amina.send_message("operations", "frozen")
         await expect(page.locator("#timeline .body").last).to_have_text("frozen")
 
         proxy.silence_event_streams()
@@ -145,6 +141,23 @@ async def test_page_replaces_dead_connections_after_sleep_and_after_roaming(coll
         await page.context.set_offline(False)
         await expect(page.locator("#timeline .body").last).to_have_text("roaming")
         await expect(page.locator("#timeline .body")).to_have_count(5)
+
+
+async def test_page_replaces_a_silent_event_stream_without_a_sign_from_the_browser(colleagues, open_page):
+    amina, jean = colleagues
+    message_id = amina.send_message("operations", "patient Okoro")
+    async with Proxy(jean) as proxy:
+        page = await open_page(proxy.camp)
+        await open_room(page, "operations")
+        amina.send_message("operations", "connected")
+        await expect(page.locator("#timeline .body").last).to_have_text("connected")
+        await search_messages(page, "patient")
+        await expect(page.locator("#search-results .body")).to_have_text(["patient Okoro"])
+        proxy.silence_event_streams()
+        post_relation(amina, message_id, "withdrawal")
+        amina.send_message("operations", "silent")
+        await expect(page.locator("#timeline .body").last).to_have_text("silent")
+        await expect(page.locator("#search-results .body")).to_have_count(0)
 
 
 async def test_late_page_of_history_gets_the_changes_that_overtook_it(colleagues, open_page):

@@ -6,10 +6,16 @@ from dataclasses import replace
 from urllib.error import HTTPError
 
 import pytest
+from page_support import freeze_page
 from playwright.async_api import expect
 from support import PHONE, REPOSITORY, click_button, open_room, sign_in
 
 STRINGS_DIRECTORY = REPOSITORY / "crates/thicket-server/src/web/assets/strings"
+# A frozen page gets no `storage` event, whereas a paused one would get it afterwards.
+RECORD_DRAFT_AT_RESUME = """
+addEventListener("storage", (event) => event.stopImmediatePropagation(), true);
+document.addEventListener("resume", () => (sessionStorage.hasDraft = document.getElementById("draft") !== null));
+"""
 
 
 async def test_sign_out_needs_no_network_and_revokes_the_token_once_it_returns(start_federation, open_page):
@@ -32,17 +38,18 @@ async def test_suspended_tab_does_not_show_the_draft_of_the_previous_user(start_
     federation = start_federation(["hq"])
     amina, jean = federation.add_user("hq", "amina"), federation.add_user("hq", "jean")
     suspended_page = await open_page(amina, **PHONE)
+    await suspended_page.add_init_script(RECORD_DRAFT_AT_RESUME)
+    await suspended_page.reload()
     await open_room(suspended_page, "operations")
     await suspended_page.locator("#draft").fill("patient 12 is positive")
     page = await suspended_page.context.new_page()
     await page.goto(amina.url)
-    debugger = await page.context.new_cdp_session(suspended_page)
-    await debugger.send("Page.setWebLifecycleState", {"state": "frozen"})
-    await click_button(page, "Sign out")
-    await sign_in(page, jean)
+    async with freeze_page(suspended_page):
+        await click_button(page, "Sign out")
+        await sign_in(page, jean)
 
-    await debugger.send("Page.setWebLifecycleState", {"state": "active"})
     await expect(suspended_page.locator("#own-user")).to_have_text("jean")
+    assert await suspended_page.evaluate("sessionStorage.hasDraft") == "false"
     await open_room(suspended_page, "operations")
     await expect(suspended_page.locator("#draft")).to_have_value("")
     assert "patient" not in await page.evaluate("JSON.stringify(localStorage)")

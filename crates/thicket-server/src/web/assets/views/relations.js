@@ -1,6 +1,6 @@
 // What a message shows of the messages that it is related to, and the actions that add one.
 
-import { ApiError, callApi, getMessagePath } from "../api.js";
+import { callApi, getMessagePath } from "../api.js";
 import { html, nothing } from "../libraries.js";
 import { updateDraft } from "../model/drafts.js";
 import { isMessage } from "../model/message_cache.js";
