@@ -8,6 +8,9 @@ shown, and an acknowledgement in a signed room was never listed.
 **Cause.** Both need the recipient's private key as the sender knew it.
 
 **Fix.** A server stores its `previous_key_file` in its database, and a restore carries it over. Links and nets do not use that
-copy. The database and its backups therefore hold replaced private keys, and a disk loss without a backup still loses them.
+copy. A disk loss without a backup still loses it.
+
+**Failed attempts.** The first version stored the key as it is, so every backup held a private key that still signs history and decrypts
+recorded messages. It is now encrypted with the key that replaced it (`directory/replaced_keys.rs`).
 
 **Test.** `message_for_a_replaced_key_is_read_after_that_key_file_is_deleted` in `thicket-server/tests/daemon/roster_changes.rs`.

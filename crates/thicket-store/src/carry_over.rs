@@ -100,9 +100,13 @@ fn delete_expired_text(replaced: &Connection, restored: &Connection) -> Result<(
     if ends.is_empty() { Ok(()) } else { request_state_repair(restored, false) }
 }
 
-/// The withdrawals themselves return from the neighbours. A damaged page costs only the tombstones from there on.
+/// Omits the tombstones that a relay may have made up. The withdrawals themselves return from the neighbours.
+/// A damaged page costs only the tombstones from there on.
 fn delete_withdrawn_text(replaced: &Connection, restored: &Connection) -> Result<()> {
-    let mut statement = replaced.prepare(&format!("SELECT {MESSAGE_COLUMNS} FROM messages WHERE kind = ?"))?;
+    let mut statement = replaced.prepare(&format!(
+        "SELECT {MESSAGE_COLUMNS} FROM messages WHERE kind = ? AND (timeline_position NOT NULL
+        OR EXISTS (SELECT 1 FROM relations WHERE target_log = log AND target_sequence = sequence))"
+    ))?;
     for tombstone in statement.query_map([encode_kind(MessageKind::TOMBSTONE)], decode_wire_message)? {
         match tombstone {
             Ok(tombstone) => replace_message(restored, &tombstone)?,
@@ -124,11 +128,33 @@ fn copy_later_accounts(replaced: &Connection, restored: &Connection) -> Result<b
         return Ok(false);
     }
     TableCopy::new(replaced, restored, "users")?.copy_all_rows()?;
+    let lost_memberships = try_step(restored, || list_lost_memberships(replaced, restored))?.unwrap_or_default();
     for table in REPLACED_TABLES {
         restored.execute(&format!("DELETE FROM {table}"), [])?;
         TableCopy::new(replaced, restored, table)?.copy_all_rows()?;
     }
+    for membership in lost_memberships {
+        restored.execute("INSERT OR IGNORE INTO room_members VALUES (?, ?, ?)", membership)?;
+    }
     Ok(true)
+}
+
+/// If a repair has lost memberships of `replaced`, lists those of `restored` whose user has not left the room since.
+fn list_lost_memberships(replaced: &Connection, restored: &Connection) -> Result<BTreeSet<(String, i64, i64)>> {
+    let list_rows = |connection: &Connection, table| -> Result<BTreeSet<(String, i64, i64)>> {
+        connection
+            .prepare(&format!("SELECT user, room, revision FROM {table}"))?
+            .query_map([], |row| row.try_into())?
+            .collect()
+    };
+    if !recovery::has_lost_memberships(replaced)? {
+        return Ok(BTreeSet::new());
+    }
+    let later_exits = &list_rows(replaced, "ended_memberships")? - &list_rows(restored, "ended_memberships")?;
+    let later_exits = BTreeSet::from_iter(later_exits.iter().map(|(user, room, _)| (user, room)));
+    let mut memberships = list_rows(restored, "room_members")?;
+    memberships.retain(|(user, room, _)| !later_exits.contains(&(user, room)));
+    Ok(memberships)
 }
 
 /// Keeps the operator's choice of urgent-only rooms.

@@ -61,6 +61,10 @@ fn read_flag(connection: &Connection, expression: &str) -> Result<bool> {
     connection.prepare_cached(&format!("SELECT {expression} FROM recovery"))?.query_row([], |row| row.get(0))
 }
 
+pub(crate) fn has_lost_memberships(connection: &Connection) -> Result<bool> {
+    read_flag(connection, "has_lost_memberships")
+}
+
 pub(crate) fn expects_any_log(connection: &Connection) -> Result<bool> {
     read_flag(connection, "expects_rollback AND NOT knows_lost_logs")
 }
@@ -204,6 +208,9 @@ pub(crate) fn secure_repaired_database(connection: &Connection, report: &RepairR
     } else if is_incomplete("access_version") || is_incomplete("access_history") {
         let sql = "UPDATE access_version SET version = 1 + max(version, (SELECT coalesce(max(version), 0) FROM access_history))";
         connection.execute(sql, [])?;
+    }
+    if is_incomplete("room_members") && !is_incomplete("ended_memberships") {
+        connection.execute("UPDATE recovery SET has_lost_memberships = 1", [])?;
     }
     if report.has_outdated_access() {
         revoke_access(connection)?;

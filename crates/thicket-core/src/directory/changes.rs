@@ -178,7 +178,10 @@ impl Directory {
                 return Err(RoomError::Closed);
             }
             (Access::Direct, _) if is_signed => return Err(RoomError::SignedDirectRoom),
-            (Access::Direct, [peer]) => self.find_direct_room(&user, account, peer)?,
+            (Access::Direct, [peer]) => match self.find_direct_room(&user, account, peer)? {
+                id if self.table.closed_rooms.contains(&id) => return Err(RoomError::Closed),
+                id => id,
+            },
             (Access::Direct, _) => return Err(RoomError::DirectRoom),
             _ => {
                 let flags = u8::from(access != Access::Open) * RoomId::ENCRYPTED_FLAG
@@ -234,7 +237,7 @@ impl Directory {
             if plan.room.is_seeded() && !plan.room.has_server(self.server) {
                 return Err(RoomError::ServerNotInRoom);
             }
-        } else if self.table.are_private_rooms_closed {
+        } else if self.table.is_closed(&plan.room) {
             return Err(RoomError::Closed);
         }
         match change {
@@ -411,7 +414,7 @@ impl Directory {
             return if is_member { Ok(None) } else { Err(RoomError::ServerNotInRoom) };
         };
         let user = self.get_local_user(&draft.user);
-        if room.is_private() && self.table.are_private_rooms_closed {
+        if self.table.is_closed(&room) {
             return Err(RoomError::Closed);
         } else if room.is_removed(&user) {
             return Err(RoomError::Removed(user.name));

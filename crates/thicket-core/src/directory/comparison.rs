@@ -54,7 +54,7 @@ impl Directory {
             let mut room = self.copy_room(id);
             if room.compute_digest() != digest || !room.local.is_comparison_due {
                 continue;
-            } else if self.table.are_private_rooms_closed {
+            } else if self.table.are_private_rooms_closed || self.table.is_closed(&room) {
                 self.resume_comparison(now, &room);
                 continue;
             }

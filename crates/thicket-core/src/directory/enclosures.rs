@@ -107,7 +107,7 @@ impl Directory {
         let Some(plaintext) = self.decrypt_enclosure(enclosure).filter(|_| !self.is_recovering()) else { return };
         let (mut room, mut servers) = (self.copy_room(plaintext.room), enclosure.addressing.recipients.clone());
         servers.retain(|&server| room.has_server(server));
-        if !servers.is_empty() {
+        if !servers.is_empty() && !self.table.is_closed(&room) {
             let (enclosed, Trailer { fragment, .. }) = decode_enclosure(&plaintext);
             let fragment_id = fragment.filter(|fragment| fragment.is_last).map(|fragment| fragment.message);
             let ids = enclosed.iter().map(|message| message.id).chain(fragment_id);

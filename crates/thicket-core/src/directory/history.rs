@@ -251,6 +251,10 @@ impl Directory {
     pub fn serve_invitees(&mut self, now: Instant, store: &mut Store) {
         while let Some(id) = self.unserved_rooms.pop_first() {
             let mut room = self.copy_room(id);
+            // Its opening queues it again.
+            if self.table.is_closed(&room) {
+                continue;
+            }
             let mut invitees = std::mem::take(&mut room.extension.unserved_invitees);
             invitees.retain(|&server, _| room.has_server(server));
             let mut sponsored_servers = room.local.sponsored_servers.clone();
@@ -335,9 +339,11 @@ impl Directory {
         let (origin, rank) = (plaintext.id.log.origin, plaintext.get_rank());
         let (may_end_leave, is_recovered) =
             (self.may_end_leave(room, plaintext), origin == self.server && self.is_recovering());
-        let may_forward = origin != self.server && !self.is_recovering() && !room.local.sponsored_servers.is_empty();
+        let may_forward =
+            origin != self.server && !self.is_recovering_room(room) && !room.local.sponsored_servers.is_empty();
         // A recovering server may have forgotten a removal, and whom it has invited.
-        let is_deferred = origin != self.server && self.is_recovering() && !room.extension.has_unforwarded_messages;
+        let is_deferred =
+            origin != self.server && self.is_recovering_room(room) && !room.extension.has_unforwarded_messages;
         let message = may_forward.then(|| store.read_message(plaintext.id)).flatten();
         let mut invitees = Vec::from_iter(room.local.sponsored_servers.iter().copied());
         invitees.retain(|&server| {

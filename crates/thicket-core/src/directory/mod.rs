@@ -35,6 +35,7 @@ mod receiving;
 mod reconciliation;
 mod record;
 mod relations;
+mod replaced_keys;
 mod room;
 mod sending;
 mod signatures;

@@ -12,11 +12,11 @@ use super::marks::MarkKind;
 use super::member_starts::MemberStarts;
 use super::pending::{KEY_REQUEST_DELAY_S, PendingMessage};
 use super::record::{decode_value, encode_value};
+use super::replaced_keys::load_private_keys;
 use super::room::RoomExtension;
 use super::state::Member;
 use super::{Access, Action, Directory, Room, RoomTable, Roster, UserId, legacy};
 use crate::config::{Config, Key};
-use crate::derive_public_key;
 use crate::message::{LogId, MessageId, RoomId, ServerId};
 use crate::storage::{StateEntry, StorageError, Store};
 use crate::time::Instant;
@@ -38,9 +38,11 @@ pub(super) enum EntryKey {
     RefillLogs,
     AnnouncedSeed(RoomId),
     EarlyStart(RoomId, ServerId),
-    /// A private key that the server had before, by its public key. Servers without the update go on encrypting for it.
+    /// An encrypted private key that the server had before, by its public key.
     ReplacedPrivateKey(Key),
     SentConfirmations(RoomId),
+    /// Present while this private room stays closed after the others have opened.
+    ClosedRoom(RoomId),
 }
 
 /// `None` deletes the entry.
@@ -52,13 +54,14 @@ pub(super) fn put_entry<T: Serialize>(store: &mut Store, key: &EntryKey, value: 
 struct StoredDirectory {
     own_public_key: Option<Key>,
     is_closed: bool,
+    closed_rooms: Vec<RoomId>,
     refill_logs: Option<BTreeSet<LogId>>,
     is_converted: bool,
     is_carried_over: bool,
     rooms: BTreeMap<RoomId, Room>,
     pending_messages: Vec<(u8, MessageId)>,
     member_starts: MemberStarts,
-    replaced_private_keys: Vec<Key>,
+    replaced_private_keys: BTreeMap<Key, Key>,
     sent_confirmations: BTreeMap<RoomId, SentConfirmations>,
 }
 
@@ -75,6 +78,7 @@ impl StoredDirectory {
                 EntryKey::Converted => stored.is_converted = true,
                 EntryKey::RefillLogs => stored.refill_logs = Some(decode_value(&value).ok_or_else(describe_error)?),
                 EntryKey::Closed => stored.is_closed = true,
+                EntryKey::ClosedRoom(id) => stored.closed_rooms.push(id),
                 EntryKey::CarriedOver => stored.is_carried_over = true,
                 EntryKey::Room(id) => drop(stored.rooms.insert(id, decode_value(&value).ok_or_else(describe_error)?)),
                 EntryKey::PendingMessage(hint, id) => stored.pending_messages.push((hint, id)),
@@ -87,8 +91,8 @@ impl StoredDirectory {
                         .early_starts
                         .insert((id, origin), decode_value(&value).ok_or_else(describe_error)?);
                 }
-                EntryKey::ReplacedPrivateKey(_) => {
-                    stored.replaced_private_keys.push(decode_value(&value).ok_or_else(describe_error)?)
+                EntryKey::ReplacedPrivateKey(public_key) => {
+                    stored.replaced_private_keys.insert(public_key, decode_value(&value).ok_or_else(describe_error)?);
                 }
                 EntryKey::SentConfirmations(id) => {
                     stored.sent_confirmations.insert(id, decode_value(&value).ok_or_else(describe_error)?);
@@ -108,6 +112,7 @@ impl StoredDirectory {
     fn take_table(&mut self, server: ServerId) -> RoomTable {
         let mut table = RoomTable::new(server);
         table.are_private_rooms_closed = self.is_closed;
+        table.closed_rooms = self.closed_rooms.iter().copied().collect();
         std::mem::take(&mut self.rooms).into_values().for_each(|room| table.insert_room(room));
         table
     }
@@ -133,9 +138,10 @@ pub fn carry_over_entries(
     let is_closed = replaced.is_closed || replaced.own_public_key.is_none();
     let mut entries =
         vec![(encode_value(if is_closed { &EntryKey::Closed } else { &EntryKey::CarriedOver }), Vec::new())];
-    for key in &replaced.replaced_private_keys {
-        entries.push((encode_value(&EntryKey::ReplacedPrivateKey(derive_public_key(key))), encode_value(key)));
+    for (&public_key, key) in &replaced.replaced_private_keys {
+        entries.push((encode_value(&EntryKey::ReplacedPrivateKey(public_key)), encode_value(key)));
     }
+    entries.extend(replaced.closed_rooms.iter().map(|&id| (encode_value(&EntryKey::ClosedRoom(id)), Vec::new())));
     for (id, later) in replaced.rooms {
         let mut room = restored.rooms.remove(&id).unwrap_or_else(|| Room::new(id));
         // The records of these marks may not have left the server, so they are sent again.
@@ -194,12 +200,7 @@ impl Directory {
         for room in stored.rooms.values_mut().filter(|room| room.get_access() == Some(Access::Open)) {
             remove_foreign_announcements(room, config.server);
         }
-        if let Some(key) = &config.previous_private_key {
-            put_entry(store, &EntryKey::ReplacedPrivateKey(derive_public_key(key)), Some(key));
-        }
-        let mut private_keys = config.list_private_keys();
-        stored.replaced_private_keys.retain(|key| !private_keys.contains(key));
-        private_keys.append(&mut stored.replaced_private_keys);
+        let private_keys = load_private_keys(config, store, &stored.replaced_private_keys);
         let pairwise_keys = PairwiseKeys::new(config.server, &private_keys, config.roster.clone());
         let request_at = now.add_seconds(KEY_REQUEST_DELAY_S);
         let unserved_rooms = stored.rooms.values().filter(|room| room.has_unserved_invitees());

@@ -8,7 +8,7 @@ use super::persistence::{EntryKey, put_entry};
 use super::room::{Subscription, Truncation};
 use super::state::{Member, RoomState};
 use super::{Action, Directory, Role, Room, Roster, UserId};
-use crate::message::{LogId, Priority, RoomId};
+use crate::message::{LogId, Priority, RoomId, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
 
@@ -92,7 +92,7 @@ impl Directory {
                 member.marks.add(MarkKind::REMOVED, RETIREMENT_TAG);
             }
         }
-        let is_closed = room.is_private() && self.table.are_private_rooms_closed;
+        let is_closed = self.table.is_closed(room);
         if room.is_private() && self.is_refilling() {
             self.suspend_unanswered_invitations(store, room);
         }
@@ -163,14 +163,17 @@ impl Directory {
         };
         if is_needed != room.local.subscription.is_some() {
             self.actions.push_back(Action::SetSubscription { room: room.id, is_subscribed: is_needed });
-            room.local.has_skipped_messages |=
-                is_needed && !is_open && (room.local.has_legacy_messages || self.table.are_private_rooms_closed);
+            room.local.has_skipped_messages |= is_needed
+                && !is_open
+                && (room.local.has_legacy_messages
+                    || self.table.are_private_rooms_closed
+                    || self.table.is_closed(room));
             // A restored creator may have skipped messages whose origins knew of a subscription that its disk has lost.
             room.local.has_history &= room.is_seeded() || room.local.has_legacy_messages;
             room.local.subscription = is_needed.then(Subscription::default);
         }
         self.request_history(now, room, is_requested);
-        let may_declare = is_present && is_large && !(is_private && self.table.are_private_rooms_closed);
+        let may_declare = is_present && is_large && !self.table.is_closed(room);
         if may_declare && room.get_description().is_some() && !room.state.is_subscribed(self.server) {
             let (mut state, exit_count) = (room.state.clone(), room.state.count_exits(self.server));
             state.edit_member(&UserId::from_server(self.server)).marks.add(MarkKind::SUBSCRIBED, exit_count);
@@ -242,7 +245,7 @@ impl Directory {
         while let Some(&(_, id)) = self.deadlines.first().filter(|(deadline, _)| *deadline <= now) {
             self.deadlines.pop_first();
             let mut room = self.copy_room(id);
-            if !(room.is_private() && self.table.are_private_rooms_closed) {
+            if !self.table.is_closed(&room) {
                 self.accept_overdue_exits(now, &mut room);
                 self.send_deferred_records(&mut room, Priority::Normal);
                 self.send_confirmations(store, &mut room);
@@ -287,6 +290,40 @@ impl Directory {
         self.is_carried_over || self.table.are_private_rooms_closed
     }
 
+    /// Returns whether `room` may still lack an exit that the server knew of.
+    pub(super) fn is_recovering_room(&self, room: &Room) -> bool {
+        self.is_recovering() || self.table.is_closed(room)
+    }
+
+    /// Keeps just those of the closed rooms closed that have another server whose log is not complete, since its missing message
+    /// may remove a user. The server must have its own records.
+    pub fn review_closed_rooms(&mut self, now: Instant, store: &mut Store, is_complete: impl Fn(ServerId) -> bool) {
+        let table = self.table.clone();
+        let rooms = match table.are_private_rooms_closed {
+            true => Vec::from_iter(table.list_rooms().filter(|room| room.is_private())),
+            false => Vec::from_iter(table.closed_rooms.into_iter().filter_map(|&id| table.get_room(id))),
+        };
+        let mut has_opened_room = false;
+        for room in rooms {
+            let is_closed = room.list_servers().into_iter().any(|server| server != self.server && !is_complete(server));
+            if is_closed != table.closed_rooms.contains(&room.id) {
+                self.set_room_closed(store, room.id, is_closed);
+                has_opened_room |= !is_closed;
+            }
+        }
+        if has_opened_room {
+            self.review_all_rooms(now, store);
+        }
+    }
+
+    fn set_room_closed(&mut self, store: &mut Store, id: RoomId, is_closed: bool) {
+        let rooms = &mut self.table.closed_rooms;
+        _ = if is_closed { rooms.insert_cow(id) } else { rooms.remove_cow(&id) };
+        self.table.revision += 1;
+        put_entry(store, &EntryKey::ClosedRoom(id), is_closed.then_some(&()));
+    }
+
+    /// Opens the private rooms that [`Self::review_closed_rooms`] has not kept closed.
     pub fn finish_recovery(&mut self, now: Instant, store: &mut Store) {
         if self.table.are_private_rooms_closed && self.has_unreadable_local_grant(store) {
             for room in self.table.clone().list_rooms() {
@@ -297,7 +334,7 @@ impl Directory {
                 }
             }
         }
-        self.open_private_rooms(now, store);
+        self.end_general_closure(store);
         self.is_carried_over = false;
         put_entry::<()>(store, &EntryKey::CarriedOver, None);
         self.review_all_rooms(now, store);
@@ -317,11 +354,18 @@ impl Directory {
 
     /// Also keeps the rollback that the server is recovering from, or is yet to notice, from closing them again.
     pub fn open_private_rooms(&mut self, now: Instant, store: &mut Store) {
+        if self.table.are_private_rooms_closed() {
+            self.table.closed_rooms.clone().into_iter().for_each(|&id| self.set_room_closed(store, id, false));
+            self.end_general_closure(store);
+            self.review_all_rooms(now, store);
+        }
+    }
+
+    fn end_general_closure(&mut self, store: &mut Store) {
         if std::mem::take(&mut self.table.are_private_rooms_closed) {
             (self.is_carried_over, self.table.revision) = (true, self.table.revision + 1);
             put_entry::<()>(store, &EntryKey::Closed, None);
             put_entry(store, &EntryKey::CarriedOver, Some(&()));
-            self.review_all_rooms(now, store);
         }
     }
 

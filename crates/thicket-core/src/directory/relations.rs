@@ -125,7 +125,7 @@ impl Directory {
     /// Returns whether `server` may be told who has acknowledged a message of `room`.
     pub fn may_read_acknowledgements(&self, room: RoomId, server: ServerId) -> bool {
         match self.table.get_room(room) {
-            Some(room) => room.has_server(server) && !(room.is_private() && self.table.are_private_rooms_closed),
+            Some(room) => room.has_server(server) && !self.table.is_closed(room),
             None => self.federation.get_configured_rooms(server).is_some_and(|rooms| rooms.contains_urgent(room)),
         }
     }

@@ -37,6 +37,8 @@ pub struct RoomTable {
     rooms: Map<RoomId, Arc<Room>, CHUNK_LENGTH>,
     index: Set<(u64, RoomId), CHUNK_LENGTH>,
     pub(super) are_private_rooms_closed: bool,
+    /// The private rooms that stay closed when the others open, because a message of one of their servers is missing.
+    pub(super) closed_rooms: Set<RoomId, CHUNK_LENGTH>,
     pub(super) revision: u64,
 }
 
@@ -48,7 +50,14 @@ impl std::fmt::Debug for RoomTable {
 
 impl RoomTable {
     pub fn new(server: ServerId) -> Self {
-        Self { server, rooms: Map::new(), index: Set::new(), are_private_rooms_closed: false, revision: 0 }
+        Self {
+            server,
+            rooms: Map::new(),
+            index: Set::new(),
+            are_private_rooms_closed: false,
+            closed_rooms: Set::new(),
+            revision: 0,
+        }
     }
 
     pub fn get_server(&self) -> ServerId {
@@ -60,9 +69,30 @@ impl RoomTable {
         self.revision
     }
 
-    /// Returns whether the server's disk was rolled back, so that the table may lack leaves of its own users.
+    /// Returns whether any room [is closed](Self::is_closed).
     pub fn are_private_rooms_closed(&self) -> bool {
+        self.are_private_rooms_closed || self.closed_rooms.len() > 0
+    }
+
+    /// Returns whether the server's disk was rolled back, so that the table may lack leaves of its own users, and whole rooms.
+    pub fn are_all_private_rooms_closed(&self) -> bool {
         self.are_private_rooms_closed
+    }
+
+    /// Returns whether `room` is private and may lack an exit that the server knew of before a rollback.
+    pub fn is_closed(&self, room: &Room) -> bool {
+        room.is_private() && (self.are_private_rooms_closed || self.closed_rooms.contains(&room.id))
+    }
+
+    /// Lists the rooms that have stayed closed, and that this server's user `name`, who has `account`, seems to be in.
+    pub fn list_closed_rooms(&self, name: &Arc<str>, account: AccountId) -> Vec<RoomId> {
+        let user = UserId { server: self.server, name: name.clone() };
+        let has_user = |id: &RoomId| {
+            self.get_room(*id)
+                .and_then(|room| room.get_account_membership(&user, account))
+                .is_some_and(Membership::is_reachable)
+        };
+        self.closed_rooms.into_iter().copied().filter(has_user).collect()
     }
 
     pub fn get_room(&self, room: RoomId) -> Option<&Arc<Room>> {
@@ -76,7 +106,7 @@ impl RoomTable {
     /// Returns the membership of this server's user `name`, who has `account`, in the private room `room`.
     pub fn get_local_membership(&self, room: &Room, name: &Arc<str>, account: AccountId) -> Option<Membership> {
         let user = UserId { server: self.server, name: name.clone() };
-        room.get_account_membership(&user, account).filter(|_| room.is_private() && !self.are_private_rooms_closed)
+        room.get_account_membership(&user, account).filter(|_| room.is_private() && !self.is_closed(room))
     }
 
     pub fn list_open_rooms(&self) -> impl Iterator<Item = &Arc<Room>> {

@@ -1,7 +1,5 @@
 //! The protocol's part in the recovery from lost commits and from a repair of the database.
 
-use std::collections::BTreeSet;
-
 use super::Engine;
 use crate::message::MessageId;
 use crate::storage::Store;
@@ -25,19 +23,22 @@ impl Engine {
         self.publish_written(now, store);
     }
 
-    /// Returns whether the node has every record that can change one of its private rooms. A message that is missing from a
-    /// server outside all of them, which may never return, does not matter.
-    pub(super) fn has_private_room_records(&self) -> bool {
+    /// Opens each closed room once the node has every record that can change it: its own, and those of the room's other servers.
+    pub(super) fn open_recovered_rooms(&mut self, now: Instant, store: &mut Store) {
+        let has_closed_rooms = self.directory.get_table().are_private_rooms_closed();
+        if !(has_closed_rooms || self.directory.is_recovering()) || !self.has_own_messages() {
+            return;
+        }
+        let (logs, is_catching_up) = (&self.logs, self.is_catching_up());
         let is_complete = |origin| {
-            let mut states = self.logs.list_origin_logs(origin).iter().map(|&index| &self.logs[index].state);
-            states.all(|state| state.shown_end == state.known_end) && !self.logs.is_backfilling_origin(origin)
+            let mut states = logs.list_origin_logs(origin).iter().map(|&index| &logs[index].state);
+            !is_catching_up
+                || states.all(|state| state.shown_end == state.known_end) && !logs.is_backfilling_origin(origin)
         };
-        let are_rooms_complete = || {
-            let rooms = self.directory.get_table().list_rooms().filter(|room| room.is_private());
-            let servers = BTreeSet::from_iter(rooms.flat_map(|room| room.list_servers()));
-            servers.into_iter().filter(|&server| server != self.config.server).all(is_complete)
-        };
-        self.has_own_messages() && (!self.is_catching_up() || are_rooms_complete())
+        self.directory.review_closed_rooms(now, store, is_complete);
+        if self.directory.is_recovering() {
+            self.directory.finish_recovery(now, store);
+        }
     }
 
     pub fn has_own_messages(&self) -> bool {

@@ -220,9 +220,7 @@ impl Engine {
     /// Runs the directory's timers, and opens the private rooms once the server has its own records.
     pub(super) fn update_directory(&mut self, now: Instant, store: &mut Store) {
         self.publish_written(now, store);
-        if self.directory.is_recovering() && self.has_private_room_records() {
-            self.directory.finish_recovery(now, store);
-        }
+        self.open_recovered_rooms(now, store);
         if self.directory.is_refilling() && !self.directory.is_recovering() && !self.is_catching_up() {
             self.directory.update_refill(store, None);
         }

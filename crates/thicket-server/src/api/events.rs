@@ -51,7 +51,7 @@ async fn stream_events(
     let batches = stream::unfold((service, events), move |(service, mut events)| async move {
         // After an error the stream ends, and the client learns the reason when it reconnects.
         let (entries, updates) = events.read_batch().await.ok()?;
-        let mut batch: Vec<_> = entries.iter().map(|(cursor, entry)| format_entry(*cursor, entry)).collect();
+        let mut batch: Vec<_> = entries.iter().map(|(cursor, entry)| format_entry(cursor, entry)).collect();
         if has_notices {
             batch.extend(updates.has_room_changes.then(|| Ok(Event::default().event("rooms").data("{}"))));
             batch.extend(updates.notices.iter().filter_map(|notice| format_notice(&service, notice)));
@@ -62,7 +62,7 @@ async fn stream_events(
     Ok(([("x-accel-buffering", "no")], Sse::new(start.chain(batches.flatten())).keep_alive(KeepAlive::default())))
 }
 
-fn format_entry(cursor: StreamCursor, entry: &Entry) -> EventResult {
+fn format_entry(cursor: &StreamCursor, entry: &Entry) -> EventResult {
     let event = Event::default().id(cursor.to_string());
     match &entry.item {
         Item::Message(message) => event.event("message").json_data(message),

@@ -186,17 +186,13 @@ fn parse_history_cursor(field: &str, text: &str) -> Result<HistoryCursor> {
 
 /// Like [`parse_cursor`], for an event's ID.
 fn parse_stream_cursor(field: &str, text: &str) -> Result<StreamCursor> {
-    let parse_plain = || Ok(StreamCursor { cursor: parse_cursor(field, text)?, private_cursor: None });
+    let parse_plain = || Ok(StreamCursor { cursor: parse_cursor(field, text)?, ..StreamCursor::default() });
     text.parse().or_else(|_| parse_plain())
 }
 
 /// Replaces an event's ID that has one cursor for the private rooms and one for the others by that of `room`.
 fn select_room_cursor(session: &Session, room: RoomId, text: String) -> String {
-    match text.parse() {
-        Ok(StreamCursor { private_cursor: Some(cursor), .. }) if session.is_private_room(room) => cursor.to_string(),
-        Ok(StreamCursor { cursor, .. }) => cursor.to_string(),
-        Err(_) => text,
-    }
+    text.parse::<StreamCursor>().map_or(text, |cursor| cursor.get_room_cursor(session, room).to_string())
 }
 
 /// Like [`parse_history_cursor`], for a cursor in the order of arrival.

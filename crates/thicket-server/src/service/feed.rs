@@ -371,24 +371,26 @@ impl Feed {
         Ok(Updates { entries, notices, has_room_changes: session.access_version != previous_version, unreached_end })
     }
 
-    /// Returns the first entries between `from` and `to` that `session` can see only in its private rooms, and the cursor
+    pub(super) async fn refresh_session(&self, session: &mut Session) -> Result<()> {
+        self.authenticator.refresh_session(session, self.get_access_version()).await
+    }
+
+    /// Returns the first entries between `from` and `to` that are in `rooms` and in none of `sent_rooms`, and the cursor
     /// from which to continue. `to` is at most the feed's end.
     pub(super) async fn read_private_entries(
         &self,
-        session: &mut Session,
+        session: &Session,
+        (rooms, sent_rooms): (Vec<RoomId>, Vec<RoomId>),
         (from, to): (Cursor, Cursor),
     ) -> Result<(Vec<Arc<Entry>>, Option<Cursor>)> {
-        self.authenticator.refresh_session(session, self.get_access_version()).await?;
-        if session.are_private_rooms_closed() {
-            return Ok((Vec::new(), Some(from)));
+        if rooms.is_empty() {
+            return Ok((Vec::new(), None));
         }
-        let (private_rooms, open_rooms): (Vec<_>, Vec<_>) =
-            session.list_joined_rooms().into_iter().partition(|&room| session.is_private_room(room));
-        let query = PageQuery { rooms: Some(private_rooms), ..PageQuery::new(Some(from), false, BATCH_MESSAGE_COUNT) };
+        let query = PageQuery { rooms: Some(rooms), ..PageQuery::new(Some(from), false, BATCH_MESSAGE_COUNT) };
         let mut page = self.history.read_decoded_prefix(query).await?;
         page.entries.retain(|entry| {
             entry.cursor.position <= to.position
-                && !open_rooms.iter().any(|&room| self.history.is_entry_in_room(entry, room))
+                && !sent_rooms.iter().any(|&room| self.history.is_entry_in_room(entry, room))
         });
         self.history.adapt_entries(session, &mut page.entries);
         for entry in &mut page.entries {

@@ -219,7 +219,7 @@ fn apply_request(
     now: Instant,
     RoomRequest { user, action, .. }: &RoomRequest,
 ) -> Result<(), SendError> {
-    let is_closed = node.get_room_table().is_some_and(|table| table.are_private_rooms_closed());
+    let is_closed = node.get_room_table().is_some_and(|table| table.are_all_private_rooms_closed());
     match *action {
         RoomAction::Reclaim if is_closed => return Err(RoomError::Closed.into()),
         RoomAction::Reclaim => node.update_account(now, user, AccountChange::Reclaimed(None)),

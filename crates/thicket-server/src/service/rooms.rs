@@ -61,7 +61,11 @@ impl Rooms {
     /// Finds a room that `session` can see by its identifier, or else by its name.
     pub fn resolve_room(&self, session: &Session, text: &str) -> Result<RoomId> {
         self.call_with_viewer(session, |viewer| room_names::find_room(&viewer, text)).map_err(|error| match error {
-            LookupError::Unknown(_) if session.table.are_private_rooms_closed() => RoomError::Closed.into(),
+            LookupError::Unknown(_)
+                if session.table.are_all_private_rooms_closed() || session.are_private_rooms_closed() =>
+            {
+                RoomError::Closed.into()
+            }
             LookupError::Unknown(_) => Error::NotFound(error.to_string()),
             LookupError::Ambiguous(..) => Error::Conflict(error.to_string()),
         })
@@ -136,9 +140,11 @@ impl Rooms {
 
     /// A private room is reported as unknown to those who are not in it.
     pub fn describe_room(&self, session: &Session, room: RoomId) -> Result<RoomView> {
-        self.find_room_view(session, room).ok_or_else(|| match session.table.are_private_rooms_closed() {
-            true => RoomError::Closed.into(),
-            false => Error::NotFound(format!("room {:?} is unknown on this server", self.format_room(room))),
+        self.find_room_view(session, room).ok_or_else(|| {
+            match session.table.are_all_private_rooms_closed() || session.list_closed_rooms().contains(&room) {
+                true => RoomError::Closed.into(),
+                false => Error::NotFound(format!("room {:?} is unknown on this server", self.format_room(room))),
+            }
         })
     }
 

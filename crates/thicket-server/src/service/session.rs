@@ -78,8 +78,20 @@ impl Session {
         }
     }
 
+    /// A service token reads closed rooms too.
+    pub fn are_all_private_rooms_closed(&self) -> bool {
+        self.account.is_some() && self.table.are_all_private_rooms_closed()
+    }
+
+    /// Lists the client's private rooms that have stayed closed after the others have opened.
+    pub fn list_closed_rooms(&self) -> Vec<RoomId> {
+        let user = self.user.as_ref().zip(self.account.as_ref());
+        user.map(|(name, account)| self.table.list_closed_rooms(name, account.id)).unwrap_or_default()
+    }
+
+    /// Returns whether any of the client's rooms may be closed.
     pub fn are_private_rooms_closed(&self) -> bool {
-        self.table.are_private_rooms_closed()
+        self.are_all_private_rooms_closed() || !self.list_closed_rooms().is_empty()
     }
 
     pub fn is_private_room(&self, room: RoomId) -> bool {

@@ -1,9 +1,9 @@
 //! An event stream and a sync get the messages of private rooms that a restore has closed, once they open.
 
 use serde_json::{Value, json};
-use thicket_core::{Message, Priority, RoomId};
+use thicket_core::{Message, Node, Priority, RoomId, StateRepair, Storage, StoredLog};
 use thicket_server::Server;
-use thicket_store::{UnsentPolicy, create_backup, restore_backup};
+use thicket_store::{SqliteStorage, UnsentPolicy, create_backup, restore_backup};
 
 use crate::client::*;
 use crate::federation::build_chain;
@@ -84,4 +84,61 @@ async fn sync_without_a_limit_gets_all_that_arrived_while_a_room_was_closed() {
     jean.wait_for_reply("/v1/status", |status| status["private_rooms_closed"] == false).await;
     let response = fetch_next(&response).await;
     assert_eq!(list_strings(&response["rooms"]["join"][&room_id]["timeline"]["events"], "/content/body"), bodies);
+}
+
+#[tokio::test]
+async fn room_that_waits_for_a_dead_camp_opens_after_the_others_and_is_streamed_once() {
+    let deployment = Deployment::new(&build_chain(""));
+    let ([hq, relay, field], [amina, _, jean]) = start_camps(&deployment).await;
+    let late_room = create_room(&jean, json!({"access": "direct", "invite": ["amina@hq"]})).await;
+    let early_room = create_room(&jean, json!({"name": "medical"})).await;
+    for (room, body) in [(&*late_room, "late"), (&early_room, "early"), ("operations", "public 1")] {
+        jean.send_text(room, body).await;
+    }
+    amina.wait_for_bodies(&late_room, &["late"]).await;
+    let missing_id = send_text(&hq, "public 2").await.unwrap();
+    jean.wait_for_bodies("operations", &["public 1", "public 2"]).await;
+    hq.stop().await.unwrap();
+    // `field` learns of a further message of `hq`, which no other server has.
+    let log = StoredLog {
+        id: missing_id.log,
+        text_model: None,
+        end: missing_id.sequence + 2,
+        expired_end: 0,
+        shown_end: 0,
+        forwarded_end: 0,
+        lacks_header: false,
+        lineage_sequences: Vec::new(),
+        placement: Default::default(),
+    };
+    let state_repair = StateRepair { logs: vec![log], needs_refetch: false }.encode();
+    let store_repair = move |node: &mut Node<SqliteStorage>, _| {
+        node.get_storage_mut().put_state(&StateRepair::get_key(), &state_repair)
+    };
+    field.get_context().node.call(store_repair).await.unwrap().unwrap();
+    let (field, jean) = restore_onto_empty_disk(&deployment, relay, field).await;
+    let mut stream = jean.open_stream("after=0", "").await;
+    let mut read_body = async |expected: &str| {
+        let (cursor, message) = stream.read_event("message").await.unwrap();
+        assert_eq!(message["body"], expected);
+        cursor
+    };
+    read_body("public 1").await;
+    read_body("public 2").await;
+
+    let _relay = deployment.start_server("relay").await;
+    read_body("early").await;
+    jean.send_text(&early_room, "early again").await;
+    let cursor = read_body("early again").await;
+    assert_eq!(jean.fetch_status_code(&format!("GET /v1/rooms/{late_room}/messages")).await, 503);
+
+    assert!(open_accounts(&field).open_private_rooms().unwrap());
+    let late_cursor = read_body("late").await;
+    jean.send_text("operations", "public 3").await;
+    read_body("public 3").await;
+    for (cursor, expected) in [(&cursor, "late"), (&late_cursor, "public 3")] {
+        assert_eq!(jean.open_stream("", cursor).await.read_event("message").await.unwrap().1["body"], expected);
+    }
+    let page = jean.fetch_json(&format!("/v1/rooms/{late_room}/messages?after={cursor}")).await;
+    assert_eq!(list_strings(&page["messages"], "/body"), ["late"]);
 }

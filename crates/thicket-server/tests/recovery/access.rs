@@ -3,12 +3,13 @@
 use std::fs;
 use std::path::PathBuf;
 
-use thicket_core::directory::{Access, Description, UserId};
+use thicket_core::directory::{Access, Description, RoomError, UserId};
 use thicket_core::{MessageKind, ServerId, StateEntry, StateRepair, Storage, StoredLog, parse_log_state_key};
 use thicket_store::client::accounts::{
     Device, delete_tokens, find_token, find_user, insert_token, insert_user, set_disabled, unlock_all_passwords,
 };
 use thicket_store::client::open_shared_connection;
+use thicket_store::client::room_requests::{RoomAction, insert_request};
 use thicket_store::recovery::is_recovering;
 use thicket_store::{OpenError, SqliteStorage, UnsentPolicy, create_backup, restore_backup};
 
@@ -333,23 +334,57 @@ fn accounts_from_before_first_start_of_replaced_disk_keep_their_access() {
 }
 
 #[test]
-#[should_panic(expected = "the other room is closed")]
-fn known_issue_incomplete_private_room_keeps_others_closed() {
+fn incomplete_log_keeps_only_the_private_rooms_of_its_origin_closed() {
     let mut scenario = Scenario::new(false);
-    let (now, node) = (scenario.network.now, scenario.network.get_node(FIELD));
-    let [_, other_room] = [ServerId(2), get_identity(HQ).id].map(|server| {
+    let open_direct_room = |network: &mut Network, server| {
         let description = Description { name: String::new(), access: Access::Direct, is_urgent: false };
-        let invitee = UserId { server, name: "omar".into() };
-        node.create_room(now, &"amina".into(), description, vec![invitee]).unwrap()
-    });
+        let (now, invitee) = (network.now, UserId { server, name: "omar".into() });
+        network.get_node(FIELD).create_room(now, &"amina".into(), description, vec![invitee])
+    };
+    let rooms =
+        [ServerId(2), get_identity(HQ).id].map(|server| open_direct_room(&mut scenario.network, server).unwrap());
+    let list_usable_rooms = |network: &mut Network| {
+        let now = network.now;
+        rooms
+            .map(|room| network.get_node(FIELD).send_message(now, build_draft(room, MessageKind::Text, "text")).is_ok())
+    };
     scenario.network.run_for(SETTLING_S);
     add_incomplete_log(&mut scenario.network);
     scenario.run_step(Step::CopyAndRevoke, None);
     scenario.run_step(Step::RestoreFirstOnEmptyDisk, None);
-    let (now, node) = (scenario.network.now, scenario.network.get_node(FIELD));
-    assert!(node.has_own_messages());
-    assert!(
-        node.send_message(now, build_draft(other_room, MessageKind::Text, "text")).is_ok(),
-        "the other room is closed"
-    );
+    assert_eq!(list_usable_rooms(&mut scenario.network), [false, true]);
+    assert_eq!(open_direct_room(&mut scenario.network, ServerId(2)), Err(RoomError::Closed.into()));
+    scenario.network.run_for(SETTLING_S);
+    assert!(scenario.network.list_texts(HQ).contains(&"text".to_owned()));
+
+    // Neither a restart nor another restore opens the first room, or closes the second.
+    scenario.network.restart_node(FIELD);
+    assert_eq!(list_usable_rooms(&mut scenario.network), [false, true]);
+    scenario.run_step(Step::CopyAndRevoke, None);
+    scenario.run_step(Step::RestoreLast, None);
+    assert_eq!(list_usable_rooms(&mut scenario.network), [false, true]);
+
+    let now = scenario.network.now;
+    scenario.network.get_node(FIELD).open_private_rooms(now);
+    scenario.network.run_for(SETTLING_S);
+    scenario.network.restart_node(FIELD);
+    assert_eq!(list_usable_rooms(&mut scenario.network), [true, true]);
+}
+
+#[test]
+#[should_panic(expected = "the account has lost its role")]
+fn known_issue_account_in_image_from_before_its_first_catch_up_counts_as_new() {
+    let mut scenario = Scenario::new(true);
+    scenario.network.run_sql(FIELD, |connection| insert_request(connection, "5", RoomAction::Add));
+    scenario.run_step(Step::CopyAndRevoke, None);
+    let (now, user) = (scenario.network.now, UserId { server: get_identity(FIELD).id, name: "5".into() });
+    let description = Description { name: "water".into(), access: Access::Open, is_urgent: false };
+    let room = scenario.network.get_node(FIELD).create_room(now, &user.name, description, Vec::new()).unwrap();
+    let is_administrator = |network: &mut Network| {
+        network.get_node(FIELD).get_room_table().unwrap().get_room(room).unwrap().is_administrator(&user)
+    };
+    scenario.network.run_for(SETTLING_S);
+    assert!(is_administrator(&mut scenario.network));
+    scenario.run_step(Step::StartFirstImage, None);
+    assert!(is_administrator(&mut scenario.network), "the account has lost its role");
 }

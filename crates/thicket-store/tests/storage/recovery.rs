@@ -192,3 +192,14 @@ fn unproven_rollback_leaves_passwords_usable() {
     fixture.reveal_rollback();
     assert_eq!(find_user(&connection, "amina").unwrap().unwrap().password_hash.unwrap(), "hash");
 }
+
+#[test]
+fn restore_returns_memberships_that_a_repair_has_lost_and_keeps_later_leaves() {
+    let fixture = Fixture::new();
+    set_member(&open_writer(&fixture.data_directory), "omar", RoomId(1), false).unwrap();
+    damage_leaves(&fixture.data_directory, &[("room_members", 0)]);
+    repair_database(&fixture.data_directory);
+    let (summary, connection) = fixture.restore(&fixture.backup_path);
+    assert!(summary.has_current_accounts);
+    assert_eq!(["amina", "omar"].map(|name| list_user_rooms(&connection, name).unwrap()), [vec![RoomId(1)], vec![]]);
+}

@@ -43,3 +43,6 @@ CREATE TABLE log_ends (
 -- A second copy of `timeline.shown_at_ms`, minus the start of `sent_minute`, which makes it short.
 ALTER TABLE messages ADD COLUMN shown_delay_ms INTEGER;
 UPDATE messages SET shown_delay_ms = shown_at_ms - sent_minute * 60000 FROM timeline WHERE position = timeline_position;
+
+-- 1 once a repair has lost rows of `room_members`, which a restore then takes from its backup.
+ALTER TABLE recovery ADD COLUMN has_lost_memberships INTEGER NOT NULL DEFAULT 0;
