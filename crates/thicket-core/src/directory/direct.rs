@@ -99,7 +99,16 @@ impl Directory {
         rank
     }
 
-    /// Returns whether `plaintext`, which has just been shown for the first time, may end a leave of `room`.
+    /// Lets the urgent held `plaintext` end a leave, as it would once it is shown.
+    pub(super) fn handle_preview(&mut self, now: Instant, store: &mut Store, plaintext: &Message) {
+        if self.table.get_room(plaintext.room).is_some_and(|room| self.may_end_leave(room, plaintext)) {
+            let mut room = self.copy_room(plaintext.room);
+            room.extension.peer_text_rank = room.extension.peer_text_rank.max(plaintext.get_rank());
+            self.save_room(now, store, room);
+        }
+    }
+
+    /// Returns whether `plaintext`, which has just been shown or previewed, may end a leave of `room`.
     pub(super) fn may_end_leave(&self, room: &Room, plaintext: &Message) -> bool {
         // During a recovery, the leave may return after the text.
         room.get_access() == Some(Access::Direct)

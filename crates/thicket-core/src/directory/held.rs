@@ -35,7 +35,10 @@ impl Directory {
         let is_record = message.kind == MessageKind::Directory;
         let is_usable = match is_record {
             true => self.process_message(now, store, message, Pass::Held).is_ok(),
-            false => self.preview_held_message(message).is_some(),
+            false => self
+                .preview_held_message(message)
+                .inspect(|plaintext| self.handle_preview(now, store, plaintext))
+                .is_some(),
         };
         self.held_messages.unusable_ids.extend((!is_usable).then_some(message.id));
         self.retry_pending_messages(now, store, |_| false);

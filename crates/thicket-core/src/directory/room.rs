@@ -98,6 +98,8 @@ pub(super) struct RoomExtension {
     pub has_unforwarded_messages: bool,
     /// In a direct room, the last text that each local user has written on this disk.
     pub written_texts: BTreeMap<Arc<str>, WrittenText>,
+    /// The servers whose users this one has invited only at normal priority, each with the known log of that record.
+    pub normal_invitations: BTreeMap<ServerId, Option<LogId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

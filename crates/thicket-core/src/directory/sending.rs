@@ -21,6 +21,8 @@ use crate::wire::relation::prepend_target;
 
 /// An answer that needs a grant for more servers relies on the grant of the server that drew the key.
 const MAX_ANSWER_GRANT_RECIPIENTS: usize = 8;
+/// This many [`Attachment::KnownLog`] fit in a record.
+const MAX_KNOWN_LOGS: usize = 256;
 
 /// A message that lacks only its ID.
 pub(crate) struct Outgoing {
@@ -131,6 +133,9 @@ impl Directory {
             Some(room) if room.is_private() => {
                 let mut room = Room::clone(&room);
                 self.send_deferred_records(&mut room, draft.priority);
+                if draft.priority == Priority::Urgent && draft.kind.has_text() {
+                    self.repeat_invitations(&mut room);
+                }
                 // An acknowledgement reaches one server, so it does not introduce its author to the others.
                 // Nor does a signed withdrawal, which may be pending until its origin's authority is known.
                 let is_signed_withdrawal = draft.kind == MessageKind::WITHDRAWAL && room.is_signed();
@@ -150,6 +155,18 @@ impl Directory {
                 let recipients = room.map(|room| self.get_destination(&room).1).unwrap_or_default();
                 Outgoing::new(draft.room, draft, recipients, None)
             }
+        }
+    }
+
+    /// Repeats this server's unanswered invitations as urgent, since an urgent text may overtake them.
+    fn repeat_invitations(&mut self, room: &mut Room) {
+        let mut invitations = Vec::from_iter(std::mem::take(&mut room.extension.normal_invitations));
+        invitations.retain(|&(server, _)| room.has_unanswered_invitation(server));
+        if !invitations.is_empty() {
+            let (servers, known_logs): (Vec<_>, Vec<_>) = invitations.into_iter().unzip();
+            let attachments =
+                Vec::from_iter(known_logs.into_iter().flatten().take(MAX_KNOWN_LOGS).map(Attachment::KnownLog));
+            self.send_whole_state(room, &servers, &attachments, Priority::Urgent);
         }
     }
 
@@ -191,6 +208,11 @@ impl Directory {
         // The servers that were in the room get the change under the old key, so that a removed one learns of it too.
         let previous_servers = room.state.list_servers();
         room.local.unsent.merge(&difference);
+        for member in difference.list_users().filter(|member| member.has_invitation_mark()) {
+            if priority == Priority::Normal && member.user.server != self.server {
+                room.extension.normal_invitations.insert(member.user.server, known_log);
+            }
+        }
         let history = if is_new { None } else { self.plan_history(store, &room, &difference) };
         attachments.extend(history.iter().flat_map(|history| history.build_attachment()));
         attachments.extend(self.issue_certificate(&room, &state));

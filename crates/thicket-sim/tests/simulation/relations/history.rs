@@ -1,6 +1,6 @@
 //! What a server that joins, returns or is behind gets of a room: every revision, nothing twice, and urgent messages first.
 
-use thicket_core::directory::{Access, Change, Description, Role, UserId};
+use thicket_core::directory::{Access, Change, Description, Membership, Role, UserId};
 use thicket_core::{Draft, Event, MessageId, MessageKind, Priority, RoomId, ServerId, Storage};
 
 use super::{Clients, ROOM_KINDS, USER};
@@ -172,6 +172,33 @@ fn urgent_private_message_is_previewed_behind_a_backlog() {
         let [held_s, shown_s] =
             [clients.events.find_held_time_s(2, "evacuate"), clients.events.find_shown_time_s(2, "evacuate")];
         assert!(held_s.is_some_and(|held_s| held_s + 300.0 < shown_s.unwrap()), "{change}: {held_s:?} {shown_s:?}");
+    }
+}
+
+#[test]
+fn urgent_private_message_brings_its_readers_membership_past_a_backlog() {
+    for change in ["creation", "invitation", "leave"] {
+        let scenario = build_backlog_scenario();
+        let (access, members) = if change == "leave" { (Access::Direct, [2]) } else { (Access::InviteOnly, [1]) };
+        let mut clients = Clients::start(&scenario, (access, false), &members);
+        clients.advance_time(260.0);
+        match change {
+            "creation" => clients.room = clients.create_room(0, access, vec![get_user(2)]),
+            "invitation" => clients.change_room(0, Change::Invite(get_user(2))),
+            _ => clients.change_room(2, Change::Leave),
+        }
+        let draft = Draft { priority: Priority::Urgent, ..clients.build_draft(MessageKind::Text, "evacuate") };
+        let id = clients.simulator.call_node(0, |core, now| core.send_message(now, draft)).unwrap().unwrap().unwrap();
+        while clients.events.find_held_time_s(2, "evacuate").is_none() {
+            assert!(!clients.is_listed(2, id), "{change}: the message has no preview");
+            clients.advance_time(5.0);
+        }
+        let table = clients.simulator.get_node(2).unwrap().get_room_table().unwrap();
+        let membership = table.get_room(clients.room).unwrap().get_membership(&get_user(2));
+        assert!(
+            membership.is_some_and(Membership::is_reachable) && !clients.is_listed(2, id),
+            "{change}: {membership:?}"
+        );
     }
 }
 
