@@ -4,10 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use thicket_core::directory::UserId;
-use thicket_core::{MemoryStorage, MessageId, MessageKind, Order, RoomId, Storage};
+use thicket_core::{MemoryStorage, MessageId, MessageKind, Order, RoomId, ServerId, Storage};
 
-use super::convergence::count_disk_losses;
-use super::room_checks::{find_room, is_destroyed, list_servers, list_shown_messages};
+use super::room_checks::{Losses, find_room, is_destroyed, list_servers, list_shown_messages};
 use crate::simulator::Simulator;
 
 pub(super) struct SentWithdrawal {
@@ -39,6 +38,11 @@ fn find_stored_kind(disk: &mut MemoryStorage, id: MessageId) -> Option<MessageKi
 fn list_acknowledging_users(disk: &mut MemoryStorage, order: Order) -> Vec<UserId> {
     let stored = disk.list_acknowledgements(order).unwrap_or_default().into_iter();
     stored.map(|stored| UserId { server: stored.entry.server, name: stored.entry.user }).collect()
+}
+
+/// Returns whether lost disks may have destroyed the key with which `reader` decrypts or verifies the message `id`.
+fn may_lack_key(losses: &Losses, id: MessageId, reader: ServerId) -> bool {
+    losses.has_gap(id.log.origin) || losses.has_lost_key(id.log.origin) || losses.has_lost_key(reader)
 }
 
 impl RelationChecker {
@@ -88,9 +92,7 @@ impl RelationChecker {
     }
 
     /// Checks what must hold once the faults are over and everything has arrived.
-    pub fn check_convergence(&self, simulator: &Simulator, has_new_keys: bool) -> Result<(), String> {
-        let has_lost_disk = |node: u16| count_disk_losses(simulator.get_scenario(), node.into()) > 0;
-        let may_lose_keys = has_new_keys || list_servers(simulator).any(|server| has_lost_disk(server.0));
+    pub fn check_convergence(&self, simulator: &Simulator, losses: &Losses) -> Result<(), String> {
         for origin in list_servers(simulator) {
             let mut disk = simulator.get_disk(origin.0.into()).contents.clone();
             let shown_ids = BTreeSet::from_iter(list_shown_messages(simulator, origin).map(|(id, _)| id));
@@ -99,7 +101,7 @@ impl RelationChecker {
                 // A server that has left a private room does not hear that another one has returned.
                 let is_known =
                     is_public || find_room(simulator, id.log.origin, room).is_some_and(|room| room.has_server(origin));
-                let may_be_unreadable = !is_public && (has_new_keys || has_lost_disk(id.log.origin.0));
+                let may_be_unreadable = !is_public && may_lack_key(losses, id, origin);
                 if is_present
                     && is_known
                     && shown_ids.contains(&target)
@@ -114,10 +116,7 @@ impl RelationChecker {
                 }
             }
             for (&id, sent) in self.acknowledgements.iter().filter(|(_, sent)| sent.order.get_origin() == origin) {
-                // A server that is no longer in a private room gets no new key.
-                let room = find_room(simulator, sent.user.server, sent.order.room).filter(|room| room.is_private());
-                let may_lack_key = sent.needs_key && may_lose_keys || room.is_some_and(|room| !room.has_server(origin));
-                if !may_lack_key
+                if !(sent.needs_key && may_lack_key(losses, id, origin))
                     && !is_destroyed(simulator, id)
                     && !list_acknowledging_users(&mut disk, sent.order).contains(&sent.user)
                 {

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use thicket_core::directory::{Access, AccountId, Change, MemberStatus, Membership, Role, Room, UserId};
+use thicket_core::directory::{Access, AccountId, Change, Membership, Role, Room, UserId};
 use thicket_core::{Delivery, Message, MessageId, Node, Priority, RoomId, ServerId, Storage, TimelineEntry};
 
 use super::convergence::count_disk_losses;
@@ -29,14 +29,13 @@ struct SentText {
     reachable_users: Vec<UserId>,
     /// The users who had left or were removed, each with the revision of that state.
     former_users: Vec<(UserId, u32)>,
-    /// The users whose removal the origin had known, and had ended with an invitation.
-    reinvited_users: Vec<UserId>,
 }
 
 /// An invitation of a user of another server to an existing private room.
 struct SentInvitation {
     room: RoomId,
     inviter: ServerId,
+    record: MessageId,
     invitee: UserId,
     /// The texts that the inviter had shown.
     shown_ids: BTreeSet<MessageId>,
@@ -55,8 +54,8 @@ struct SentExit {
 #[derive(Default)]
 pub(super) struct RoomChecker {
     pub rooms: Vec<RoomId>,
-    /// Whether a server's key was replaced, after which it cannot unwrap the room keys that were sent to the earlier one.
-    pub has_new_keys: bool,
+    /// The servers whose key was replaced.
+    rekeyed_servers: BTreeSet<ServerId>,
     texts: BTreeMap<MessageId, SentText>,
     invitations: Vec<SentInvitation>,
     /// The record of each leave or removal that no invitation or join has followed. An empty name stands for the server.
@@ -65,10 +64,8 @@ pub(super) struct RoomChecker {
     entered_servers: BTreeSet<(RoomId, ServerId)>,
     exited_servers: BTreeSet<(RoomId, ServerId)>,
     exited_users: BTreeSet<(RoomId, UserId)>,
-    /// The removed users whom each server has invited again.
-    reinvited_users: BTreeMap<(RoomId, ServerId), Vec<UserId>>,
-    /// The records that name an administrator at each server.
-    promotions: BTreeMap<(RoomId, ServerId), Vec<MessageId>>,
+    /// Each user who was removed or demoted, with the author of that change. What such a user does before it arrives is undone.
+    revocations: BTreeSet<(RoomId, UserId, UserId)>,
 }
 
 pub(super) fn find_room<'a>(simulator: &'a Simulator, server: ServerId, room: RoomId) -> Option<&'a Arc<Room>> {
@@ -91,15 +88,30 @@ pub(super) fn list_shown_messages<'a>(
 
 /// Returns whether every copy of `id` was on a disk that is lost.
 pub(super) fn is_destroyed(simulator: &Simulator, id: MessageId) -> bool {
-    count_disk_losses(simulator.get_scenario(), id.log.origin.0.into()) > 0
+    has_lost_disk(simulator, id.log.origin)
         && !list_servers(simulator).any(|holder| simulator.get_disk(holder.0.into()).contents.has_message(id))
 }
 
-/// Lists the origins of which a message is known to have been destroyed. It may have been a key or any other record.
-fn list_origins_with_gaps(simulator: &Simulator) -> BTreeSet<ServerId> {
-    let entries =
-        list_servers(simulator).flat_map(|server| simulator.get_disk(server.0.into()).contents.get_timeline());
-    entries.filter_map(|entry| if let TimelineEntry::Gap(gap) = entry { Some(gap.log.origin) } else { None }).collect()
+/// What lost disks have destroyed in a case.
+pub(super) struct Losses {
+    /// The origins of which a message is known to have been destroyed. It may have been a key or any other record.
+    gap_origins: BTreeSet<ServerId>,
+    /// The servers that have lost a disk and had their key replaced. They cannot unwrap what was sent to an earlier key.
+    keyless_servers: BTreeSet<ServerId>,
+}
+
+impl Losses {
+    pub fn has_gap(&self, origin: ServerId) -> bool {
+        self.gap_origins.contains(&origin)
+    }
+
+    pub fn has_lost_key(&self, server: ServerId) -> bool {
+        self.keyless_servers.contains(&server)
+    }
+}
+
+fn has_lost_disk(simulator: &Simulator, server: ServerId) -> bool {
+    count_disk_losses(simulator.get_scenario(), server.0.into()) > 0
 }
 
 impl RoomChecker {
@@ -126,21 +138,27 @@ impl RoomChecker {
 
     /// `record` is the last message that the change stored. `room` is the author's view before it.
     pub fn record_change(&mut self, room: &Room, author: UserId, change: Change, record: Option<MessageId>) {
+        let (id, actor) = (room.get_id(), author.clone());
         let author = if room.is_private() { author } else { UserId { name: Arc::default(), ..author } };
-        let exited_user = match change {
+        let revocations = self.revocations.iter().filter(|(other, user, _)| (*other, user) == (id, &actor));
+        let revokers = Vec::from_iter(revocations.map(|(.., revoker)| revoker.clone()));
+        if let Change::Remove(user) | Change::SetRole { user, role: Role::Administrator, is_granted: false } = &change {
+            self.revocations.extend(record.filter(|_| user.server != actor.server).map(|_| (id, user.clone(), actor)));
+        }
+        let (exited_user, record) = match change {
+            Change::Invite(user) if revokers.is_empty() => return self.record_entry(id, &user),
             Change::Invite(user) => {
-                if room.is_private() && room.is_removed(&user) {
-                    self.reinvited_users.entry((room.get_id(), author.server)).or_default().push(user.clone());
-                }
-                return self.record_entry(room.get_id(), &user);
+                self.record_entry(id, &user);
+                self.revocations.extend(revokers.into_iter().map(|revoker| (id, user.clone(), revoker)));
+                (user, None)
             }
             // In a private room a join cannot undo an exit, even one that the author's server has not heard of.
-            Change::Join if !room.is_private() => return self.record_entry(room.get_id(), &author),
-            Change::SetRole { user, role: Role::Administrator, is_granted: true } if record.is_some() => {
-                return self.promotions.entry((room.get_id(), user.server)).or_default().extend(record);
+            Change::Join if !room.is_private() => return self.record_entry(id, &author),
+            Change::SetRole { user, role: Role::Administrator, is_granted: true } => {
+                return self.revocations.extend(revokers.into_iter().map(|revoker| (id, user.clone(), revoker)));
             }
-            Change::Remove(user) => user,
-            Change::Leave => author,
+            Change::Remove(user) => (user.clone(), record.filter(|_| !revokers.contains(&user))),
+            Change::Leave => (author, record),
             _ => return,
         };
         self.exited_servers.insert((room.get_id(), exited_user.server));
@@ -165,42 +183,53 @@ impl RoomChecker {
             texts.filter(|(_, text)| text.has_text && text.rank > exit.leave_rank).map(|(id, _)| *id).collect();
     }
 
-    pub fn record_invitation(&mut self, simulator: &Simulator, room: RoomId, inviter: ServerId, invitee: UserId) {
+    pub fn record_invitation(&mut self, simulator: &Simulator, room: RoomId, record: MessageId, invitee: UserId) {
+        let inviter = record.log.origin;
         let shown_ids =
             list_shown_messages(simulator, inviter).map(|(id, _)| id).filter(|id| self.texts.contains_key(id));
-        self.invitations.push(SentInvitation { room, inviter, invitee, shown_ids: shown_ids.collect() });
+        self.invitations.push(SentInvitation { room, inviter, record, invitee, shown_ids: shown_ids.collect() });
     }
 
-    /// Returns whether a server of `room` has a gap, which may have been a record or a key of that room.
-    fn has_room_gap(&self, room: RoomId, gap_origins: &BTreeSet<ServerId>) -> bool {
-        gap_origins.iter().any(|&origin| self.entered_servers.contains(&(room, origin)))
+    pub fn find_losses(&self, simulator: &Simulator) -> Losses {
+        let entries =
+            list_servers(simulator).flat_map(|server| simulator.get_disk(server.0.into()).contents.get_timeline());
+        let gap_origins =
+            entries.filter_map(|entry| if let TimelineEntry::Gap(gap) = entry { Some(gap.log.origin) } else { None });
+        let keyless_servers = self.rekeyed_servers.iter().copied().filter(|&server| has_lost_disk(simulator, server));
+        Losses { gap_origins: gap_origins.collect(), keyless_servers: keyless_servers.collect() }
     }
 
     /// Checks that an invitee that stays has every text that was on its way to its inviter.
-    fn check_invitees(&self, simulator: &Simulator, erasable_ids: &BTreeSet<MessageId>) -> Result<(), String> {
-        let has_lost_disk = |server: ServerId| count_disk_losses(simulator.get_scenario(), server.0.into()) > 0;
-        for SentInvitation { room, inviter, invitee, shown_ids } in &self.invitations {
+    fn check_invitees(
+        &self,
+        simulator: &Simulator,
+        losses: &Losses,
+        erasable_ids: &BTreeSet<MessageId>,
+    ) -> Result<(), String> {
+        for SentInvitation { room, inviter, record, invitee, shown_ids } in &self.invitations {
             let is_member =
                 |server| find_room(simulator, server, *room).is_some_and(|room| room.has_server(invitee.server));
             if self.exited_users.contains(&(*room, invitee.clone()))
                 || !is_member(invitee.server)
-                || has_lost_disk(*inviter)
+                || is_destroyed(simulator, *record)
+                || losses.has_lost_key(invitee.server)
             {
                 continue;
             }
             let invitee_ids = BTreeSet::from_iter(list_shown_messages(simulator, invitee.server).map(|(id, _)| id));
-            let inviter_ids = BTreeSet::from_iter(list_shown_messages(simulator, *inviter).map(|(id, _)| id));
             let is_missing = |(id, text): &(&MessageId, &SentText)| {
                 // The inviter passes on what it gets while the invitee is a member, whatever becomes of the origin.
-                let has_source = inviter_ids.contains(id) && is_member(*inviter)
-                    || is_member(id.log.origin) && !has_lost_disk(id.log.origin);
+                let is_source = |server| {
+                    is_member(server)
+                        && !losses.has_gap(server)
+                        && list_shown_messages(simulator, server).any(|(shown_id, _)| shown_id == **id)
+                };
                 text.room == *room
                     && text.servers.contains(inviter)
-                    && has_source
                     && !(shown_ids.contains(id)
                         || invitee_ids.contains(id)
                         || text.is_signed && erasable_ids.contains(id))
-                    && !(self.has_new_keys && has_lost_disk(invitee.server))
+                    && [*inviter, id.log.origin].into_iter().any(is_source)
             };
             if let Some((id, _)) = self.texts.iter().find(is_missing) {
                 return Err(format!(
@@ -213,7 +242,7 @@ impl RoomChecker {
     }
 
     pub fn record_new_key(&mut self, server: ServerId) {
-        self.has_new_keys = true;
+        self.rekeyed_servers.insert(server);
         self.final_exits.values_mut().for_each(|exit| _ = exit.key_holders.remove(&server));
     }
 
@@ -251,7 +280,6 @@ impl RoomChecker {
             needs_authority,
             servers: room.list_servers(),
             former_users,
-            reinvited_users: self.reinvited_users.get(&(room.get_id(), id.log.origin)).cloned().unwrap_or_default(),
         };
         self.texts.insert(id, text);
     }
@@ -268,8 +296,8 @@ impl RoomChecker {
                 };
                 if table.get_local_membership(&room, &user.name, AccountId::SHARED) == Some(Membership::Joined)
                     && room.list_members().iter().any(|member| member.user == *user && member.revision < *revision)
-                    // The record of the exit may be destroyed.
-                    && !list_origins_with_gaps(simulator).iter().any(|origin| [id.log.origin, user.server].contains(origin))
+                    // The origin's record that has the exit may be destroyed.
+                    && !self.find_losses(simulator).has_gap(id.log.origin)
                     && (list_shown_messages(simulator, user.server).any(|(shown_id, _)| shown_id == *id)
                         || text.is_urgent
                             && simulator.get_disk(node).contents.has_message(*id)
@@ -285,15 +313,19 @@ impl RoomChecker {
     }
 
     /// Checks what must hold once the faults are over and everything has arrived. A signed room need not show `erasable_ids`.
-    pub fn check_convergence(&self, simulator: &Simulator, erasable_ids: &BTreeSet<MessageId>) -> Result<(), String> {
-        let gap_origins = list_origins_with_gaps(simulator);
+    pub fn check_convergence(
+        &self,
+        simulator: &Simulator,
+        losses: &Losses,
+        erasable_ids: &BTreeSet<MessageId>,
+    ) -> Result<(), String> {
         for server in list_servers(simulator) {
             let table = simulator.get_node(server.0.into()).and_then(|node| node.get_room_table());
             if table.is_none_or(|table| table.are_private_rooms_closed()) {
                 return Err(format!("the private rooms of {server:?} are closed"));
             }
             for room in self.rooms.iter().filter_map(|&room| find_room(simulator, server, room)) {
-                self.check_room(simulator, server, room, &gap_origins)?;
+                self.check_room(simulator, server, room, losses)?;
             }
             let shown_ids: BTreeSet<_> = list_shown_messages(simulator, server).map(|(id, _)| id).collect();
             let is_due = |(id, text): &(&MessageId, &SentText)| {
@@ -303,9 +335,9 @@ impl RoomChecker {
                     |user: &UserId| user.server == server && !self.exited_users.contains(&(text.room, user.clone()));
                 let may_have_left =
                     self.exited_servers.contains(&(text.room, server)) && !text.reachable_users.iter().any(has_stayed);
-                let may_be_unsubscribed = is_large && (may_have_left || self.has_room_gap(text.room, &gap_origins));
-                let may_lack_key = text.is_private
-                    && self.may_key_be_destroyed(simulator, **id, self.has_room_gap(text.room, &gap_origins));
+                // The record of the subscription may be destroyed.
+                let may_be_unsubscribed = is_large && (may_have_left || losses.has_gap(server));
+                let may_lack_key = text.is_private && may_key_be_destroyed(simulator, losses, **id);
                 let may_be_erased = text.is_signed && erasable_ids.contains(id);
                 text.servers.contains(&server)
                     && !may_be_unsubscribed
@@ -319,11 +351,11 @@ impl RoomChecker {
                     find_room(simulator, id.log.origin, text.room).is_some_and(|room| room.has_server(server));
                 // If all of its servers lose their disks and keys, the room itself is destroyed.
                 let mut copies = list_servers(simulator).filter_map(|holder| find_room(simulator, holder, text.room));
-                let is_room_destroyed = self.has_new_keys && copies.all(|room| room.get_description().is_none());
-                let has_room_gap = self.has_room_gap(text.room, &gap_origins);
-                let may_lose_keys = self.has_new_keys || has_room_gap;
-                let is_withheld = has_room_gap && follows_unprovable_removal(simulator, id.log.origin, server, text);
-                if is_member && !is_room_destroyed && !is_withheld || !may_lose_keys {
+                let is_room_destroyed =
+                    losses.has_lost_key(id.log.origin) && copies.all(|room| room.get_description().is_none());
+                let may_lose_keys = losses.has_gap(id.log.origin)
+                    || [server, id.log.origin].into_iter().any(|other| losses.has_lost_key(other));
+                if is_member && !is_room_destroyed || !may_lose_keys {
                     let rooms = [server, id.log.origin].map(|holder| find_room(simulator, holder, text.room));
                     return Err(format!(
                         "{server:?} lacks message {id} of room {:x}; it and the origin have {rooms:?}",
@@ -332,24 +364,10 @@ impl RoomChecker {
                 }
             }
         }
-        self.check_invitees(simulator, erasable_ids)
+        self.check_invitees(simulator, losses, erasable_ids)
     }
 
-    /// A key at the destroyed end of a log leaves no gap, but then its origin has lost a disk and nobody can read `id`.
-    fn may_key_be_destroyed(&self, simulator: &Simulator, id: MessageId, has_room_gap: bool) -> bool {
-        let is_reader = |server| list_shown_messages(simulator, server).any(|(shown_id, _)| shown_id == id);
-        let has_lost_disk = count_disk_losses(simulator.get_scenario(), id.log.origin.0.into()) > 0;
-        !is_reader(id.log.origin)
-            && (has_room_gap || has_lost_disk && (self.has_new_keys || !list_servers(simulator).any(is_reader)))
-    }
-
-    fn check_room(
-        &self,
-        simulator: &Simulator,
-        server: ServerId,
-        room: &Room,
-        gap_origins: &BTreeSet<ServerId>,
-    ) -> Result<(), String> {
+    fn check_room(&self, simulator: &Simulator, server: ServerId, room: &Room, losses: &Losses) -> Result<(), String> {
         let (id, is_open) = (room.get_id(), room.get_access() == Some(Access::Open));
         if !is_open && !room.has_server(server) {
             return Ok(());
@@ -365,32 +383,22 @@ impl RoomChecker {
             // A record that no server has applied, and none can decrypt, is destroyed too. A room of one server then suspends its users.
             let is_applied =
                 |other: &Arc<Room>| matches!(other.get_membership(user), Some(Membership::Left | Membership::Removed));
+            let is_key_lost =
+                key_holders.is_empty() && room.count_servers() > 1 && losses.has_lost_key(record.log.origin);
             let is_unreadable = !is_open
-                && key_holders.is_empty()
-                && room.count_servers() > 1
-                && count_disk_losses(simulator.get_scenario(), record.log.origin.0.into()) > 0
+                && (is_key_lost || losses.has_gap(record.log.origin))
                 && !list_servers(simulator).filter_map(|holder| find_room(simulator, holder, id)).any(is_applied);
-            // A signed room cannot tell a removal from a forgery once every proof of its origin's authority is destroyed.
-            let promotions = self.promotions.get(&(id, record.log.origin));
-            let is_unprovable = is_open
-                && room.is_signed()
-                && !user.name.is_empty()
-                && id.get_creator() != Some(record.log.origin)
-                && promotions
-                    .is_some_and(|records| records.iter().all(|&promotion| is_destroyed(simulator, promotion)));
             if is_present
-                && !is_unprovable
                 && !is_unreadable
                 && crossing_ids.iter().all(|&text| is_destroyed(simulator, text))
                 && !is_destroyed(simulator, *record)
-                && (!self.has_room_gap(id, gap_origins) || is_open)
             {
                 return Err(format!("at {server:?}, {user:?} is back in room {:x} after the exit in {record}", id.0));
             }
         }
         let peers = if is_open { list_servers(simulator).collect() } else { room.list_servers() };
         let differs = |&peer: &ServerId| find_room(simulator, peer, id).is_none_or(|other| !other.has_same_state(room));
-        match peers.into_iter().find(differs).filter(|_| is_open || !self.has_room_gap(id, gap_origins)) {
+        match peers.into_iter().find(differs) {
             Some(peer) => {
                 Err(format!("{server:?} has {room:?}, but {peer:?} has {:?}", find_room(simulator, peer, id)))
             }
@@ -401,7 +409,7 @@ impl RoomChecker {
     /// Checks the order of each timeline, and that a private text is encrypted on every disk and shown only in its room.
     pub fn check_history(&self, simulator: &Simulator, withdrawn_ids: &BTreeSet<MessageId>) -> Result<(), String> {
         let has_disk_loss = simulator.get_scenario().faults.iter().any(|fault| fault.is_disk_loss());
-        let may_be_late = has_disk_loss || self.has_new_keys;
+        let may_be_late = has_disk_loss || !self.rekeyed_servers.is_empty();
         for server in list_servers(simulator) {
             let mut last_sequences = BTreeMap::new();
             for (id, delivery) in list_shown_messages(simulator, server) {
@@ -437,20 +445,12 @@ impl RoomChecker {
     }
 }
 
-/// Returns whether `server` knows `origin` only as a removed server of the signed room of `text`, because the later invitation
-/// is destroyed. That cannot be told from a removed server that runs modified software, so its removals have no effect there,
-/// and `text` is withheld if it follows the removal of a user of `server`.
-fn follows_unprovable_removal(simulator: &Simulator, origin: ServerId, server: ServerId, text: &SentText) -> bool {
-    let [Some(origin_room), Some(room)] = [origin, server].map(|holder| find_room(simulator, holder, text.room)) else {
-        return false;
-    };
-    let removed_users = text.former_users.iter().map(|(user, _)| user).filter(|user| origin_room.is_removed(user));
-    // The origin's own join can survive without the invitation, which has the description.
-    let has_lost_invitation = !origin_room.has_server(origin) || origin_room.get_description().is_none();
-    let is_removed = |member: &MemberStatus| member.user.server == origin && room.is_removed(&member.user);
-    room.is_signed()
-        && has_lost_invitation
-        && !room.has_server(origin)
-        && room.list_members().iter().any(is_removed)
-        && removed_users.chain(&text.reinvited_users).any(|user| user.server == server && !room.is_removed(user))
+/// A key at the destroyed end of a log leaves no gap, but then its origin has lost a disk and nobody can read `id`.
+fn may_key_be_destroyed(simulator: &Simulator, losses: &Losses, id: MessageId) -> bool {
+    let (origin, is_reader) =
+        (id.log.origin, |server| list_shown_messages(simulator, server).any(|(shown_id, _)| shown_id == id));
+    !is_reader(origin)
+        && (losses.has_gap(origin)
+            || losses.has_lost_key(origin)
+            || has_lost_disk(simulator, origin) && !list_servers(simulator).any(is_reader))
 }

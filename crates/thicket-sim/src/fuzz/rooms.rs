@@ -96,11 +96,12 @@ impl RoomDriver<'_, '_> {
     }
 
     fn check_convergence(&self) -> Result<(), String> {
-        let (mut erasable_ids, has_new_keys) = (self.relations.list_withdrawn_ids(), self.checker.has_new_keys);
-        // A signed room ignores a withdrawal whose key has been replaced.
-        erasable_ids.extend(self.relations.withdrawals.keys().filter(|_| has_new_keys));
-        self.checker.check_convergence(self.simulator, &erasable_ids)?;
-        self.relations.check_convergence(self.simulator, has_new_keys)
+        let (mut erasable_ids, losses) =
+            (self.relations.list_withdrawn_ids(), self.checker.find_losses(self.simulator));
+        // In a signed room, nobody may be left to confirm a withdrawal.
+        erasable_ids.extend(self.relations.withdrawals.keys().filter(|id| losses.has_lost_key(id.log.origin)));
+        self.checker.check_convergence(self.simulator, &losses, &erasable_ids)?;
+        self.relations.check_convergence(self.simulator, &losses)
     }
 
     /// Gives some of the stopped actors a new key, which may coincide with a lost disk.
@@ -180,9 +181,9 @@ impl RoomDriver<'_, '_> {
             );
             if let Change::Invite(invitee) = &change
                 && room.get_access() == Some(Access::InviteOnly)
-                && record.is_some()
+                && let Some(record) = record
             {
-                self.checker.record_invitation(self.simulator, id, author.server, invitee.clone());
+                self.checker.record_invitation(self.simulator, id, record, invitee.clone());
             }
             let is_direct_leave =
                 room.get_access() == Some(Access::Direct) && change == Change::Leave && record.is_some();
