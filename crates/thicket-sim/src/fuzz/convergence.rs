@@ -1,6 +1,6 @@
 //! Checks that a run converges after its faults and returns to idle traffic.
 
-use thicket_core::{BitClass, TimelineEntry};
+use thicket_core::{BitClass, Gap, MessageId, TimelineEntry};
 
 use super::FuzzFailure;
 use super::conditions::has_allowance;
@@ -235,10 +235,18 @@ fn count_backbones(scenario: &Scenario) -> usize {
 fn check_gaps(simulator: &Simulator) -> Result<(), FuzzFailure> {
     let scenario = simulator.get_scenario();
     for (index, node) in scenario.nodes.iter().enumerate() {
+        // The simulator discards a node's key from its second replacement on. A stored message that needs it becomes a gap.
+        let is_undecryptable = |gap: &Gap| {
+            let id = MessageId { log: gap.log, sequence: gap.start };
+            simulator.get_roster(index).servers[index].version > 1
+                && gap.end == gap.start + 1
+                && simulator.get_disk(index).contents.has_message(id)
+        };
         for entry in simulator.get_disk(index).contents.get_timeline() {
             if let TimelineEntry::Gap(gap) = entry
                 && count_disk_losses(scenario, gap.log.origin.0.into()) == 0
                 && !simulator.get_roster(index).servers[usize::from(gap.log.origin.0)].is_retired
+                && !is_undecryptable(gap)
             {
                 return Err(FuzzFailure::NotSettled(format!("node={} shows {gap:?} without a disk loss", node.name)));
             }

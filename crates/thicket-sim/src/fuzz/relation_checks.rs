@@ -116,7 +116,8 @@ impl RelationChecker {
                 }
             }
             for (&id, sent) in self.acknowledgements.iter().filter(|(_, sent)| sent.order.get_origin() == origin) {
-                if !(sent.needs_key && may_lack_key(losses, id, origin))
+                let may_be_unreadable = sent.needs_key && may_lack_key(losses, id, origin);
+                if !may_be_unreadable
                     && !is_destroyed(simulator, id)
                     && !list_acknowledging_users(&mut disk, sent.order).contains(&sent.user)
                 {

@@ -56,6 +56,8 @@ pub(super) struct RoomChecker {
     pub rooms: Vec<RoomId>,
     /// The servers whose key was replaced.
     rekeyed_servers: BTreeSet<ServerId>,
+    /// Those whose key was replaced again, which discards it.
+    twice_rekeyed_servers: BTreeSet<ServerId>,
     texts: BTreeMap<MessageId, SentText>,
     invitations: Vec<SentInvitation>,
     /// The record of each leave or removal that no invitation or join has followed. An empty name stands for the server.
@@ -96,7 +98,7 @@ pub(super) fn is_destroyed(simulator: &Simulator, id: MessageId) -> bool {
 pub(super) struct Losses {
     /// The origins of which a message is known to have been destroyed. It may have been a key or any other record.
     gap_origins: BTreeSet<ServerId>,
-    /// The servers that have lost a disk and had their key replaced. They cannot unwrap what was sent to an earlier key.
+    /// The servers that have lost a disk and had their key replaced, or had it replaced twice. They cannot unwrap what was sent to an earlier key.
     keyless_servers: BTreeSet<ServerId>,
 }
 
@@ -187,7 +189,13 @@ impl RoomChecker {
         let inviter = record.log.origin;
         let shown_ids =
             list_shown_messages(simulator, inviter).map(|(id, _)| id).filter(|id| self.texts.contains_key(id));
-        self.invitations.push(SentInvitation { room, inviter, record, invitee, shown_ids: shown_ids.collect() });
+        // The inviter has shown its own texts, also those that are on a lost disk for now.
+        let lost_ids = self
+            .texts
+            .keys()
+            .filter(|id| id.log.origin == inviter && !simulator.get_disk(inviter.0.into()).contents.has_message(**id));
+        let shown_ids = shown_ids.chain(lost_ids.copied()).collect();
+        self.invitations.push(SentInvitation { room, inviter, record, invitee, shown_ids });
     }
 
     pub fn find_losses(&self, simulator: &Simulator) -> Losses {
@@ -196,7 +204,10 @@ impl RoomChecker {
         let gap_origins =
             entries.filter_map(|entry| if let TimelineEntry::Gap(gap) = entry { Some(gap.log.origin) } else { None });
         let keyless_servers = self.rekeyed_servers.iter().copied().filter(|&server| has_lost_disk(simulator, server));
-        Losses { gap_origins: gap_origins.collect(), keyless_servers: keyless_servers.collect() }
+        Losses {
+            gap_origins: gap_origins.collect(),
+            keyless_servers: keyless_servers.chain(self.twice_rekeyed_servers.clone()).collect(),
+        }
     }
 
     /// Checks that an invitee that stays has every text that was on its way to its inviter.
@@ -242,7 +253,7 @@ impl RoomChecker {
     }
 
     pub fn record_new_key(&mut self, server: ServerId) {
-        self.rekeyed_servers.insert(server);
+        self.twice_rekeyed_servers.extend(self.rekeyed_servers.replace(server));
         self.final_exits.values_mut().for_each(|exit| _ = exit.key_holders.remove(&server));
     }
 
