@@ -261,17 +261,17 @@ impl Room {
 
     /// Returns whether only administrators and named posters may post.
     pub fn is_restricted(&self) -> bool {
-        // An earlier release has let any mark override a seed that was never unrestricted.
-        let tag = self.get_override_tag();
-        let is_override = |mark: Mark| mark.kind == MarkKind::RESTRICTED && (tag == 0 || mark.tag == tag);
+        // The previous release's overrides name no version, so any mark overrides a seed that has no `unrestricted_version`.
+        let version = self.seed.as_ref().and_then(|seed| seed.unrestricted_version);
+        let min_tag = version.map_or(0, |version| FIRST_OVERRIDE_TAG + u64::from(version) + 1);
+        let is_override = |mark: Mark| mark.kind == MarkKind::RESTRICTED && mark.tag >= min_tag;
         self.state.marks.has_active(&[MarkKind::RESTRICTED])
             || self.seed.as_ref().is_some_and(|seed| seed.is_restricted) && !self.state.marks.iter().any(is_override)
     }
 
     /// Returns the tag of the cancelled mark that overrides the present restriction of the seed, and no later one.
     pub(super) fn get_override_tag(&self) -> u64 {
-        let version = self.seed.as_ref().and_then(|seed| seed.unrestricted_version);
-        version.map_or(0, |version| FIRST_OVERRIDE_TAG + u64::from(version))
+        self.seed.as_ref().map_or(0, |seed| FIRST_OVERRIDE_TAG + u64::from(seed.version))
     }
 
     fn is_poster(&self, user: &UserId) -> bool {

@@ -38,7 +38,10 @@ pub(super) fn update_rooms(
         }
         match roster.rooms.get(index) {
             Some(current) if is_unchanged(roster, current, &entry) => continue,
-            Some(current) => entry.version = current.version.saturating_add(1),
+            Some(current) => {
+                entry.version = current.version.saturating_add(1);
+                entry.unrestricted_version = (!current.restricted).then_some(current.version);
+            }
             None => entry.version = u16::from(!is_founding),
         }
         changed_rooms.extend((!is_founding).then(|| entry.clone()));

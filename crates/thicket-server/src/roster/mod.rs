@@ -4,6 +4,7 @@ mod conflicts;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
 mod history;
+mod room_history;
 mod room_update;
 mod rooms;
 mod update;

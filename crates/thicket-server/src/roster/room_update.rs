@@ -19,10 +19,10 @@ const SIGNED_FLAG: u8 = 4;
 pub struct RoomUpdate {
     pub(super) index: u16,
     pub(super) version: u16,
-    name: String,
-    flags: u8,
-    servers: BTreeSet<ServerId>,
-    administrators: Vec<String>,
+    pub(super) name: String,
+    pub(super) flags: u8,
+    pub(super) servers: BTreeSet<ServerId>,
+    pub(super) administrators: Vec<String>,
 }
 
 impl fmt::Display for RoomUpdate {
@@ -81,10 +81,11 @@ impl Roster {
     /// the roster yet is left out.
     pub(super) fn apply_room_updates(&mut self, updates: Vec<RoomUpdate>) {
         let mut updates_by_index = BTreeMap::<_, Vec<_>>::new();
+        let (histories, updates): (Vec<_>, _) = updates.into_iter().partition(RoomUpdate::is_history);
         for update in BTreeSet::from_iter(updates) {
             // Neighbours compare the names of the founding rooms.
             let founding_room = self.rooms.get(usize::from(update.index)).filter(|room| room.is_founding());
-            if update.version > 0 && founding_room.is_none_or(|room| room.name == update.name) {
+            if founding_room.is_none_or(|room| room.name == update.name) {
                 updates_by_index.entry(update.index).or_default().push(update);
             }
         }
@@ -93,14 +94,12 @@ impl Roster {
                 break;
             }
             let administrators = Vec::from_iter(updates.iter().flat_map(|update| update.administrators.clone()));
-            let unrestricted_updates = updates.iter().filter(|update| update.flags & RESTRICTED_FLAG == 0);
-            let unrestricted_version = unrestricted_updates.map(|update| update.version).max();
             if let Some(update) = self.merge_room_updates(index, updates) {
                 self.put_room(index.into(), self.build_room_entry(update));
             }
-            self.rooms[usize::from(index)].record_unrestricted_version(unrestricted_version);
             self.rooms[usize::from(index)].record_former_administrators(administrators);
         }
+        histories.into_iter().for_each(|update| self.apply_room_history(update));
     }
 
     /// Adds the servers of `update` to the past servers of the room that it names. Those grant nothing, so the update may be one
@@ -143,7 +142,9 @@ impl Roster {
 
     /// Fails if `update`, which this roster has not applied, was signed without knowledge of one that it has.
     pub(super) fn check_room_conflicts(&self, update: &RoomUpdate) -> Result<()> {
-        if let Some(dispute) = self.find_dispute(DisputedNumber::Room(update.index)) {
+        if update.is_history() {
+            return Ok(());
+        } else if let Some(dispute) = self.find_dispute(DisputedNumber::Room(update.index)) {
             return if update.name == format_disputed_name(update.index) {
                 Ok(())
             } else {

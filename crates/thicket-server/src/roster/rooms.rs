@@ -82,9 +82,7 @@ impl Roster {
                     current,
                     RosterRoom { founding_servers, urgent_only_servers, former_administrators, past_servers, ..room },
                 );
-                current.record_unrestricted_version(
-                    previous.unrestricted_version.or((!previous.restricted).then_some(previous.version)),
-                );
+                current.record_unrestricted_version(previous.unrestricted_version);
                 current.record_former_administrators(previous.administrators);
             }
             None => self.rooms.push(room),

@@ -17,8 +17,8 @@ use crate::keys::{CoalitionKey, PublicKey};
 /// Signed before the body, so that a signature is valid for no other purpose or format.
 const SIGNATURE_CONTEXT: &[u8] = b"thicket roster update 1";
 const ROOM_SIGNATURE_CONTEXT: &[u8] = b"thicket room update 1";
-/// Precedes the payload of a replaced key. The previous release would refuse that update, and takes the line for a comment.
-const REPLACED_KEY_PREFIX: &str = "#key ";
+/// Precedes the payload of a replaced key or of a room's history. The previous release would refuse that update, and takes the line for a comment.
+const HISTORY_PREFIX: &str = "#history ";
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Update {
@@ -32,6 +32,7 @@ impl fmt::Display for Update {
             Self::Server(update) if update.is_replaced_key() => {
                 write!(formatter, "replaced key of {}", update.entry.name)
             }
+            Self::Room(update) if update.is_history() => write!(formatter, "history of room {}", update.name),
             Self::Server(update) => update.entry.fmt(formatter),
             Self::Room(update) => update.fmt(formatter),
         }
@@ -218,20 +219,19 @@ impl Roster {
 
 /// Returns the text of an update file: every entry of `roster` that changed after the federation was founded.
 pub fn format_update_file(roster: &Roster, key: &CoalitionKey) -> String {
-    let updates = roster.list_updates().into_iter().chain(roster.list_replaced_key_updates());
-    let format_update = |update: Update| {
-        let is_replaced_key = matches!(&update, Update::Server(update) if update.is_replaced_key());
-        let prefix = if is_replaced_key { REPLACED_KEY_PREFIX } else { "" };
-        format!("# {update}\n{prefix}{}\n", hex::encode(update.sign_payload(key)))
-    };
-    updates.map(format_update).collect()
+    let histories =
+        roster.list_replaced_key_updates().chain(roster.list_room_history_updates().into_iter().map(Update::Room));
+    let updates = roster.list_updates().into_iter().map(|update| ("", update));
+    let format_update =
+        |(prefix, update): (&str, Update)| format!("# {update}\n{prefix}{}\n", hex::encode(update.sign_payload(key)));
+    updates.chain(histories.map(|update| (HISTORY_PREFIX, update))).map(format_update).collect()
 }
 
 /// Returns each update in `text` with its payload. A line is blank, a `#` comment, or a payload in hexadecimal.
 pub fn parse_update_file(text: &str, roster: &Roster) -> Result<Vec<(Update, Vec<u8>)>> {
     let mut updates = Vec::new();
     for (index, line) in text.lines().map(str::trim).enumerate() {
-        let line = line.strip_prefix(REPLACED_KEY_PREFIX).unwrap_or(line);
+        let line = line.strip_prefix(HISTORY_PREFIX).unwrap_or(line);
         if line.is_empty() || line.starts_with('#') {
             continue;
         }
@@ -290,6 +290,22 @@ mod tests {
         roster.apply_updates(&[sign_entry(&key, 2, 1, false), sign_entry(&key, 0, 1, true)]);
         assert_eq!(roster.servers.len(), 1);
         assert!(roster.servers[0].retired);
+    }
+
+    #[test]
+    fn last_update_file_alone_gives_the_former_administrators_and_the_unrestricted_version() {
+        let key = CoalitionKey::generate();
+        let mut roster = create_roster(&key);
+        roster.rooms.push(RosterRoom { name: "orders".to_owned(), signed: true, ..RosterRoom::default() });
+        let mut latest = roster.clone();
+        let room = &mut latest.rooms[0];
+        (room.version, room.founding_servers, room.restricted) = (4, Some(Vec::new()), true);
+        room.unrestricted_version = Some(3);
+        room.former_administrators = (0..300).map(|index| format!("{index:064}@{}", "c".repeat(64))).collect();
+        let updates = parse_update_file(&format_update_file(&latest, &key), &roster).unwrap();
+        updates.iter().for_each(|(update, _)| latest.check_update(update).unwrap());
+        roster.apply_updates(&Vec::from_iter(updates.into_iter().rev().map(|(_, payload)| payload)));
+        assert_eq!(roster, latest);
     }
 
     #[test]
