@@ -19,6 +19,7 @@ impl Directory {
         let (plaintext, _) = self.open_message(message).filter(|(_, verdict)| *verdict == Verdict::Valid)?;
         Some(plaintext).filter(|plaintext| {
             !self.table.get_room(plaintext.room).is_some_and(|room| room.precedes_entry(self.server, message))
+                && !self.may_follow_removal(message)
         })
     }
 

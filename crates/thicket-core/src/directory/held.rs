@@ -21,18 +21,26 @@ pub(super) struct HeldMessages {
     is_loaded: bool,
 }
 
+fn is_record(message: &Message) -> bool {
+    [MessageKind::Directory, MessageKind::MEMBER_START].contains(&message.kind)
+}
+
 impl Directory {
     /// Returns whether `message` needs [`Self::apply_held_message`] while it is held.
     pub fn is_urgent_and_relevant(&self, message: &Message) -> bool {
         message.priority == Priority::Urgent
             && message.id.log.origin != self.server
-            && (message.kind.is_chat() || message.kind == MessageKind::Directory)
+            && (message.kind.is_chat() || is_record(message))
             && self.is_relevant(message)
     }
 
     /// Merges a record, and returns whether any other message has a preview. Keeps a message for which that fails.
     pub fn apply_held_message(&mut self, now: Instant, store: &mut Store, message: &Arc<Message>) -> bool {
-        let is_record = message.kind == MessageKind::Directory;
+        if message.kind == MessageKind::MEMBER_START {
+            self.hold_member_start(message);
+            return false;
+        }
+        let is_record = is_record(message);
         let is_usable = match is_record {
             true => self.process_message(now, store, message, Pass::Held).is_ok(),
             false => self
@@ -56,7 +64,7 @@ impl Directory {
             let mut messages = list_held_messages(store);
             messages.retain(|message| {
                 self.is_urgent_and_relevant(message)
-                    && (message.kind == MessageKind::Directory || self.preview_held_message(message).is_none())
+                    && (is_record(message) || self.preview_held_message(message).is_none())
             });
             return messages;
         } else if !std::mem::take(&mut self.held_messages.is_stale) {

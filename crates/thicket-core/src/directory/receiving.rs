@@ -45,11 +45,14 @@ impl Directory {
             || message.kind == MessageKind::Directory
             || !(message.room.get_configured_index().is_some() || message.room == RoomId::FEDERATION)
             || self.is_signed(message.room)
+            || self.follows_removal(message)
     }
 
     pub fn receive_message(&mut self, now: Instant, store: &mut Store, message: &Arc<Message>, delivery: Delivery) {
         if message.kind == MessageKind::MEMBER_START {
             return self.receive_member_start(store, message);
+        } else if self.follows_removal(message) {
+            return;
         }
         self.actions.extend((message.kind == MessageKind::Directory).then(|| Action::Show(message.clone(), delivery)));
         let is_replay =

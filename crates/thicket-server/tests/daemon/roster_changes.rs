@@ -4,7 +4,7 @@ use serde_json::json;
 use thicket_core::MessageId;
 use thicket_server::Server;
 use thicket_server::config::LoadedFiles;
-use thicket_server::keys::ServerKey;
+use thicket_server::keys::{PublicKey, ServerKey};
 use thicket_server::provision::replace_coalition_key;
 
 use crate::client::*;
@@ -14,6 +14,11 @@ use crate::support::*;
 
 fn add_room(chain: &str, fields: &str) -> String {
     chain.replace("{ name = 'operations' }", &format!("{{ name = 'operations' }}, {{ {fields} }}"))
+}
+
+async fn trust_key(coalition_key: PublicKey, files: &LoadedFiles, server: &Server) {
+    files.trust_coalition_key(coalition_key).unwrap();
+    assert_eq!(request_operator(server, "localhost", "POST /roster/reload", "").await.0, 200);
 }
 
 async fn join_room(client: &Client, room: &str) {
@@ -30,11 +35,7 @@ async fn camp_that_learns_late_of_a_large_room_gets_all_of_its_messages() {
     let [hq_files, field_files] = ["hq", "field"].map(|camp| LoadedFiles::load(deployment.load_config(camp)).unwrap());
     let coalition_key = replace_coalition_key(&deployment.get_path(""), None).unwrap();
     deployment.provision_text(&add_room(&chain, "name = 'cholera'")).unwrap();
-    let trust_key = async |files: &LoadedFiles, server: &Server| {
-        files.trust_coalition_key(coalition_key).unwrap();
-        assert_eq!(request_operator(server, "localhost", "POST /roster/reload", "").await.0, 200);
-    };
-    trust_key(&hq_files, &hq).await;
+    trust_key(coalition_key, &hq_files, &hq).await;
     apply_updates(&deployment, &hq).await;
     join_room(&amina, "cholera").await;
     let bodies = Vec::from_iter((0..15).map(|index| format!("case {index}")));
@@ -44,7 +45,7 @@ async fn camp_that_learns_late_of_a_large_room_gets_all_of_its_messages() {
     amina.send_text("operations", "radio check").await;
     jean.wait_for_bodies("operations", &["radio check"]).await;
 
-    trust_key(&field_files, &field).await;
+    trust_key(coalition_key, &field_files, &field).await;
     join_room(&jean, "cholera").await;
     jean.wait_for_bodies("cholera", &Vec::from_iter(bodies.iter().map(String::as_str))).await;
 }
@@ -123,4 +124,33 @@ async fn message_for_a_replaced_key_is_read_after_that_key_file_is_deleted() {
     std::fs::remove_file(deployment.get_path("camps/hq/server.key")).unwrap();
     let (hq, _relay) = (deployment.start_server("hq").await, deployment.start_server("relay").await);
     Client::new(&hq, &amina.token).wait_for_bodies(&room, &["we need insulin"]).await;
+}
+
+#[tokio::test]
+async fn camp_that_learns_late_of_its_removal_shows_no_later_message_until_it_is_added_again() {
+    let build_file = |camps: &str| add_room(&build_chain(""), &format!("name = 'security', camps = [{camps}]"));
+    let deployment = Deployment::new(&build_file("'hq', 'field'"));
+    let ([hq, _relay, field], [amina, _, jean]) = start_camps(&deployment).await;
+    for client in [&amina, &jean] {
+        join_room(client, "security").await;
+    }
+    amina.send_text("security", "the road is open").await;
+    let [hq_files, field_files] = ["hq", "field"].map(|camp| LoadedFiles::load(deployment.load_config(camp)).unwrap());
+    let coalition_key = replace_coalition_key(&deployment.get_path(""), None).unwrap();
+    trust_key(coalition_key, &hq_files, &hq).await;
+    deployment.provision_text(&build_file("'hq'")).unwrap();
+    apply_updates(&deployment, &hq).await;
+    amina.wait_for_reply("/v1/rooms/security", |room| room["server_count"] == 1).await;
+    amina.send_text("security", "the convoy leaves at six").await;
+    amina.send_text("operations", "radio check").await;
+    jean.wait_for_bodies("operations", &["radio check"]).await;
+    jean.wait_for_bodies("security", &["the road is open"]).await;
+
+    deployment.provision_text(&build_file("'hq', 'field'")).unwrap();
+    apply_updates(&deployment, &hq).await;
+    amina.wait_for_reply("/v1/rooms/security", |room| room["server_count"] == 2).await;
+    amina.send_text("security", "welcome back").await;
+    jean.wait_for_bodies("security", &["the road is open", "welcome back"]).await;
+    trust_key(coalition_key, &field_files, &field).await;
+    jean.wait_for_bodies("security", &["the road is open", "welcome back", "the convoy leaves at six"]).await;
 }

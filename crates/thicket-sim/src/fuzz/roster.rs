@@ -184,12 +184,13 @@ impl RosterDriver<'_, '_> {
         let draft = Draft { room: self.room, kind: MessageKind::Text, priority, user: "amina".into(), payload };
         let sent = self.simulator.call_node(node, |core, now| {
             let id = core.send_message(now, draft).ok()?;
-            core.commit(now).ok().and(Some((id, core.get_room_table()?.get_room(self.room)?.clone())))
+            core.commit(now).ok().and(Some(id))
         })?;
-        if let Some((id, room)) = sent.flatten() {
-            tracing::trace!("t_ms={} sends {id} to {:?}", self.simulator.get_time_us() / 1000, room.list_servers());
+        if let Some(id) = sent.flatten() {
+            let seed = self.simulator.get_roster(node).rooms.last().expect("the origin has the room").clone();
+            tracing::trace!("t_ms={} sends {id} to {:?}", self.simulator.get_time_us() / 1000, seed.servers);
             self.simulator.record_log_use(id);
-            self.checker.record_text(id, &room);
+            self.checker.record_text(id, &seed);
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use thicket_core::directory::{Room, RoomSeed, Roster};
+use thicket_core::directory::{RoomSeed, Roster};
 use thicket_core::{MessageId, RoomId, ServerId, TimelineEntry};
 
 use super::convergence::{are_live_nodes_connected, list_dead_nodes};
@@ -13,8 +13,8 @@ pub(super) struct RosterChecker {
     room: RoomId,
     /// The room in each roster that has it, oldest first.
     seeds: Vec<Arc<RoomSeed>>,
-    /// Each acknowledged text, with the servers that its origin knew to be in the room.
-    texts: Vec<(MessageId, BTreeSet<ServerId>)>,
+    /// Each acknowledged text, with the index in `seeds` of its origin's roster.
+    texts: Vec<(MessageId, usize)>,
 }
 
 fn is_shown(simulator: &Simulator, node: usize, id: MessageId) -> bool {
@@ -28,8 +28,9 @@ impl RosterChecker {
         Self { room, seeds: seeds.cloned().collect(), texts: Vec::new() }
     }
 
-    pub fn record_text(&mut self, id: MessageId, room: &Room) {
-        self.texts.push((id, room.list_servers()));
+    pub fn record_text(&mut self, id: MessageId, sent_seed: &Arc<RoomSeed>) {
+        let index = self.seeds.iter().position(|seed| Arc::ptr_eq(seed, sent_seed));
+        self.texts.push((id, index.expect("the origin has one of the rosters")));
     }
 
     /// Checks that no server waits for a retired one, and that each server of the room shows every text of which a copy exists.
@@ -54,7 +55,8 @@ impl RosterChecker {
         for (server, node) in servers.map(|&server| (server, usize::from(server.0))) {
             let room = simulator.get_node(node).and_then(|core| core.get_room_table()?.get_room(self.room));
             let has_earlier_messages = room.is_some_and(|room| room.has_earlier_messages());
-            for (id, receivers) in &self.texts {
+            for (id, index) in &self.texts {
+                let receivers = &self.seeds[*index].servers;
                 let has_copy = live_nodes.iter().any(|&holder| simulator.get_disk(holder).contents.has_message(*id));
                 if has_copy && !is_shown(simulator, node, *id) && (receivers.contains(&server) || !has_earlier_messages)
                 {
@@ -65,17 +67,16 @@ impl RosterChecker {
         Ok(())
     }
 
-    /// Checks that each text is shown at most once, and only by servers that the room has had.
+    /// Checks that each text is shown at most once, and only by servers that the room had then or later.
     pub fn check_timelines(&self, simulator: &Simulator) -> Result<(), String> {
         for node in 0..simulator.get_scenario().nodes.len() {
-            let was_member = self.seeds.iter().any(|seed| seed.servers.contains(&ServerId(node as u16)));
             let mut shown_ids = BTreeSet::new();
             for entry in simulator.get_disk(node).contents.get_timeline() {
-                if let TimelineEntry::Message(id, _) = *entry
-                    && self.texts.iter().any(|&(text_id, _)| text_id == id)
-                    && !(was_member && shown_ids.insert(id))
-                {
-                    return Err(format!("node={node} was_member={was_member} shows {id} too often"));
+                let TimelineEntry::Message(id, _) = *entry else { continue };
+                let Some(&(_, index)) = self.texts.iter().find(|&&(text_id, _)| text_id == id) else { continue };
+                let is_member = self.seeds[index..].iter().any(|seed| seed.servers.contains(&ServerId(node as u16)));
+                if !shown_ids.insert(id) || !is_member {
+                    return Err(format!("node={node} is_member={is_member} shows {id} too often"));
                 }
             }
         }
