@@ -1,15 +1,18 @@
-//! Decides whether a node may tell its users that it is up to date. No protocol decision depends on it.
+//! Decides whether a node may tell its users that it is up to date.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Engine;
 use crate::health::{BACKLOG_DELAY_S, ReportPeer};
 use crate::log::{LogIndex, Logs};
 use crate::message::ServerId;
+use crate::storage::Store;
 use crate::time::Instant;
 
 /// Some message is always on its way, so one counts as missing only once it has been known for this long.
 const OVERDUE_DELAY_S: f64 = 60.0;
+/// Numbers that a node overhears on a net may be in a range that its supplier on a link has deferred. It asks after this long.
+const AUDIT_DELAY_S: f64 = 15.0;
 /// After a cut, a supplier reports its backlog within this time of the last request, plus a multiple of the response timeout.
 const REPORT_TIMEOUT_S: f64 = BACKLOG_DELAY_S + 30.0;
 const REPORT_RESPONSE_COUNT: f64 = 3.0;
@@ -20,6 +23,8 @@ const UNKNOWN_ORIGIN_TIMEOUT_S: f64 = 600.0;
 pub struct Completeness {
     /// For each incomplete log: a `known_end` that the timeline has not reached, and since when it is known.
     awaited_ends: BTreeMap<LogIndex, (u32, Instant)>,
+    /// The logs of `awaited_ends` for which the suppliers have been asked.
+    audited_logs: BTreeSet<LogIndex>,
     /// Set from a cut until the suppliers have had time to report: when they were last cut off, or had a request to read.
     requested_at: Option<Instant>,
     had_empty_disk: bool,
@@ -31,7 +36,12 @@ fn is_awaited(logs: &Logs, log: LogIndex, end: u32) -> bool {
 
 impl Completeness {
     pub fn new(logs: &Logs) -> Self {
-        Self { awaited_ends: BTreeMap::new(), requested_at: None, had_empty_disk: logs.list_own_logs().len() <= 1 }
+        Self {
+            awaited_ends: BTreeMap::new(),
+            audited_logs: BTreeSet::new(),
+            requested_at: None,
+            had_empty_disk: logs.list_own_logs().len() <= 1,
+        }
     }
 }
 
@@ -40,6 +50,7 @@ impl Engine {
     pub(super) fn sample_completeness(&mut self, now: Instant) {
         let (logs, awaited_ends) = (&self.logs, &mut self.completeness.awaited_ends);
         awaited_ends.retain(|&log, &mut (end, _)| is_awaited(logs, log, end));
+        self.completeness.audited_logs.retain(|log| awaited_ends.contains_key(log));
         for log in (0..logs.count_logs()).filter(|&log| is_awaited(logs, log, logs[log].state.known_end)) {
             awaited_ends.entry(log).or_insert((logs[log].state.known_end, now));
         }
@@ -55,6 +66,24 @@ impl Engine {
             Some(_) if self.replicator.has_unacknowledged_requests(&self.links) => Some(now),
             requested_at => requested_at.filter(is_waiting),
         };
+    }
+
+    /// Asks once for each awaited end, so that numbers for other rooms do not become overdue.
+    pub(super) fn audit_overheard_logs(&mut self, now: Instant, store: &mut Store) {
+        if self.config.nets.is_empty() {
+            return;
+        }
+        let mut due_ids = BTreeSet::new();
+        for (&log, &(_, known_at)) in &self.completeness.awaited_ends {
+            if now.get_seconds_since(known_at) >= AUDIT_DELAY_S && self.completeness.audited_logs.insert(log) {
+                due_ids.insert(self.logs[log].id);
+            }
+        }
+        if !due_ids.is_empty() {
+            self.call_replicator(now, store, |replicator, view| {
+                replicator.audit_requests(view, |log| due_ids.contains(&log.id))
+            });
+        }
     }
 
     fn is_cut_off(&self, now: Instant) -> bool {

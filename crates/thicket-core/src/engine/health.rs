@@ -90,7 +90,7 @@ impl Engine {
         heard_links.retain(|&link| self.is_link_up(now, link) && self.links[link].get_silence_s(now) == 0.0);
         self.report_reachability(now, &heard_links);
         self.advance_survey(now);
-        self.report_lag(now, &heard_links);
+        self.report_lag(now, store, &heard_links);
         self.report_backlogs(now, store, &heard_links);
     }
 
@@ -125,7 +125,7 @@ impl Engine {
         }
     }
 
-    fn report_lag(&mut self, now: Instant, heard_links: &[LinkId]) {
+    fn report_lag(&mut self, now: Instant, store: &mut Store, heard_links: &[LinkId]) {
         // A node that is late in every tree is late for its neighbours too. A root without an uplink is late in none,
         // which ends any cycle.
         let own_delays_s = (0..self.config.federation.tree_count).map(|tree| {
@@ -134,8 +134,9 @@ impl Engine {
         });
         let own_delay_s = f64::from(own_delays_s.min().unwrap_or(0));
         for &link in heard_links {
-            let queue_s =
-                self.replicator.get_queue_delay_s(now, link).max(self.replicator.estimate_drain_s(&self.links, link));
+            let drain_s = self.replicator.estimate_drain_s(&self.links, link)
+                + self.replicator.estimate_transfer_s(&build_view!(self, now, store), link);
+            let queue_s = self.replicator.get_queue_delay_s(now, link).max(drain_s);
             let delay_s = queue_s + if self.forest.is_parent(link) { 0.0 } else { own_delay_s };
             let count_backlog = || self.replicator.count_backlog(&self.logs, link);
             if let Some(lag) = self.lag_reports.poll_report(now, ReportPeer::Link(link), delay_s, count_backlog) {

@@ -38,6 +38,7 @@ impl Engine {
             Timer::SampleCatchUp => {
                 self.start_recovery.update_progress(&build_view!(self, now, store), &self.replicator);
                 self.sample_completeness(now);
+                self.audit_overheard_logs(now, store);
                 self.logs.update_joining(store, self.minute, self.start_recovery.is_finished());
                 let backlogs = self.catch_up.update_progress(&build_view!(self, now, store));
                 backlogs
@@ -70,7 +71,7 @@ impl Engine {
                 self.logs.age_logs(store, timer.get_interval_s());
                 self.replicator.copies.flush_durations();
                 self.broadcaster.audit_logs(&build_view!(self, now, store));
-                self.call_replicator(now, store, Replicator::audit_requests);
+                self.call_replicator(now, store, |replicator, view| replicator.audit_requests(view, |_| true));
             }
             Timer::Compact => self.compact_logs(now, store),
         }

@@ -14,7 +14,7 @@ use crate::time::Instant;
 const SUSPICION_DELAY_S: f64 = 40.0;
 /// The delay doubles, up to this, for a server that returns after each report. Reports cost airtime on every link, so on a
 /// starved modem or budget they would otherwise cause the next silence themselves.
-const MAX_SUSPICION_DELAY_S: f64 = 1280.0;
+const MAX_SUSPICION_DELAY_S: f64 = 160.0;
 /// The delay starts again after this time without a report.
 const DAMPING_PERIOD_S: f64 = 7200.0;
 /// A node suspects nothing for this long after its start, while its trees form.
@@ -49,6 +49,9 @@ pub struct Reachability {
     peers: BTreeMap<ReportPeer, Reports>,
     /// When each suspected server counts, or counted, as unreachable.
     deadlines: BTreeMap<ServerId, Instant>,
+    /// The servers that a peer reported in an earlier session. A peer that has restarted cannot repeat its report at once, so
+    /// each counts until the given time, which is set once that peer is heard again.
+    previous_reports: BTreeMap<ServerId, (ReportPeer, Option<Instant>)>,
     /// The delay of each server that has returned after a report, and until when it applies.
     damped_delays: BTreeMap<ServerId, (f64, Instant)>,
     /// Each unreachable server, and the peer that reported it.
@@ -57,8 +60,8 @@ pub struct Reachability {
 
 impl Reachability {
     pub fn new(now: Instant) -> Self {
-        let (peers, deadlines, damped_delays, unreachable) = Default::default();
-        Self { started_at: now, peers, deadlines, damped_delays, unreachable }
+        let (peers, deadlines, previous_reports, damped_delays, unreachable) = Default::default();
+        Self { started_at: now, peers, deadlines, previous_reports, damped_delays, unreachable }
     }
 
     pub fn list_unreachable_servers(&self) -> Vec<ServerId> {
@@ -66,6 +69,7 @@ impl Reachability {
     }
 
     pub fn handle_report(&mut self, peer: ReportPeer, servers: Vec<ServerId>) {
+        self.previous_reports.retain(|_, &mut (source, _)| source != peer);
         self.peers.entry(peer).or_default().received = servers.into_iter().collect();
     }
 
@@ -75,23 +79,39 @@ impl Reachability {
     }
 
     pub fn end_session(&mut self, peer: ReportPeer) {
-        self.peers.remove(&peer);
+        let servers = self.peers.remove(&peer).into_iter().flat_map(|reports| reports.received);
+        self.previous_reports.extend(servers.map(|server| (server, (peer, None))));
     }
 
     /// Returns whether [`Self::update_routes`] can have an effect without a [`Route::Broken`].
     pub fn has_suspects(&self) -> bool {
-        !self.deadlines.is_empty() || self.peers.values().any(|reports| !reports.received.is_empty())
+        !self.deadlines.is_empty()
+            || !self.previous_reports.is_empty()
+            || self.peers.values().any(|reports| !reports.received.is_empty())
     }
 
     /// `routes` has each server that is not retired, in ascending order.
     pub fn update_routes(&mut self, now: Instant, routes: impl Iterator<Item = (ServerId, Route)>) {
         let previous_deadlines = std::mem::take(&mut self.deadlines);
         let previous_unreachable = std::mem::take(&mut self.unreachable);
+        let previous_reports = std::mem::take(&mut self.previous_reports);
         self.damped_delays.retain(|_, (_, expires_at)| now < *expires_at);
         for (server, route) in routes {
             let delay_s = self.damped_delays.get(&server).map_or(SUSPICION_DELAY_S, |&(delay_s, _)| delay_s);
             let new_deadline = now.add_seconds(delay_s).max(self.started_at.add_seconds(START_DELAY_S));
-            let is_reported = |peer| self.peers.get(&peer).is_some_and(|reports| reports.received.contains(&server));
+            let previous_report = previous_reports.get(&server).and_then(|&(source, expires_at)| match route {
+                Route::Silent | Route::Broken => Some((source, expires_at)),
+                Route::Beyond(peer) if peer == source => {
+                    let expires_at = expires_at.unwrap_or(now.add_seconds(START_DELAY_S + REPORT_INTERVAL_S));
+                    (now < expires_at).then_some((source, Some(expires_at)))
+                }
+                Route::Beyond(_) | Route::Direct => None,
+            });
+            self.previous_reports.extend(previous_report.map(|report| (server, report)));
+            let is_reported = |peer| {
+                previous_report.is_some()
+                    || self.peers.get(&peer).is_some_and(|reports| reports.received.contains(&server))
+            };
             // A server that was reported stays unreachable when the tree then drops it.
             let (deadline, source) = match route {
                 Route::Silent | Route::Broken => {
@@ -178,7 +198,7 @@ mod tests {
     #[test]
     fn server_that_keeps_returning_is_reported_later_until_it_is_stable() {
         let mut reachability = Reachability::new(Instant::default());
-        for (start_s, delay_s) in [(1000.0, 40.0), (2000.0, 80.0), (3000.0, 160.0), (20_000.0, 40.0)] {
+        for (start_s, delay_s) in [(1000.0, 40.0), (2000.0, 80.0), (3000.0, 160.0), (4000.0, 160.0), (20_000.0, 40.0)] {
             for (elapsed_s, expected_count) in [(0.0, 0), (delay_s - 1.0, 0), (delay_s, 1)] {
                 update_route(&mut reachability, start_s + elapsed_s, Route::Broken);
                 assert_eq!(reachability.list_unreachable_servers().len(), expected_count, "start_s={start_s}");
@@ -188,11 +208,22 @@ mod tests {
     }
 
     #[test]
+    fn report_of_an_earlier_session_ends_once_its_peer_could_have_repeated_it() {
+        let mut reachability = Reachability::new(Instant::default());
+        reachability.handle_report(PARENT, vec![SERVER]);
+        reachability.end_session(PARENT);
+        for (time_s, expected) in [(1000.0, Some(vec![SERVER])), (1149.0, None), (1150.0, Some(vec![]))] {
+            assert_eq!(update_route(&mut reachability, time_s, Route::Beyond(PARENT)), [None, expected]);
+        }
+        assert!(!reachability.has_suspects());
+    }
+
+    #[test]
     fn report_is_passed_on_but_not_returned_and_is_withdrawn_once() {
         let mut reachability = Reachability::new(Instant::default());
         reachability.handle_report(PARENT, vec![SERVER]);
         assert_eq!(update_route(&mut reachability, 1.0, Route::Beyond(PARENT)), [None, Some(vec![SERVER])]);
-        reachability.end_session(PARENT);
+        reachability.handle_report(PARENT, Vec::new());
         assert_eq!(update_route(&mut reachability, 2.0, Route::Beyond(PARENT)), [None, None]);
         assert_eq!(reachability.list_unreachable_servers(), []);
         assert_eq!(update_route(&mut reachability, 31.0, Route::Beyond(PARENT)), [None, Some(vec![])]);

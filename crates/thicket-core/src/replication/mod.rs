@@ -337,10 +337,10 @@ impl Replicator {
         requested
     }
 
-    /// Asks the suppliers for the answers that they have deferred.
-    pub fn audit_requests(&mut self, view: &View) {
+    /// Asks the suppliers for the answers that they have deferred in the logs that satisfy `is_selected`.
+    pub fn audit_requests(&mut self, view: &View, is_selected: impl Fn(&Log) -> bool) {
         for peer in self.peers.values_mut() {
-            peer.subscriptions.request_deferred_answers(view, &mut peer.session, |_| true);
+            peer.subscriptions.request_deferred_answers(view, &mut peer.session, &is_selected);
         }
     }
 

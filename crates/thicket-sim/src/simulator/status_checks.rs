@@ -16,7 +16,7 @@ const SAMPLE_INTERVAL_S: f64 = 30.0;
 enum Omission {
     /// The node is up to date, but holds this message back.
     HeldMessage(MessageId),
-    /// The node is up to date, but lacks a message that its parents in all trees have.
+    /// The node is up to date, but lacks a message that its parents in all trees have, on paths without faults.
     SuppliedMessage(MessageId),
     /// The node is up to date, but lacks a message whose origin reports nothing unsent, and has a path without faults to it.
     ReachableMessage(MessageId),
@@ -136,7 +136,11 @@ impl Simulator<'_> {
                 (usize::from(id.log.origin.0), |node| self.get_disk(node).contents.has_message(id));
             let is_origin_listed = status.unreachable_servers.contains(&id.log.origin);
             let mut parents = status.trees.iter().map(|tree| tree.parent.map(|link| status.links[link.0].peer));
-            let is_supplied = parents.all(|parent| parent.is_some_and(|parent| has_message(parent.0.into())));
+            let is_supplied = parents.all(|parent| {
+                parent.map(|parent| usize::from(parent.0)).is_some_and(|parent| {
+                    has_message(parent) && sample.fault_free_components.are_connected(node, parent)
+                })
+            });
             let is_reachable = has_message(origin)
                 && sample.fault_free_components.are_connected(node, origin)
                 && sample.statuses[origin].as_ref().is_some_and(|status| status.unsent_count == Some(0));

@@ -1,10 +1,32 @@
 //! What a server that has only a net is told about the rest of the federation.
 
 use thicket_core::ServerId;
-use thicket_sim::scenario::NodeFault;
+use thicket_sim::scenario::{NodeFault, Priority, Room};
 
 use crate::nets::build_fed_net;
 use crate::support::*;
+
+#[test]
+fn gateway_that_overhears_messages_of_other_rooms_is_not_catching_up() {
+    let mut scenario = build_fed_net();
+    scenario.links.iter_mut().for_each(|link| (link.loss, link.fade) = (0.0, None));
+    scenario.rooms = vec![Room::new("finance".to_owned(), vec![0, 2]), Room::new("medical".to_owned(), vec![2, 3])];
+    let start_s = START_S + 900.0;
+    for (index, room) in (0..20).flat_map(|index| [(index, 0), (index, 1)]) {
+        scenario.add_room_message(
+            start_s + 90.0 * f64::from(index),
+            2,
+            room,
+            Priority::Normal,
+            &format!("report {index}"),
+        );
+    }
+    let mut simulator = start_simulator(&scenario);
+    for time_s in (0..1800).step_by(5) {
+        run_until_second(&mut simulator, start_s + f64::from(time_s));
+        assert!(!simulator.get_status(1).unwrap().is_catching_up, "time_s is {time_s}");
+    }
+}
 
 #[test]
 fn stations_learn_of_a_dead_server_beyond_the_net_and_of_its_return() {

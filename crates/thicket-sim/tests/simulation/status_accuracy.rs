@@ -147,3 +147,56 @@ fn dead_server_behind_an_idle_metered_link_is_reported_within_an_hour() {
     run_until_second(&mut simulator, 7200.0 + 3600.0);
     (0..2).for_each(|node| assert_eq!(simulator.get_status(node).unwrap().unreachable_servers, [ServerId(2)]));
 }
+
+#[test]
+fn server_is_behind_while_a_long_message_takes_minutes_to_reach_it() {
+    let mut scenario = build_chain(2, 100);
+    scenario.add_message(HEALED_S, 0, &"x".repeat(8000));
+    let mut simulator = start_simulator(&scenario);
+    let samples = sample_status(&mut simulator, 1, HEALED_S + 60.0);
+    assert!(samples.len() > 100, "the transfer has only {} samples", samples.len());
+    // A report ends when under 45 s are left.
+    for (index, (status, _)) in samples[..samples.len() - 12].iter().enumerate() {
+        assert!(
+            status.is_catching_up && status.missing_count > 0 && status.lag.is_some(),
+            "sample {index} is up to date"
+        );
+    }
+    assert_convergence(simulator);
+}
+
+#[test]
+#[should_panic(expected = "missing_count is too low")]
+fn known_issue_server_behind_a_paced_allowance_undercounts_the_messages_that_wait_for_it() {
+    let mut scenario = build_chain(3, 1200);
+    scenario.links[1].budget = Some(Budget { bytes: 30_000, window_s: 86_400.0 });
+    scenario.links[1].frame_overhead_bytes = 28;
+    for index in 0..120 {
+        scenario.add_message(HEALED_S + 6.0 * f64::from(index), 0, &format!("{index:0200}"));
+    }
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, HEALED_S + 1000.0);
+    let (missing_count, status) =
+        (count_shown(&simulator, 1) - count_shown(&simulator, 2), simulator.get_status(2).unwrap());
+    assert!(missing_count > 20, "the allowance holds back only {missing_count} messages");
+    assert!(
+        status.is_catching_up && status.missing_count >= missing_count,
+        "missing_count is too low: {} of {missing_count}",
+        status.missing_count
+    );
+}
+
+#[test]
+fn cut_server_stays_unreachable_while_its_neighbor_restarts() {
+    let mut scenario = build_chain(5, 1200);
+    scenario.add_node_fault(START_S, None, 4, NodeFault::Kill);
+    scenario.add_message(START_S + 10.0, 0, "radio check");
+    for node in 1..4 {
+        scenario.add_node_fault(HEALED_S + 600.0 * node as f64, Some(2.0), node, NodeFault::Kill);
+    }
+    let mut simulator = start_simulator(&scenario);
+    for time_s in (0..2400).step_by(5) {
+        run_until_second(&mut simulator, HEALED_S + f64::from(time_s));
+        assert!(simulator.get_status(0).unwrap().unreachable_servers.contains(&ServerId(4)), "time_s is {time_s}");
+    }
+}

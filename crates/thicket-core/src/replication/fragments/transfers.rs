@@ -8,7 +8,7 @@ use super::{MAX_PARTIAL_MESSAGES, MessageKey};
 use crate::federation::Federation;
 use crate::log::LogIndex;
 use crate::message::{Message, MessageId, MessageKind, Priority};
-use crate::range_set::RangeSet;
+use crate::range_set::{OPEN_END, RangeSet};
 use crate::replication::tuning::PAUSED_TRANSFER_TIMEOUT_S;
 use crate::time::Instant;
 use crate::wire::bits::BitWriter;
@@ -77,6 +77,10 @@ impl Transfer {
     /// Returns whether the peer has long stopped requesting the message, and no fragment of it is in flight.
     pub fn has_expired(&self, now: Instant) -> bool {
         now.get_seconds_since(self.requested_at) > PAUSED_TRANSFER_TIMEOUT_S && self.unsent == self.unacknowledged
+    }
+
+    pub fn count_unacknowledged_bytes(&self) -> u32 {
+        self.unacknowledged.count_below(OPEN_END)
     }
 
     pub fn get_class(&self) -> TransferClass {
