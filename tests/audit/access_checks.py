@@ -4,7 +4,7 @@ from itertools import pairwise
 
 from analysis import RecordAnalysis
 from federation import CONFIGURED_ROOMS
-from removals import OUTSIDER, SUCCESSOR
+from removals import OUTSIDER, STAFF_ROOM_MEMBERS, SUCCESSOR
 
 STORAGE_RECOVERY_TIMEOUT_S = 10  # On the protocol's clock; docs/operations.md states "within seconds".
 RECOVERY_LAG_S = 2  # Real time from the end of catching up to the deletion of the discarded messages' keys.
@@ -104,11 +104,41 @@ class AccessChecks(RecordAnalysis):
                 if user == OUTSIDER or is_new_account or is_removed or sent.get("room") != self.record["staff_room"]:
                     yield f"{address} read {body!r} through {read['interface']}"
 
+    def is_room_forgotten(self, address, refusal):
+        """Whether `refusal` may come from a server that has yet to get the room back after a disk loss."""
+        success_times = [entry["time"] for entry in self.record["access"][address] if entry["status"] == 200]
+        return any(
+            refusal["start"] <= self.find_catch_up_poll(loss)[1] + RECOVERY_LAG_S
+            or (loss["kind"] == "wipe" and not any(loss["end"] < time < refusal["time"] for time in success_times))
+            for loss in self.list_state_losses(address[-1], refusal["time"])
+        )
+
+    def is_removal_lost(self, address, refusal, entry):
+        """Whether the server has lost the removal behind `refusal`, and could not know of it again at `entry`.
+
+        That holds until it discovers a rollback, or for ever if the administrator's server has lost the removal too.
+        """
+        is_destroyed = any(
+            self.is_write_lost(STAFF_ROOM_MEMBERS[0], removal["start"], refusal["time"], entry["time"])
+            for removal in self.record["removals"]
+            if removal["user"] == address and removal["start"] <= refusal["time"]
+        )
+        return any(
+            is_destroyed or (loss["kind"] == "rollback" and self.is_rollback_unknown(loss, entry["start"]))
+            for loss in self.list_state_losses(address[-1], entry["time"])
+            if loss["start"] <= refusal["time"] <= loss["end"]
+        )
+
+    def is_rollback_unknown(self, loss, time):
+        return time < self.find_discovery_time(loss) or not self.is_snapshot_current(loss)
+
     def check_removals(self):
-        """A removed user gets no access back, unless the server has lost the removal with an unreadable disk."""
+        """A removed user gets no access back, unless disk losses have taken the removal."""
         for address, entries in self.record["access"].items():
             for refusal, entry in pairwise(entries):
-                if entry["status"] == 200 and not self.list_state_losses(address[-1], entry["time"]):
+                if entry["status"] == 200 and not (
+                    self.is_room_forgotten(address, refusal) or self.is_removal_lost(address, refusal, entry)
+                ):
                     yield f"{address} got status 200 after {refusal['status']}"
 
     def check_final_access(self):
@@ -122,7 +152,5 @@ class AccessChecks(RecordAnalysis):
             rollbacks = [loss for loss in self.list_disk_losses(revocation["server"]) if loss["kind"] == "rollback"]
             rollbacks = [loss for loss in rollbacks if loss["start"] <= revocation["end"] <= loss["end"]]
             for time in revocation["accepted_times"]:
-                if not any(
-                    time < self.find_discovery_time(loss) or not self.is_snapshot_current(loss) for loss in rollbacks
-                ):
+                if not any(self.is_rollback_unknown(loss, time) for loss in rollbacks):
                     yield f"server {revocation['server']} accepted a revoked token at time {time:.1f}"

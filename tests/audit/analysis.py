@@ -35,9 +35,41 @@ class RecordAnalysis:
         }
 
     def is_due(self, server, message):
-        """A server that had left at the time of a send gets that message from its inviter, unless that lost a disk."""
-        inviter = self.record["rooms"][message["room"]][0]
-        return server in self.record["due_servers"].get(message["body"], server) or not self.list_disk_losses(inviter)
+        """A server that had left at the time of a send gets that message from its inviter.
+
+        The inviter may be unable to pass it on only after a disk loss from which it had not caught up before the send.
+        """
+        if server in self.record["due_servers"].get(message["body"], server):
+            return True
+        inviter, start = self.record["rooms"][message["room"]][0], self.attempts_by_body[message["body"]][0]["start"]
+        return all(self.find_catch_up_poll(loss)[1] < start for loss in self.list_disk_losses(inviter))
+
+    def find_write_interval(self, message):
+        """Returns the times between which the origin wrote `message`."""
+        attempts = self.attempts_by_body.get(message["body"], [{"start": 0}])
+        return attempts[0]["start"], self.acknowledgements.get(message["message_id"], {"end": math.inf})["end"]
+
+    def may_lack_position(self, message):
+        """Whether the origin has lost `message`, or wrote it before it had found its earlier logs after a disk loss."""
+        origin, interval = message["origin"], self.find_write_interval(message)
+        return self.is_write_lost(origin, *interval) or origin in self.find_recovering_servers(*interval)
+
+    def may_lack_key(self, server, message):
+        """Whether a disk loss at the origin of the private `message`, or at `server`, may have delayed its key.
+
+        `server` has its keys back once it streams in order a message that this origin wrote to the room after the loss.
+        """
+        start, end = self.find_write_interval(message)
+        if self.is_write_lost(message["origin"], start, end):
+            return True
+        loss_times = [loss["end"] for loss in self.list_disk_losses(server)]
+        entries = (entry for feed in self.record["feeds"][server] for entry in feed if entry["time"] < start)
+        return bool(loss_times) and not any(
+            (entry["room"], entry["origin"]) == (message["room"], message["origin"])
+            and not (entry["history"] or entry["recovered"])
+            and max(loss_times) < self.find_write_interval(entry)[0]
+            for entry in entries
+        )
 
     def find_raised_messages(self):
         """Returns the messages that only some servers have moved behind older ones, which their origin had lost."""

@@ -69,13 +69,14 @@ class Audit(AccessChecks, CreationChecks, RevisionChecks):
             for message in view:
                 message_id, origin = message["message_id"], message["origin"]
                 if message["recovered"]:
-                    if not self.list_disk_losses(origin):
-                        yield f"server {server} marks {message_id} as recovered, but its origin lost no disk"
+                    if not self.may_lack_position(message):
+                        yield f"server {server} marks {message_id} as recovered, but no disk loss has affected it"
                     continue
-                sent = self.acknowledgements.get(message_id, {"start": 0, "end": math.inf})
-                is_key_lost = self.list_disk_losses(server) or self.is_write_lost(origin, sent["start"], sent["end"])
-                may_lack_key = message["room"] in self.list_private_rooms() and is_key_lost
-                if message["history"] and (message["room"] == self.record["changing_room"] or may_lack_key):
+                sent = self.acknowledgements.get(message_id, {"end": math.inf})
+                if message["history"] and (
+                    message["room"] == self.record["changing_room"]
+                    or (message["room"] in self.list_private_rooms() and self.may_lack_key(server, message))
+                ):
                     continue
                 if sent["end"] < latest[origin][0]:
                     details = f"room={message['room']}, history={message['history']}"

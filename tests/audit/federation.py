@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import copy
 import http.client
+import itertools
 import json
 import random
 import signal
@@ -11,8 +12,9 @@ import socket
 import subprocess
 import threading
 import time
+from dataclasses import dataclass
 
-from links import BUDGET_WINDOW_S, JITTER, LOOPBACK, Link, LinkProxy, Net
+from links import JITTER, LOOPBACK, Link, LinkProxy, Net
 
 USER = "amina"
 SERVER_NAMES = "abcdef"
@@ -22,6 +24,18 @@ BACKBONE_LINK_ENDS = ["ab", "bc", "ca"]
 NETS = [("valley", "bcde", 4800, 700, True, ["be"]), ("ridge", "def", 2400, 700, False, [])]
 CONFIGURED_ROOMS = {"operations": "abcdef", "medical": "acf"}
 TRANSPORT_ERRORS = (OSError, http.client.HTTPException)
+
+
+@dataclass(frozen=True)
+class Variant:
+    """How a scripted case's federation differs from the default one."""
+
+    extra_server_names: str = ""  # A chain from server c to server d.
+    last_link_budget: tuple[int, int] | None = None  # Bytes and window in seconds.
+    retention_days: float | None = None
+
+
+DEFAULT_VARIANT = Variant()
 
 
 def wait_until(predicate, description, timeout_s=60):
@@ -123,15 +137,21 @@ def format_adapter(medium, name):
     return f'{{ bind = "{LOOPBACK}:{bind_port}", remote = "{LOOPBACK}:{remote_port}" }}'
 
 
-def provision_federation(options, directory, record):
+def provision_federation(options, directory, record, variant):
     """Returns the servers by name, not yet started, and their links and pairs of stations."""
     generator = random.Random(options.seed)
-    servers = {name: Server(name, options.thicket, directory) for name in SERVER_NAMES}
+    servers = {name: Server(name, options.thicket, directory) for name in SERVER_NAMES + variant.extra_server_names}
     ports = {name: server.port for name, server in servers.items()}
     links, nets = [], []
     for index, ends in enumerate(BACKBONE_LINK_ENDS if options.nets else LINK_ENDS):
         bps, budget_bytes = (2000, 9000) if index % 3 == 0 else (generator.choice([600, 1200, 2000]), None)
         links.append(Link(tuple(ends), bps, generator.choice([700, 2000, 4000]), budget_bytes, ports))
+    if variant.extra_server_names:
+        links[:0] = [
+            Link(ends, 2000, 700, None, ports) for ends in itertools.pairwise(f"c{variant.extra_server_names}d")
+        ]
+    if variant.last_link_budget:
+        links[-1].budget_bytes, links[-1].budget_window_s = variant.last_link_budget
     for name, stations, *settings in NETS if options.nets else []:
         net_ports = {station: servers[station].net_reservations[name].getsockname()[1] for station in stations}
         nets.append(Net(name, stations, *settings, net_ports))
@@ -140,10 +160,12 @@ def provision_federation(options, directory, record):
     for name, port in ports.items():
         lines += ["[[camps]]", f'name = "{name}"', f'listen = "{LOOPBACK}:{port}"']
         lines += [f'testing = {{ time_scale = {options.time_scale}, fault_file = "{servers[name].fault_path}" }}']
+        if variant.retention_days:
+            lines += [f"retention.days = {variant.retention_days}"]
     for link in links:
         lines += ["[[links]]", f"bps = {link.bps}", f"latency_ms = {link.latency_ms}", f"jitter = {JITTER}"]
         if link.budget_bytes:
-            lines += [f"budget = {{ bytes = {link.budget_bytes}, window_s = {BUDGET_WINDOW_S} }}"]
+            lines += [f"budget = {{ bytes = {link.budget_bytes}, window_s = {link.budget_window_s} }}"]
         for side, name in zip("ab", link.ends, strict=True):
             lines += [f'{side} = "{name}"', f"{side}_udp = {format_adapter(link, name)}"]
     for net in nets:
@@ -160,11 +182,11 @@ def provision_federation(options, directory, record):
 
 
 @contextlib.contextmanager
-def run_federation(options, directory, record):
+def run_federation(options, directory, record, variant=DEFAULT_VARIANT):
     """Yields the running servers and their links. Kills the servers and saves `record` on exit or on a signal."""
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, signal.default_int_handler)
-    servers, links = provision_federation(options, directory, record)
+    servers, links = provision_federation(options, directory, record, variant)
     record["start_times"] = {name: server.start_times for name, server in servers.items()}
     try:
         for server in servers.values():

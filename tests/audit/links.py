@@ -35,6 +35,8 @@ class Link:
     cut_senders: list[str] = field(default_factory=list)
     drop_filter: Callable[[str, bytes], bool] | None = None  # Replaces random loss. Takes sender and datagram.
     sockets: dict[str, socket.socket] = field(default_factory=dict)
+    budget_window_s: int = BUDGET_WINDOW_S
+    offered_frames: dict[str, list[tuple[float, int]]] = field(default_factory=dict)  # Time and wire bytes, by sender.
 
     def is_dropping(self, sender, datagram, generator):
         is_lost = self.drop_filter(sender, datagram) if self.drop_filter else generator.random() < LOSS
@@ -77,7 +79,8 @@ class LinkProxy(threading.Thread):
         for link in links:
             for sender, receiver in (link.ends, link.ends[::-1]):
                 handle_frame = partial(self.send_on_link, link, sender, receiver)
-                self.open_socket(link, f"{sender} to {receiver}", sender, link.budget_bytes, handle_frame)
+                offers = self.open_socket(link, f"{sender} to {receiver}", sender, link.budget_bytes, handle_frame)
+                link.offered_frames[sender] = offers["frames"]
         for net in nets:
             for sender in net.stations:
                 self.open_socket(net, f"{sender} on {net.name}", sender, None, partial(self.send_on_net, net, sender))
@@ -89,6 +92,7 @@ class LinkProxy(threading.Thread):
         offers = dict(name=name, sender=sender, bps=medium.bps, budget_bytes=budget_bytes, frames=[])
         self.record["links"].append(offers)
         self.selector.register(endpoint, selectors.EVENT_READ, (offers, handle_frame))
+        return offers
 
     def schedule_arrival(self, link, transmission_end, callback):
         delay_s = link.latency_ms / 1000 * self.random.uniform(1 - JITTER, 1 + JITTER) / self.time_scale

@@ -58,7 +58,8 @@ def build_correct_record():
         ],
         staff_room="first",
         reads={"kofi@b": {"0": READ}, "nadia@b": {"0": READ}},
-        access={"kofi@b": [dict(time=1, status=200), dict(time=2, status=404)]},
+        access={"kofi@b": [dict(start=1, time=1, status=200), dict(start=2, time=2, status=404)]},
+        removals=[dict(user="kofi@b", start=1.5)],
         final_access={"kofi@b": 404},
         revocations=[dict(server="a", start=11, end=11.1, accepted_times=[])],
         token_renewals=[],
@@ -88,6 +89,45 @@ def answer_before_question(record):
 def accept_token_after_restore(record):
     record["disk_losses"].append(RESTORE[1])
     record["revocations"][0]["accepted_times"].append(16)
+
+
+def add_recovered_loss(record, server, kind="wipe"):
+    """Adds a disk loss from which `server` has caught up before the first send."""
+    record["disk_losses"].append(dict(server=server, kind=kind, start=-60, end=-50))
+    record["polls"].insert(0, dict(server=server, room="first", time=-41, end=-40, last_id=None, catching_up=False))
+
+
+def omit_message_after_recovery_of_inviter(record):
+    add_recovered_loss(record, "a")
+    record["due_servers"]["2"] = ["a"]
+    record["histories"][0]["messages"].pop()
+
+
+def mark_later_message_as_recovered(record):
+    add_recovered_loss(record, "a")
+    record["feeds"]["b"][0][0].update(recovered=True)
+
+
+def reorder_as_history_after_recovery(record):
+    """Server b has streamed message 0-1-0 in order since its disk loss, and shows 0-1-2 after a later one."""
+    add_recovered_loss(record, "b")
+    fields, feed = dict(message_id="0-1-3", body="3"), record["feeds"]["b"][0]
+    record["attempts"].append(record["attempts"][2] | fields | dict(start=4, end=5))
+    feed[2:] = [feed[2] | fields, feed[2] | dict(history=True)]
+
+
+def undo_removal(record):
+    record["access"]["kofi@b"].append(dict(start=9, time=9, status=200))
+
+
+def undo_removal_that_follows_recovery(record):
+    add_recovered_loss(record, "b")
+    undo_removal(record)
+
+
+def undo_removal_that_administrator_still_has(record):
+    record["disk_losses"].append(build_loss(0, 6, "b")[1])
+    undo_removal(record)
 
 
 def build_loss(start, end, server="a", kind=None):
@@ -152,6 +192,11 @@ REFUSALS += [
 MUTATIONS = [
     ("check_delivery", lambda record: record["histories"][0]["messages"].pop()),
     ("check_idempotency", forget_key_in_restore),
+    ("check_delivery", omit_message_after_recovery_of_inviter),
+    ("check_order", mark_later_message_as_recovered),
+    ("check_order", reorder_as_history_after_recovery),
+    ("check_removals", undo_removal_that_follows_recovery),
+    ("check_removals", undo_removal_that_administrator_still_has),
     ("check_content", lambda record: record["feeds"]["b"][0][0].update(body="corrupted")),
     ("check_content", lambda record: record["attempts"][1].update(message_id="0-1-0")),
     ("check_duplicates", lambda record: record["feeds"]["b"][0].extend(record["feeds"]["b"][0][-1:])),

@@ -110,7 +110,7 @@ def poll_as_readers(server, record, generator, stop):
             record_read(client, record, start, path, page)
             statuses = record["access"].setdefault(f"{client.user}@{client.name}", [])
             if status in (200, 403, 404) and status not in [entry["status"] for entry in statuses[-1:]]:
-                statuses.append({"time": time.time(), "status": status})
+                statuses.append({"start": start, "time": time.time(), "status": status})
             prefix, path = generator.choice(
                 [
                     ("/v1", "/held"),

@@ -16,20 +16,39 @@ import sys
 import tempfile
 import threading
 import time
+import tomllib
 from functools import partial
 from pathlib import Path
 
-from clients import submit_http_message
-from federation import USER, build_parser, run_federation, wait_until
+from clients import read_history, submit_http_message
+from federation import DEFAULT_VARIANT, USER, Variant, build_parser, run_federation, wait_until
 from links import LOOPBACK
 from matrix import MATRIX_PREFIX, find_matrix_room_id
 
 BODIES = [f"Send 100 litres to camp {index}." for index in range(20)]
 JOURNAL_MAGIC = bytes.fromhex("d9d505f920a163d7")
+RETENTION_S = 1800
+ALLOWANCE_BYTES, ALLOWANCE_WINDOW_S = 30_000, 3700
 
 
 def get_status(server):
     return server.send_request("GET", "/status")[1]
+
+
+def read_time_scale(server):
+    return tomllib.loads((server.directory / "thicket.toml").read_text())["testing"]["time_scale"]
+
+
+def restart_server(server):
+    server.kill_process()
+    server.start_process()
+    wait_until(lambda: get_status(server), "restart")
+
+
+def post_body(server, room, body, priority="normal"):
+    """Retries while the server is busy or recovering."""
+    request = dict(key=body[:100], room=room, body=body, priority=priority)
+    wait_until(lambda: submit_http_message(server, request)[0] == 201, f"send at {server.name}", 600)
 
 
 def list_bodies(server, room="medical"):
@@ -76,6 +95,11 @@ def read_stream(server):
     """Returns the text of the event stream, from its start to the last of `BODIES`."""
     with server.open_request("GET", "/events", headers={"Last-Event-ID": "0"}) as response:
         return "".join(itertools.takewhile(lambda line: BODIES[-1] not in line, map(bytes.decode, response)))
+
+
+def has_stored_text(server, text):
+    paths = (server.directory / "data").glob("thicket.db*")
+    return any(text.encode() in path.read_bytes() for path in paths if path.is_file())
 
 
 def has_hot_journal(data_directory):
@@ -464,13 +488,146 @@ def test_authors_are_correct_after_distorted_frames_and_restarts(servers, links)
         assert read_messages(server) == expected, f"server {server.name} shows a wrong origin, user or body"
 
 
+def test_retention_deletes_old_text_but_no_unsent_message_and_absent_server_shows_gap(servers, links):
+    origin, absent, room = servers["a"], servers["f"], "operations"
+    others, retention_s = [servers[name] for name in "abcde"], RETENTION_S / read_time_scale(origin)
+
+    for server in servers.values():
+        wait_for_catch_up(server)
+    links[-1].cut_count = 1
+    post_body(absent, "medical", "unsent")
+    start = time.monotonic()
+    post_bodies(origin, room)
+    wait_until(lambda: all(list_bodies(server, room) == BODIES for server in others), "delivery")
+    assert has_stored_text(origin, "litres"), "precondition: the database files of a do not contain the text"
+    wait_until(lambda: any(list_bodies(server, room) != BODIES for server in others), "deletion", 4 * retention_s)
+    age_s = time.monotonic() - start
+    assert age_s >= retention_s, f"text was deleted at {age_s=:.0f}, before {retention_s=:.0f}"
+    wait_until(lambda: all(list_bodies(server, room) == [] for server in others), "all deletions", 4 * retention_s)
+    time.sleep(retention_s / 2)  # Longer than the interval between deletions, so that f has also made one.
+    for server in others:
+        assert server.send_request("GET", "/search?query=litres")[1]["messages"] == [], f"{server.name} finds the text"
+        restart_server(server)
+        wait_until(
+            lambda server=server: not has_stored_text(server, "litres"), f"erasure from the files of {server.name}"
+        )
+    links[-1].cut_count = 0
+    post_body(origin, room, "later")
+    wait_until(lambda: list_bodies(servers["c"]) == ["unsent"], "delivery of the unsent message", 180)
+    wait_until(lambda: list_bodies(absent, room) == ["later"], "delivery at f", 180)
+    gaps = read_history(absent, room, is_backward=False)["gaps"]
+    assert {gap["origin"] for gap in gaps} == {"a"}, f"f shows {gaps=}"
+    assert sum(gap["message_count"] for gap in gaps) >= len(BODIES), f"f shows {gaps=}"
+    for server in others:
+        assert read_history(server, room, is_backward=False)["gaps"] == [], (
+            f"{server.name} missed nothing but has a gap"
+        )
+
+
+def test_allowance_holds_across_wipe_and_restarts_and_keeps_reserve_for_urgent_message(servers, links):
+    server, receiver, room = servers["f"], servers["e"], "operations"
+    window_s, generator = ALLOWANCE_WINDOW_S / read_time_scale(server), random.Random(1)
+    bodies = [generator.randbytes(400).hex() for _ in range(64)]  # With headers, they exceed the allowance.
+
+    def count_window_bytes(sender, end):
+        # Half a second is left for the delay between a server's decision and the proxy's timestamp.
+        frames = list(links[-1].offered_frames[sender])
+        return sum(byte_count for offer_time, byte_count in frames if end - window_s + 0.5 < offer_time <= end)
+
+    def has_urgent_message():
+        return "evacuate" in str(receiver.send_request("GET", "/held")[1]) or "evacuate" in list_bodies(receiver, room)
+
+    wait_for_catch_up(server)
+    for body in bodies[:16]:
+        post_body(server, room, body)
+    wait_until(lambda: list_bodies(receiver, room) == bodies[:16], "delivery before the wipe", window_s)
+    wipe_server(server)
+    wait_until(lambda: list_bodies(server, room) == bodies[:16], "return of the history", 3 * window_s)
+    for body in bodies[16:]:
+        post_body(server, room, body)
+    wait_until(lambda: count_window_bytes("f", time.time()) > 0.6 * ALLOWANCE_BYTES, "spending", 3 * window_s)
+    for _ in range(3):
+        restart_server(server)
+        time.sleep(window_s / 50)
+    post_body(server, room, "evacuate", "urgent")
+    wait_until(has_urgent_message, "arrival of the urgent message", window_s / 4)
+    assert len(list_bodies(receiver, room)) < len(bodies), "precondition: no normal message waits for the allowance"
+    wait_until(lambda: list_bodies(servers["a"], room) == [*bodies, "evacuate"], "delivery in order", 5 * window_s)
+    for sender, frames in links[-1].offered_frames.items():
+        byte_count = max(count_window_bytes(sender, offer_time) for offer_time, _ in list(frames))
+        assert byte_count <= ALLOWANCE_BYTES, f"{sender} offered {byte_count} bytes in one window"
+    assert sum(byte_count for _, byte_count in links[-1].offered_frames["f"]) > ALLOWANCE_BYTES, "precondition"
+
+
+def test_private_room_of_over_12_servers_survives_invitation_removal_and_wipe(servers, _links):
+    """Such a room's messages do not name their recipients. Server d only relays them."""
+    creator, relay, newcomer, removed, wiped = (servers[name] for name in "adfik")
+    members = [server for server in servers.values() if server not in (relay, newcomer)]
+    request = {"name": "large", "invite": [f"{USER}@{server.name}" for server in members[1:]]}
+    room, expected = creator.send_request("POST", "/rooms", request)[1]["room"], []
+
+    def list_joined_servers(server):
+        entries = server.send_request("GET", f"/rooms/{room}")[1].get("members", [])
+        return {entry["server"] for entry in entries if entry["membership"] == "joined"}
+
+    def has_all_bodies(server):
+        return sorted(list_bodies(server, room) or []) == sorted(expected)
+
+    def post_from_all_members(text):
+        names = {server.name for server in members}
+        wait_until(lambda: all(list_joined_servers(server) == names for server in members), f"members {text}", 300)
+        for server in members:
+            expected.append(f"{server.name} {text}")
+            post_body(server, room, expected[-1])
+        wait_until(lambda: all(map(has_all_bodies, members)), f"delivery {text}", 300)
+
+    assert len(members) > 12
+    for server in members[1:]:
+        change_room(server, room, "join")
+    post_from_all_members("at the start")
+    change_room(creator, room, "invite", {"user": f"{USER}@{newcomer.name}"})
+    change_room(newcomer, room, "join")
+    members.append(newcomer)
+    post_from_all_members("after the invitation")
+    change_room(creator, room, "remove", {"user": f"{USER}@{removed.name}"})
+    members.remove(removed)
+    post_from_all_members("after the removal")
+    wipe_server(wiped)
+    wait_until(lambda: has_all_bodies(wiped), "return of the history", 300)
+    post_from_all_members("after the wipe")
+    for server in members:
+        # Each round began after every server had shown the previous one.
+        history = read_history(server, room, is_backward=True)
+        rounds = [message["body"][2:] for message in history["messages"]]
+        assert rounds == [body[2:] for body in expected] and not history["gaps"], f"{server.name} has {history}"
+    assert has_stored_text(creator, "after the removal"), "precondition: the files of a do not contain the text"
+    for server, text in [(relay, "at the start"), (removed, "after the removal")]:
+        assert list_bodies(server, room) is None, f"{server.name} shows the room"
+        assert not has_stored_text(server, text), f"{server.name} has decrypted {text!r}"
+
+
+VARIANTS = {
+    test_retention_deletes_old_text_but_no_unsent_message_and_absent_server_shows_gap: Variant(
+        retention_days=RETENTION_S / 86400
+    ),
+    test_allowance_holds_across_wipe_and_restarts_and_keeps_reserve_for_urgent_message: Variant(
+        last_link_budget=(ALLOWANCE_BYTES, ALLOWANCE_WINDOW_S)
+    ),
+    test_private_room_of_over_12_servers_survives_invitation_removal_and_wipe: Variant(extra_server_names="ghijklmno"),
+}
+
+
 def main():
     cases = {name: function for name, function in globals().items() if name.startswith("test_")}
     parser = build_parser(__doc__)
     parser.add_argument("--cases", nargs="+", choices=cases, default=cases, metavar="NAME")
     options, failure_count = parser.parse_args(), 0
     for name in options.cases:
-        with tempfile.TemporaryDirectory() as directory, run_federation(options, Path(directory), {}) as federation:
+        variant = VARIANTS.get(cases[name], DEFAULT_VARIANT)
+        with (
+            tempfile.TemporaryDirectory() as directory,
+            run_federation(options, Path(directory), {}, variant) as federation,
+        ):
             try:
                 cases[name](*federation)
                 print(f"{name}: passed", flush=True)
