@@ -148,6 +148,7 @@ impl Engine {
         if insertion == Insertion::New && is_live {
             self.admission.record_message(now, message, sequence_count);
         }
+        self.logs.remove_undeclared_gaps(store, log, &(message.id.sequence..message.id.sequence + 1).into());
         self.duplicate_count += u64::from(insertion != Insertion::New);
         self.events.extend((insertion == Insertion::Conflict).then_some(Event::Conflict(message.id)));
         insertion == Insertion::New
@@ -208,6 +209,7 @@ impl Engine {
             self.logs.mark_unavailable(store, log, sequences);
             return;
         }
+        self.logs.remove_undeclared_gaps(store, log, sequences);
         self.logs.declare_gaps(store, log, sequences);
         let log = self.logs[log].id;
         self.events.extend(sequences.iter().map(|Range { start, end }| Event::GapDeclared(Gap { log, start, end })));
@@ -217,8 +219,7 @@ impl Engine {
         let Some(log) = self.logs.find_or_load_log(store, log) else { return };
         let missing = self.logs.mark_damaged(store, log, sequences);
         if self.logs[log].is_own {
-            // No supplier can make up for the origin, so the servers that still lack these must not wait for them.
-            self.logs.declare_gaps(store, log, &missing);
+            self.logs.add_undeclared_gaps(store, log, &missing);
             missing.iter().for_each(|sequences| _ = self.admission.backlog.remove_messages(log, sequences, false));
         }
         self.replicator.searches.start_repair(now, log, &missing);

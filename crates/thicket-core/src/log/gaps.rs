@@ -118,6 +118,38 @@ impl Logs {
         missing
     }
 
+    /// Records that `sequences` of this server's log `index` are damaged. This server shows them as a gap at once, but declares
+    /// that to the others only if its search finds no copy.
+    pub fn add_undeclared_gaps(&mut self, store: &mut Store, index: LogIndex, sequences: &RangeSet) {
+        let id = self[index].id;
+        self.undeclared_gaps.entry(id).or_default().union_with(sequences);
+        self.save_undeclared_gaps(store, id);
+    }
+
+    /// Records that `sequences` of log `index` have returned or are declared.
+    pub fn remove_undeclared_gaps(&mut self, store: &mut Store, index: LogIndex, sequences: &RangeSet) {
+        let id = self[index].id;
+        if let Some(undeclared) = self.undeclared_gaps.get_mut(&id) {
+            undeclared.subtract(sequences);
+            self.save_undeclared_gaps(store, id);
+        }
+    }
+
+    fn save_undeclared_gaps(&mut self, store: &mut Store, id: LogId) {
+        self.undeclared_gaps.retain(|_, undeclared| !undeclared.is_empty());
+        match self.undeclared_gaps.get(&id) {
+            Some(undeclared) => store.put_value(StateKey::UndeclaredGaps(id), &Vec::from_iter(undeclared.iter())),
+            None => store.delete_value(StateKey::UndeclaredGaps(id)),
+        }
+    }
+
+    /// Returns the gaps in this server's log `index` that the other servers are told of.
+    pub fn find_declared_gaps(&self, index: LogIndex) -> RangeSet {
+        let mut gaps = self[index].get_gaps();
+        self.undeclared_gaps.get(&self[index].id).into_iter().for_each(|undeclared| gaps.subtract(undeclared));
+        gaps
+    }
+
     /// A short filtered range is normally not reported to a requester. If its messages expired unreported, the requester
     /// would show a gap although it missed nothing. So all that exist become due after each [`AGING_INTERVAL_S`] of running time,
     /// which counts across starts as retention does.

@@ -171,6 +171,8 @@ pub struct Logs {
     /// The wall clock at the start of that catch-up, and whether that was in an earlier run.
     join_minute: Option<u32>,
     has_restarted_join: bool,
+    /// See [`Self::add_undeclared_gaps`].
+    undeclared_gaps: BTreeMap<LogId, RangeSet>,
     /// See [`Self::age_logs`].
     unaged_s: f64,
     /// The logs whose timeline may be able to advance, and what has been released from them.

@@ -55,6 +55,7 @@ impl Logs {
             is_joining: is_new || join_minute.is_some(),
             join_minute,
             has_restarted_join: join_minute.is_some(),
+            undeclared_gaps: BTreeMap::new(),
             unaged_s: stored.get_value(StateKey::UnagedTime)?.unwrap_or_default(),
             ready: Vec::new(),
             releases: Default::default(),
@@ -70,6 +71,9 @@ impl Logs {
             if let StateKey::Log(id) = key {
                 let extension = stored.get_value(StateKey::LogExtension(id))?.unwrap_or_default();
                 logs.restore_log(id, stored.get_value(key)?.unwrap_or_default(), extension)?;
+            } else if let StateKey::UndeclaredGaps(id) = key {
+                let ranges: Vec<_> = stored.get_value(key)?.unwrap_or_default();
+                logs.undeclared_gaps.insert(id, RangeSet::from_ranges(&ranges));
             }
         }
         if let Some(room) = logs.joined_rooms.iter().find(|room| !room.is_created()) {

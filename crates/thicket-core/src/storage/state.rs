@@ -47,6 +47,8 @@ pub(crate) enum StateKey {
     JoinMinute,
     /// The ledgers of the links and modems that others have replaced.
     ReplacedLedgers,
+    /// The damaged messages of one of this server's logs that no lineage record declares as lost yet.
+    UndeclaredGaps(LogId),
 }
 
 impl StateKey {

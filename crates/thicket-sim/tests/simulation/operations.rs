@@ -139,6 +139,28 @@ fn damaged_messages_are_fetched_again_at_origin_and_elsewhere() {
 }
 
 #[test]
+fn origin_declares_its_damaged_message_lost_only_if_no_neighbor_has_it() {
+    for has_copy in [true, false] {
+        let mut scenario = build_network(1200, [(0, 1), (1, 2), (0, 3)]);
+        scenario.add_message(START_S, 0, "damaged");
+        scenario.add_message(START_S + 1.0, 0, "later");
+        let cut_links = if has_copy { &[1][..] } else { &[0, 2] };
+        cut_links.iter().for_each(|&link| scenario.add_cut(START_S - 10.0, 600.0, link));
+        scenario.add_node_fault(START_S + 200.0, Some(5.0), 0, NodeFault::Kill);
+        let mut simulator = start_simulator(&scenario);
+        run_until_second(&mut simulator, START_S + 100.0);
+        let TimelineEntry::Message(id, _) = simulator.get_disk(0).contents.get_timeline()[0] else { panic!("a gap") };
+        let damage_message = |core: &mut thicket_core::Node<_>, now| {
+            Storage::delete_text(core.get_storage_mut(), id.log, 2).unwrap();
+            core.report_damage(now, id.log, 1..2);
+        };
+        simulator.call_node(0, damage_message).unwrap();
+        run_until_second(&mut simulator, START_S + 1500.0);
+        assert_eq!(describe_timeline(&simulator, 2), if has_copy { "1 2" } else { "1..2 2" });
+    }
+}
+
+#[test]
 fn unknown_message_kind_is_relayed_in_order_and_expires_by_its_number() {
     let mut scenario = build_chain(3, 1200);
     scenario.add_message(START_S + 1.0, 0, "text");

@@ -197,7 +197,11 @@ impl Searches {
             // Most servers may hold a copy that a minority cannot reach.
             if search.is_top && is_connected && (is_own || is_retired && !view.forest.is_in_minority()) {
                 unlocated.remove(view.logs[log].state.known_end..OPEN_END);
-                unlocated.subtract(&if is_own { view.logs[log].get_gaps() } else { view.logs[log].get_unavailable() });
+                unlocated.subtract(&if is_own {
+                    view.logs.find_declared_gaps(log)
+                } else {
+                    view.logs[log].get_unavailable()
+                });
                 let timeout_s = if is_own { GAP_TIMEOUT_S } else { RETIRED_GAP_TIMEOUT_S };
                 let expired = search.wait.advance_time(elapsed_s, &unlocated, timeout_s + self.net_delay_s);
                 if is_own {
