@@ -1,7 +1,8 @@
 //! Gives each link and modem the index under which its spending is stored, whatever its position in the configuration.
 //!
 //! The index follows the name. A budget with an unknown name takes over the fullest ledger whose name is gone, so that
-//! renaming does not reset it. The name that is gone keeps a copy, in case it was another link and returns.
+//! renaming does not reset it. The name that is gone keeps a copy, in case it was another link and returns. A link that
+//! keeps its name and gets another peer takes its spending along.
 
 use std::collections::BTreeMap;
 
@@ -83,6 +84,22 @@ fn move_replaced_ledgers(
     Ok(returned)
 }
 
+/// Finds each link that has moved to another peer, and returns its position in `config`, its old peer and its old index. That
+/// index gets an empty name and is not used again, because the old peer may still have a record of it.
+fn remove_moved_links(config: &Config, names: &mut LedgerNames) -> Vec<(usize, ServerId, usize)> {
+    let mut moved = Vec::new();
+    for (peer, names) in names.iter_mut().filter_map(|(peer, names)| Some(((*peer)?, names))) {
+        for (&index, name) in names.iter_mut().filter(|(_, name)| !name.is_empty()) {
+            let is_kept = config.links.iter().any(|link| link.peer == peer && *link.name == **name);
+            if let Some(position) = config.links.iter().position(|link| !is_kept && *link.name == **name) {
+                moved.push((position, peer, index));
+                name.clear();
+            }
+        }
+    }
+    moved
+}
+
 impl LedgerIndexes {
     /// Stores the names if they have changed. Also returns the ledgers that then differ from those in `stored`.
     pub fn load(
@@ -107,6 +124,10 @@ impl LedgerIndexes {
 
         let stored_names: LedgerNames = stored.get_value(StateKey::LedgerNames)?.unwrap_or_default();
         let mut names = stored_names.clone();
+        let moved_links = remove_moved_links(config, &mut names);
+        for &(_, peer, index) in &moved_links {
+            spent_bytes.entry(Some(peer)).or_default().remove(&index);
+        }
         let mut indexes = BTreeMap::from_iter(owners.into_iter().map(|(peer, owners)| {
             (
                 peer,
@@ -119,7 +140,15 @@ impl LedgerIndexes {
             returned = move_replaced_ledgers(stored, store, [&stored_names, &names])?;
             store.put_value(StateKey::LedgerNames, &names);
         }
-        let links = config.links.iter().filter_map(|link| indexes.get_mut(&Some(link.peer))?.next()).collect();
+        let links = Vec::from_iter(config.links.iter().filter_map(|link| indexes.get_mut(&Some(link.peer))?.next()));
+        for (position, old_peer, old_index) in moved_links {
+            let old_key = StateKey::LinkLedger(old_peer, old_index);
+            let key = StateKey::LinkLedger(config.links[position].peer, links[position]);
+            let ledger = returned.entry(key).or_insert(stored.get_value(key)?.unwrap_or_default());
+            ledger.add_replaced(&stored.get_value(old_key)?.unwrap_or_default(), &Ledger::default());
+            store.put_value(key, ledger);
+            store.delete_value(old_key);
+        }
         Ok((Self { links, modems: indexes.remove(&None).into_iter().flatten().collect() }, returned))
     }
 }
@@ -136,13 +165,14 @@ mod tests {
     const BUDGET: Budget = Budget { bytes: 100_000, window: Duration::from_secs(86_400) };
 
     /// Starts with a link to one peer for each of `names`, and spends 10,000 bytes on the last. Each link but `radio` has a budget,
-    /// or has a modem with one if `uses_modems`. Returns what the last had spent before, in units of 10,000 bytes.
+    /// or has a modem with one if `uses_modems`. A name that ends with `@` leads to another peer. Returns what the last had spent before, in units of 10,000 bytes.
     fn spend_on_last_link(store: &mut Store, names: &[&str], uses_modems: bool) -> u64 {
         let (now, federation) = (Instant::default(), Arc::new(Federation::new(Vec::new(), 1, 1).unwrap()));
         let mut config = crate::fuzzing::build_config(0, &federation);
         let get_budget = |name: &str, is_modem| (name != "radio" && is_modem == uses_modems).then_some(BUDGET);
         let build_link = |(index, &name): (usize, &&str)| LinkConfig {
-            name: name.into(),
+            name: name.trim_end_matches('@').into(),
+            peer: ServerId(1 + u16::from(name.ends_with('@'))),
             budget: get_budget(name, false),
             modem: Some(index),
             ..config.links[0].clone()
@@ -191,6 +221,14 @@ mod tests {
             ];
             assert_eq!(starts.map(|names| spend_on_last_link(&mut store, names, uses_modems)), [0, 1, 1, 2, 2]);
         }
+    }
+
+    #[test]
+    fn spending_follows_link_to_another_peer_and_back() {
+        let mut store = Store { error: None, storage: MemoryStorage::default() };
+        let starts: [&[&str]; 5] =
+            [&["satellite"], &["satellite@"], &["satellite@"], &["satellite"], &["satellite", "backup@"]];
+        assert_eq!(starts.map(|names| spend_on_last_link(&mut store, names, false)), [0, 1, 2, 3, 0]);
     }
 
     #[test]
