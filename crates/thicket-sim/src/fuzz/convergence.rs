@@ -178,10 +178,7 @@ fn run_idle_window(simulator: &mut Simulator, max_frame_count: u64) -> Result<()
 
 /// Checks that each tree spans the federation and that no node waits for anything, unless a node is permanently cut off.
 fn check_settled(simulator: &Simulator) -> Result<(), FuzzFailure> {
-    // A net's acknowledgements name no holder.
-    if simulator.get_scenario().nets.is_empty() {
-        check_second_copies(simulator)?;
-    }
+    check_second_copies(simulator)?;
     if has_permanent_outage(simulator) {
         return Ok(());
     }
