@@ -39,6 +39,12 @@ fn list_rates_bps(config: &Config) -> impl Iterator<Item = f64> {
     config.links.iter().map(|link| link.bps).chain(config.nets.iter().map(|net| net.bps))
 }
 
+/// Counts the servers that are not retired, and at least the founding ones.
+fn count_servers(view: &View) -> usize {
+    let known_count = view.logs.count_origins().saturating_sub(view.logs.count_retired_servers());
+    known_count.max(view.config.federation.get_founder_count())
+}
+
 /// What the engine has to tell the neighbours.
 #[derive(Default)]
 pub struct Announcements {
@@ -115,6 +121,7 @@ impl Admission {
             let [general_price_s, urgent_interval_s] =
                 [0, 1].map(|index| decode_price_s(self.signal.price_levels[index].max(nets.price_levels[index])));
             let outbound_delay_s = self.signal.outbound_delay_s + nets.upward_delay_s;
+            self.prices.server_count = count_servers(view);
             self.prices.set_general_prices(outbound_delay_s, general_price_s);
             self.limiter.urgent_interval_s = urgent_interval_s;
             let (federation, delayed_servers) =

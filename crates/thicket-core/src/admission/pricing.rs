@@ -31,6 +31,10 @@ struct CongestedRoom {
 pub struct Prices {
     /// The servers of the rooms that were recently sent to and are not configured, and when each entry expires.
     server_sets: BTreeMap<RoomId, (Vec<ServerId>, Instant)>,
+    /// All servers of the configured rooms that were sent to and have gained servers since the founding.
+    grown_rooms: BTreeMap<RoomId, Vec<ServerId>>,
+    /// The servers of the federation, with those that were added after its founding.
+    pub server_count: usize,
     congested_rooms: BTreeMap<RoomId, CongestedRoom>,
     /// The highest price in `congested_rooms`.
     highest_room_price_s: f64,
@@ -48,6 +52,22 @@ impl Prices {
         let room = RoomId::from_pair_hash(FxBuildHasher.hash_one(&servers), 0);
         self.server_sets.insert(room, (servers, now.add_seconds(CONGESTION_TIMEOUT_S)));
         room
+    }
+
+    /// Records that `room` now has `servers`, if it is configured.
+    pub fn update_configured_room(&mut self, federation: &Federation, room: RoomId, mut servers: BTreeSet<ServerId>) {
+        let Some(founders) = room.get_configured_index().and_then(|index| federation.get_rooms().get(index)) else {
+            return;
+        };
+        servers.retain(|&server| {
+            !federation.get_configured_rooms(server).is_some_and(|rooms| rooms.contains_urgent(room))
+        });
+        if servers.is_empty() {
+            self.grown_rooms.remove(&room);
+        } else {
+            servers.extend(founders);
+            self.grown_rooms.insert(room, Vec::from_iter(servers));
+        }
     }
 
     pub fn set_general_prices(&mut self, outbound_delay_s: f64, general_price_s: f64) {
@@ -79,12 +99,15 @@ impl Prices {
         let indexes = own_rooms.iter().filter_map(|room| room.get_configured_index().or(room.get_urgent_index()));
         let configured_rooms =
             indexes.filter(|&index| index < federation.get_rooms().len()).map(RoomId::from_configured_index);
-        let rooms = BTreeSet::from_iter(configured_rooms.chain(self.server_sets.keys().copied()));
+        let rooms = BTreeSet::from_iter(
+            configured_rooms.chain(self.server_sets.keys().chain(self.grown_rooms.keys()).copied()),
+        );
         self.congested_rooms.retain(|room, state| now < state.expires_at && rooms.contains(room));
         let mut delays = Vec::with_capacity(delayed_servers.len());
         for room in rooms {
             let members = self.find_members(federation, room);
-            let is_member = |server| match room.get_configured_index() {
+            let is_member = |server| match room.get_configured_index().filter(|_| !self.grown_rooms.contains_key(&room))
+            {
                 Some(_) => federation.get_configured_rooms(server).is_some_and(|rooms| rooms.contains(room)),
                 None => members.is_none_or(|members| members.binary_search(&server).is_ok()),
             };
@@ -111,14 +134,19 @@ impl Prices {
     }
 
     fn find_members<'a>(&'a self, federation: &'a Federation, room: RoomId) -> Option<&'a Vec<ServerId>> {
-        room.get_configured_index()
-            .map(|index| &federation.get_rooms()[index])
+        self.grown_rooms
+            .get(&room)
+            .or(room.get_configured_index().map(|index| &federation.get_rooms()[index]))
             .or(self.server_sets.get(&room).map(|(servers, _)| servers))
     }
 
-    /// A room whose members are unknown is taken to have all founding servers.
+    /// A room whose members are unknown is taken to have all servers.
     pub fn count_members(&self, federation: &Federation, room: RoomId) -> usize {
-        self.find_members(federation, room).map_or(federation.get_founder_count(), Vec::len).max(1)
+        self.find_members(federation, room).map_or(self.count_servers(federation), Vec::len).max(1)
+    }
+
+    fn count_servers(&self, federation: &Federation) -> usize {
+        self.server_count.max(federation.get_founder_count())
     }
 
     fn update_room_price(&mut self, now: Instant, room: RoomId, member_count: usize, delays: &[f64]) {
@@ -163,7 +191,7 @@ impl Prices {
 
     /// Returns the price that `room` has even if it is not congested itself.
     pub fn get_base_price_s(&self, federation: &Federation, room: RoomId) -> f64 {
-        let full_size = (FULL_PRICE_ROOM_SHARE * federation.get_founder_count() as f64).min(FULL_PRICE_ROOM_SIZE);
+        let full_size = (FULL_PRICE_ROOM_SHARE * self.count_servers(federation) as f64).min(FULL_PRICE_ROOM_SIZE);
         let size_share = (self.count_members(federation, room) as f64 / full_size).min(1.0);
         let factor = (size_share.powf(ROOM_SIZE_EXPONENT) * self.get_tail_factor(room)).min(MAX_ROOM_PRICE_FACTOR);
         self.outbound_price_s.max(factor * self.general_price_s)

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use smallvec::SmallVec;
 
 use super::general_price::{GeneralPrice, encode_price};
-use super::list_rates_bps;
 use super::tuning::*;
+use super::{count_servers, list_rates_bps};
 use crate::message::{LinkId, ServerId};
 use crate::replication::Replicator;
 use crate::replication::View;
@@ -185,8 +185,8 @@ impl Signal {
         self.server_levels.0.clear();
         reports.iter().for_each(|&(index, level, _)| self.server_levels.set_level(index, level));
         let levels = reports.iter().map(|&(_, level, _)| level).filter(|&level| level < BEHIND_LEVEL);
-        let founder_count = view.config.federation.get_founder_count();
-        let share = levels.clone().count() as f64 / founder_count.max(MIN_SERVER_COUNT) as f64;
+        let server_count = count_servers(view);
+        let share = levels.clone().count() as f64 / server_count.max(MIN_SERVER_COUNT) as f64;
         // The root of a small partition takes the backlog of its healing for a surge.
         let is_root =
             view.forest.get_parent(SIGNAL_TREE).is_none() && !view.forest.has_uplink() && !view.forest.is_in_minority();
@@ -194,13 +194,13 @@ impl Signal {
             let (delays_s, link_bps) =
                 (levels.map(get_delay_s).collect(), list_rates_bps(view.config).fold(0.0, f64::max));
             let general_price = self.general_price.get_or_insert_with(|| GeneralPrice::new(view.now).into());
-            let connected =
-                (0..founder_count as u16).filter(|&index| view.forest.is_in_subtree(SIGNAL_TREE, ServerId(index)));
+            let connected = (0..server_count.max(view.logs.get_origin_index_end()) as u16)
+                .filter(|&index| view.forest.is_in_subtree(SIGNAL_TREE, ServerId(index)));
             general_price.traffic.lacks_majority =
                 !view.forest.are_all_trees_in_majority() || !view.forest.has_majority_in_subtree(SIGNAL_TREE);
             let factor = if general_price.traffic.lacks_majority { ELECTION_CONNECTED_FACTOR } else { 1.0 };
-            general_price.traffic.connected_share = factor * connected.count() as f64 / founder_count.max(1) as f64;
-            let prices_s = general_price.update_prices(view.now, delays_s, founder_count, link_bps);
+            general_price.traffic.connected_share = factor * connected.count() as f64 / server_count.max(1) as f64;
+            let prices_s = general_price.update_prices(view.now, delays_s, server_count, link_bps);
             [0, 1].map(|index| encode_price(self.price_levels[index], prices_s[index]))
         } else {
             self.general_price = None;

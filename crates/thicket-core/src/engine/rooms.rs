@@ -111,6 +111,9 @@ impl Engine {
             .then(|| Draft { payload: vec![0; draft.payload.bytes.len() + SIGNATURE_BYTES].into(), ..draft.clone() });
         let draft = signed_draft.as_ref().unwrap_or(draft);
         if servers.is_empty() {
+            if let Some(room) = self.directory.get_table().get_room(draft.room) {
+                self.admission.prices.update_configured_room(&self.config.federation, draft.room, room.list_servers());
+            }
             return Ok(self.admission.admit_draft(now, &self.config.federation, draft)?);
         }
         let room = self.admission.prices.register_servers(now, servers);

@@ -63,7 +63,7 @@ fn move_replaced_ledgers(
     for (&peer, names) in new_names {
         let get_key = |index| peer.map_or(StateKey::ModemLedger(index), |peer| StateKey::LinkLedger(peer, index));
         let read_ledger = |index| stored.get_value::<Ledger>(get_key(index)).map(Option::unwrap_or_default);
-        for (&index, name) in names {
+        for (&index, name) in names.iter().filter(|(_, name)| !name.is_empty()) {
             let mut ledger = read_ledger(index)?;
             if let Some(old_name) = old_names.get(&peer).and_then(|names| names.get(&index)).filter(|old| *old != name)
             {

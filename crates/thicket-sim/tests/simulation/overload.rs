@@ -1,9 +1,10 @@
 //! Admission control, and fairness between origins and between users.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use thicket_core::directory::{Access, Description, UserId};
-use thicket_core::{BusyReason, Draft, MessageKind, RoomId, SendError, ServerId};
+use thicket_core::{BusyReason, Draft, Federation, MessageKind, RoomId, SendError, ServerId};
 use thicket_sim::scenario::{ActionKind, NodeFault, Priority, Room, Scenario};
 use thicket_sim::simulator::Simulator;
 
@@ -143,24 +144,28 @@ fn pasted_report_is_refused_under_congestion_and_delays_no_order() {
     assert_eq!(find_busy_reason(&mut simulator, 0, build_draft("reporter", 8192)), None);
 }
 
-#[test]
-fn surge_from_all_servers_is_refused_before_queues_form_at_either_priority() {
+/// All of 160 servers send 2 messages a second, and then 16 a second with `priority`.
+fn build_surge(priority: Priority) -> Scenario {
     const SERVER_COUNT: usize = 160;
     let (surge_s, end_s) = (START_S + 600.0, START_S + 1200.0);
-    for priority in [Priority::Normal, Priority::Urgent] {
-        // Eight hubs form a ring with chords, and each other server has one link to a hub.
-        let hub_edges = [1, 3].into_iter().flat_map(|step| (0..8).map(move |hub| (hub, (hub + step) % 8)));
-        let mut scenario = build_network(2000, hub_edges.chain((8..SERVER_COUNT).map(|leaf| (leaf % 8, leaf))));
-        scenario.links.iter_mut().filter(|link| link.b >= 8).for_each(|link| link.bps = 1200);
-        for (period_s, rate, priority) in [(START_S..surge_s, 2.0, Priority::Normal), (surge_s..end_s, 16.0, priority)]
-        {
-            for index in 0..((period_s.end - period_s.start) * rate) as usize {
-                let (at_s, node) = (period_s.start + index as f64 / rate, index * 7 % SERVER_COUNT);
-                let kind = ActionKind::Message { room: ALL_NODES_ROOM, priority, body: format!("at {at_s:.2}") };
-                scenario.add_action(at_s, node, &format!("user{}", index % 13), kind);
-            }
+    // Eight hubs form a ring with chords, and each other server has one link to a hub.
+    let hub_edges = [1, 3].into_iter().flat_map(|step| (0..8).map(move |hub| (hub, (hub + step) % 8)));
+    let mut scenario = build_network(2000, hub_edges.chain((8..SERVER_COUNT).map(|leaf| (leaf % 8, leaf))));
+    scenario.links.iter_mut().filter(|link| link.b >= 8).for_each(|link| link.bps = 1200);
+    for (period_s, rate, priority) in [(START_S..surge_s, 2.0, Priority::Normal), (surge_s..end_s, 16.0, priority)] {
+        for index in 0..((period_s.end - period_s.start) * rate) as usize {
+            let (at_s, node) = (period_s.start + index as f64 / rate, index * 7 % SERVER_COUNT);
+            let kind = ActionKind::Message { room: ALL_NODES_ROOM, priority, body: format!("at {at_s:.2}") };
+            scenario.add_action(at_s, node, &format!("user{}", index % 13), kind);
         }
-        let (result, _) = run_scenario(&scenario);
+    }
+    scenario
+}
+
+#[test]
+fn surge_from_all_servers_is_refused_before_queues_form_at_either_priority() {
+    for priority in [Priority::Normal, Priority::Urgent] {
+        let (result, _) = run_scenario(&build_surge(priority));
 
         let replies = Vec::from_iter(result.windows.iter().map(|window| (window.replies.ack, window.replies.busy)));
         assert_eq!(replies[..2], [(600, 0); 2], "{priority:?}");
@@ -267,4 +272,36 @@ fn limit_of_one_user_holds_for_private_messages_after_restart() {
     run_until_second(&mut simulator, START_S + 120.0);
     assert_eq!(find_busy_reason(&mut simulator, 0, draft), Some(BusyReason::OriginBacklog));
     assert_eq!(find_busy_reason(&mut simulator, 0, build_draft("jean", 20)), None);
+}
+
+/// Starts `scenario` as a federation that its first `founder_count` nodes have founded. A roster has added the others to their rooms.
+fn start_grown_federation(scenario: &Scenario, founder_count: u16) -> Simulator<'_> {
+    let grow_federation = |config: &mut thicket_core::Config| {
+        let list_founders =
+            |servers: &Vec<ServerId>| servers.iter().copied().filter(|server| server.0 < founder_count).collect();
+        let rooms = config.federation.get_rooms().iter().map(list_founders).collect();
+        config.federation = Arc::new(Federation::new(rooms, config.federation.get_tree_count(), 1).unwrap());
+        for seed in Arc::make_mut(&mut config.roster).rooms.iter_mut().map(Arc::make_mut) {
+            (seed.is_signed, seed.version) = (false, 1);
+        }
+    };
+    Simulator::with_config_override(scenario, build_options(), grow_federation).unwrap()
+}
+
+#[test]
+fn delays_of_added_servers_make_founding_room_busy() {
+    let mut scenario = build_bottleneck();
+    // Only a signed room has an entry in the simulator's roster.
+    scenario.rooms.iter_mut().for_each(|room| room.signed = true);
+    (1..6).for_each(|node| drop(add_user_load(&mut scenario, BURST_S, 1.2, node, "amina", Priority::Normal)));
+    let result = assert_convergence(start_grown_federation(&scenario, 6));
+    assert!(result.replies.busy > 1000, "{:?}", result.replies);
+    assert_at_most(result.latency.all.p99, 300.0);
+}
+
+#[test]
+fn surge_is_refused_in_federation_that_has_grown() {
+    let mut scenario = build_surge(Priority::Normal);
+    scenario.rooms.iter_mut().for_each(|room| room.signed = true);
+    assert_at_most(assert_convergence(start_grown_federation(&scenario, 8)).latency.all.p99, 180.0);
 }
