@@ -94,6 +94,11 @@ impl View<'_> {
             || message.sent_minute.abs_diff(self.minute) < RECENT_MINUTES && !self.predates_link(link, message)
     }
 
+    /// Returns whether `link` came up at the end of a short restart of this node, which leaves no backlog to speak of.
+    pub fn is_resumed(&self, link: LinkId) -> bool {
+        self.logs.restart.has_resumed_link(self.now, self.forest.get_uptime_s(self.now, link))
+    }
+
     /// Returns whether `message` is recent for other links, but is part of the backlog of an outage for `link`.
     pub fn predates_link(&self, link: LinkId, message: &Message) -> bool {
         // After a long partition, its last messages would fill the live queues only to be held behind the backlog.

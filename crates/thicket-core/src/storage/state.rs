@@ -49,6 +49,8 @@ pub(crate) enum StateKey {
     ReplacedLedgers,
     /// The damaged messages of one of this server's logs that no lineage record declares as lost yet.
     UndeclaredGaps(LogId),
+    /// The wall clock at the last live message of another server.
+    TrafficMinute,
 }
 
 impl StateKey {

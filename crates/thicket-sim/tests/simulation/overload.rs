@@ -305,3 +305,12 @@ fn surge_is_refused_in_federation_that_has_grown() {
     scenario.rooms.iter_mut().for_each(|room| room.signed = true);
     assert_at_most(assert_convergence(start_grown_federation(&scenario, 8)).latency.all.p99, 180.0);
 }
+
+#[test]
+fn relay_with_wrong_clock_still_reports_its_queue_after_restart() {
+    let mut scenario = build_bottleneck();
+    (1..6).for_each(|node| drop(add_user_load(&mut scenario, BURST_S, 1.2, node, "amina", Priority::Normal)));
+    scenario.add_node_fault(0.0, None, 0, NodeFault::ClockJump { offset_s: 900.0 });
+    scenario.add_node_fault(START_S + 900.0, Some(10.0), 0, NodeFault::Kill);
+    assert_at_most(run_scenario(&scenario).0.latency.all.p99, 600.0);
+}
