@@ -298,11 +298,13 @@ mod tests {
         assert!(super::run_on_edited_state(&[]));
     }
 
-    /// The edits give a neighbour's current log an end just below `OPEN_END`, which the node then reports to that origin.
+    /// The edits give each log in turn an end just below `OPEN_END`, which the node then reports to that origin. The logs' entries
+    /// are among the first twelve.
     #[test]
     fn false_end_does_not_exhaust_the_sequence_numbers_of_its_origin() {
         for distance in 1..4 {
-            assert!(super::run_on_edited_state(&[137, 211, 1, distance, 49, 224, 46, 0]));
+            let accepted = (0..12).filter(|&entry_index| super::run_on_edited_state(&[entry_index, 211, 1, distance]));
+            assert!(accepted.count() >= super::NODE_COUNT, "distance={distance}");
         }
     }
 
