@@ -15,6 +15,9 @@ audience, so its size does not depend on the number of messages. The exact messa
 - Exact ranges of the messages whose recipients are unreachable. This was written, and failed `heap_does_not_grow_while_peer_is_down_for_days` with 22 kB in three days.
 - Counting everything that a silent holder has confirmed. A camp with one link would report its whole history as unsent in every cut, and each death of a relay would send that history again.
 
+**A hole in the first version.** A new session checked the holder for a rollback only if a recipient was already unreachable. The fuzzer's new check of only copies found that (seed 100770027), and the latest
+audiences are now always checked (`rollback_of_holder_is_noticed_although_recipient_seemed_reachable`).
+
 **Limits.** No record tells an origin of a delivery. It takes a message as delivered when a recipient has been reachable for 30 minutes, and does not know of a member that has
 switched to urgent messages at run time. A camp that is cut off cannot tell its parent's death from the cut, so it counts only the messages whose recipients were already
 unreachable. Messages from before the upgrade are not tracked.

@@ -5,7 +5,7 @@
 //! requests. The reply also settles the messages whose acknowledgement was lost with a session or in a restart.
 //!
 //! A neighbour does not request such a message after a disk loss, and may not notice the loss. So each new session offers it the
-//! last one again, and a `Fetch` of that shows that the others may be gone too.
+//! last ones again, and a `Fetch` of one shows that the others may be gone too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -78,10 +78,10 @@ impl Offers {
     /// Checks in a new session that the peer still has the copies that it has confirmed.
     pub fn start_session(&mut self, view: &View, peer: &mut Peer, copies: &SecondCopies) {
         let link = peer.session.link;
-        let probe = copies.find_probe(view.config.links[link.0].peer);
-        let probe = probe.and_then(|(log, sequence)| Some((view.logs.find_log(log)?, sequence)));
+        let probes = copies.list_probes(view.config.links[link.0].peer);
+        let probes = probes.filter_map(|(log, sequence)| Some((view.logs.find_log(log)?, sequence)));
         let offered =
-            BTreeSet::from_iter(probe.filter(|&(log, sequence)| sequence >= view.logs[log].state.expired_end));
+            BTreeSet::from_iter(probes.filter(|&(log, sequence)| sequence >= view.logs[log].state.expired_end));
         send_offers(view, peer, offered.iter().copied());
         self.offered.insert(link, offered);
     }

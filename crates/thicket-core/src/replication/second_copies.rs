@@ -243,11 +243,23 @@ impl SecondCopies {
     /// Returns the message that `holder` confirmed last, of those that no recipient requests. A disk loses its latest writes
     /// first, so a holder that still has this one has all.
     pub fn find_probe(&self, holder: ServerId) -> Option<(LogId, u32)> {
+        let mut entries = self.list_newest_entries(holder);
+        entries.find(|(_, entry)| entry.presence != Presence::Reachable).map(|(log, entry)| (log, entry.last_sequence))
+    }
+
+    /// Adds to [`Self::find_probe`] the last message of each of the latest audiences, which may become unreachable before they have it.
+    pub fn list_probes(&self, holder: ServerId) -> impl Iterator<Item = (LogId, u32)> {
+        let newest = self.list_newest_entries(holder).take(MAX_RECENT_PROBES);
+        newest.map(|(log, entry)| (log, entry.last_sequence)).chain(self.find_probe(holder))
+    }
+
+    /// Iterates over the entries of `holder` that still include their last message, from the one that it confirmed last.
+    fn list_newest_entries(&self, holder: ServerId) -> impl Iterator<Item = (LogId, &Entry)> {
         let groups = self.groups.iter().filter(|(key, _)| key.0 == Some(holder));
         let entries = groups.flat_map(|(key, entries)| entries.iter().map(|entry| (key.1, entry)));
-        let candidates = entries
-            .filter(|(_, entry)| entry.presence != Presence::Reachable && entry.span.contains(&entry.last_sequence));
-        candidates.max_by_key(|(_, entry)| entry.revision).map(|(log, entry)| (log, entry.last_sequence))
+        let mut entries = Vec::from_iter(entries.filter(|(_, entry)| entry.span.contains(&entry.last_sequence)));
+        entries.sort_unstable_by_key(|(_, entry)| entry.revision);
+        entries.into_iter().rev()
     }
 
     /// Records that `holder` lacks `sequences` of `log`. If it has confirmed one of them, it may have lost the others too.

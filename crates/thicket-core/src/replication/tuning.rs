@@ -134,6 +134,8 @@ pub const MAX_TIMED_GROUPS: usize = 512;
 pub const REPORT_DELAY_S: f64 = 45.0;
 /// After its start, a server may not yet have noticed an unreachable one for this long.
 pub const FIRST_REPORT_DELAY_S: f64 = 150.0;
+/// A new session checks that the neighbour still has the last message of this many audiences.
+pub const MAX_RECENT_PROBES: usize = 8;
 /// One review of the second copies reads at most this many messages, and renews those of this many logs and audiences.
 pub const MAX_COPY_SCAN_LENGTH: usize = 4096;
 pub const MAX_RENEWED_ENTRIES: usize = 64;

@@ -234,6 +234,20 @@ fn cut_off_origin_counts_only_copies_whose_recipients_were_unreachable() {
 }
 
 #[test]
+fn rollback_of_holder_is_noticed_although_recipient_seemed_reachable() {
+    assert_seeds_pass(100_770_027..100_770_028, FuzzMode::Faults);
+    // Node 1 stores the order for node 2, which has died unnoticed, and returns on an older disk while node 0 restarts.
+    let mut scenario = build_network(1200, [(0, 1), (1, 2), (0, 3), (0, 4), (0, 5)]);
+    scenario.rooms.push(Room::new("pair".to_owned(), vec![0, 2]));
+    scenario.add_node_fault(SEND_S - 1.0, Some(7200.0), 2, NodeFault::Kill);
+    scenario.add_room_message(SEND_S, 0, 2, Priority::Normal, "order");
+    scenario.add_node_fault(SEND_S + 10.0, Some(20.0), 0, NodeFault::Kill);
+    scenario.add_node_fault(SEND_S + 10.0, Some(10.0), 1, NodeFault::Restore { snapshot_at_s: SEND_S - 10.0 });
+    scenario.add_node_fault(SEND_S + 1200.0, None, 0, NodeFault::Kill);
+    assert!(run_scenario(&scenario).1.find_shown_time_s(2, "order").is_some());
+}
+
+#[test]
 fn death_of_root_causes_no_copy_of_delivered_message() {
     let mut scenario = build_requested_copy();
     scenario.faults.clear();
