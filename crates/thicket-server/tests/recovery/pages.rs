@@ -155,6 +155,8 @@ fn assert_repairs_lose_nothing(page_sets: &[Vec<usize>], is_cut: bool) {
         );
         assert!(lost_count == 0 || network.count_loss_reports(FIELD) > 0, "{context}: a loss is not reported");
     }
+    let may_have_lost_messages = destroyed.contains("unsent");
+    assert!(may_have_lost_messages || network.count_loss_reports(FIELD) == 0, "{context}: a false loss is reported");
     let relations = network.get_node(FIELD).get_storage_mut().list_relations(FIXTURE.corrected).unwrap();
     assert_eq!(relations.len(), 1, "{context}");
     create_backup(&network.get_data_directory(FIELD), &network.directory.path().join("backup.db")).unwrap();
