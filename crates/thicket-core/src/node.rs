@@ -106,7 +106,7 @@ impl<S: Storage + 'static> Node<S> {
         self.wall_clock = (now, unix_time_s);
     }
 
-    fn get_unix_time_s(&self, now: Instant) -> u64 {
+    pub(crate) fn get_unix_time_s(&self, now: Instant) -> u64 {
         self.wall_clock.1.saturating_add((now - self.wall_clock.0).as_secs())
     }
 

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use crate::directory::{AccountChange, Change, Description, RoomError, RoomTable, Roster, UserId};
+use crate::directory::{AccountChange, Change, Description, Directory, RoomError, RoomTable, Roster, UserId};
 use crate::event::SendError;
 use crate::message::{Draft, MAX_DRAFT_BYTES, MessageId, MessageKind, Payload, Priority, RoomId, ServerId};
 use crate::node::Node;
-use crate::storage::Storage;
+use crate::storage::{Storage, Store};
 use crate::time::Instant;
 
 /// Every user name must be in the form that [`normalize_user_name`](crate::directory::normalize_user_name) returns.
@@ -46,11 +46,13 @@ impl<S: Storage + 'static> Node<S> {
         author: &Arc<str>,
         change: Change,
     ) -> Result<(), SendError> {
-        self.apply_timed_input(now, |engine, store| {
-            engine
-                .change_room(now, store, |directory, store| directory.plan_change(store, room, author, change))
-                .map(drop)
-        })?
+        let unix_time_s = self.get_unix_time_s(now);
+        let plan_change = |directory: &mut Directory, store: &mut Store| {
+            let mut plan = directory.plan_change(store, room, author, change)?;
+            plan.unix_time_s = unix_time_s;
+            Ok(plan)
+        };
+        self.apply_timed_input(now, |engine, store| engine.change_room(now, store, plan_change).map(drop))?
     }
 
     /// Sends `recipient` a [server message](MessageKind::is_server_message) that no other server can read. It arrives as an

@@ -99,11 +99,20 @@ pub(crate) struct Plan {
     pub(super) priority: Priority,
     /// The newest known log of [`Self::find_target_server`].
     pub known_log: Option<LogId>,
+    /// The wall clock at the request.
+    pub unix_time_s: u64,
 }
 
 impl Plan {
     fn new(room: Room, author: &Arc<str>) -> Self {
-        Self { state: room.state.clone(), room, author: author.clone(), priority: Priority::Normal, known_log: None }
+        Self {
+            state: room.state.clone(),
+            room,
+            author: author.clone(),
+            priority: Priority::Normal,
+            known_log: None,
+            unix_time_s: 0,
+        }
     }
 
     pub fn get_room(&self) -> RoomId {
@@ -352,7 +361,7 @@ impl Directory {
         Ok(())
     }
 
-    fn set_role(&mut self, state: &mut RoomState, user: &UserId, role: Role, is_granted: bool) {
+    pub(super) fn set_role(&mut self, state: &mut RoomState, user: &UserId, role: Role, is_granted: bool) {
         let [grant, revocation] = role.get_mark_kinds();
         if is_granted {
             let marks = &mut state.edit_member(user).marks;

@@ -158,6 +158,14 @@ impl Room {
         !is_addressed(own_server, message) && self.extension.entry.as_ref().is_some_and(is_earlier)
     }
 
+    /// Records what `invitation` requires of `own_server`, which has sent it from a disk that is lost. What that server has
+    /// written since may not name the invitee.
+    pub(super) fn recover_invitation(&mut self, own_server: ServerId, invitation: &Invitation) {
+        self.local.sponsored_servers.insert(invitation.server);
+        self.extension.recovered_frontier.merge(&invitation.frontier);
+        self.add_unserved_invitee(invitation.server, UnservedInvitee::new(invitation, own_server));
+    }
+
     /// Records what `invitation`, which is attached to `record`, requires of `own_server`.
     pub(super) fn apply_invitation(&mut self, own_server: ServerId, record: &Message, invitation: &Invitation) {
         let &Invitation { server, ref frontier, is_truncated, is_first, .. } = invitation;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::persistence::{EntryKey, put_entry};
 use super::record::{decode_value, encode_value};
 use super::{Action, Directory, Outgoing, RoomSeed};
-use crate::message::{Draft, Message, MessageId, MessageKind, Priority, RoomId, ServerId};
+use crate::message::{Delivery, Draft, Message, MessageId, MessageKind, Priority, RoomId, ServerId};
 use crate::storage::Store;
 
 /// The seed with which this server last wrote in a room.
@@ -100,8 +100,13 @@ impl Directory {
         })
     }
 
-    pub(super) fn receive_member_start(&mut self, store: &mut Store, message: &Message) {
-        let Some(StartRecord { room, version, is_removed }) = self.decode_early_record(message) else { return };
+    pub(super) fn receive_member_start(&mut self, store: &mut Store, message: &Message, delivery: Delivery) {
+        let Some(StartRecord { room, version, is_removed }) = self.decode_early_record(message) else {
+            // The origin's other stripes may have passed its later messages before the update arrived.
+            let is_start = decode_value::<StartRecord>(&message.payload.bytes).is_some_and(|record| !record.is_removed);
+            let is_new = message.id.log.origin != self.server && delivery != Delivery::History;
+            return self.actions.extend((is_start && is_new).then_some(Action::BackfillFrom(message.id)));
+        };
         let (origin, id) = (message.id.log.origin, message.id);
         self.member_starts.held_removals.remove(&(room, origin));
         let start =

@@ -36,6 +36,7 @@ mod reconciliation;
 mod record;
 mod relations;
 mod replaced_keys;
+mod revocations;
 mod room;
 mod sending;
 mod signatures;

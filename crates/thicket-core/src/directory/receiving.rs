@@ -50,7 +50,7 @@ impl Directory {
 
     pub fn receive_message(&mut self, now: Instant, store: &mut Store, message: &Arc<Message>, delivery: Delivery) {
         if message.kind == MessageKind::MEMBER_START {
-            return self.receive_member_start(store, message);
+            return self.receive_member_start(store, message, delivery);
         } else if self.follows_removal(message) {
             return;
         }
@@ -200,6 +200,7 @@ impl Directory {
         } else if obstacle.is_none() && !matches!(pass, Pass::Replay(_)) {
             attachments.iter().for_each(|attachment| self.apply_attachment(&mut room, message, attachment));
             self.store_certificates(&mut room, &attachments);
+            self.review_own_changes(&mut room, message, &state, &attachments);
             if origin == self.server {
                 self.review_recovered_leave(&mut room, message, &state, &attachments);
             }
@@ -227,8 +228,7 @@ impl Directory {
         let origin = record.id.log.origin;
         match attachment {
             Attachment::Invitation(invitation) if origin == self.server && self.is_recovering() => {
-                room.local.sponsored_servers.insert(invitation.server);
-                room.extension.recovered_frontier.merge(&invitation.frontier);
+                room.recover_invitation(self.server, invitation)
             }
             Attachment::Invitation(invitation) => room.apply_invitation(self.server, record, invitation),
             &Attachment::DirectLeave(rank) if origin == self.server => {
@@ -395,7 +395,7 @@ impl Directory {
                     return Err(obstacle);
                 }
                 // A record that is yet to be recovered may remove the origin, whose answer is then an exit notice.
-                if self.table.are_private_rooms_closed {
+                if self.table.is_closed(&room) {
                     return Err(Obstacle::RequestedKey);
                 }
                 room.local.outdated_servers.insert(origin);
@@ -451,10 +451,16 @@ impl Directory {
         let obstacle = room
             .remove_unauthorized_changes(self.server, origin, &mut difference)
             .then_some(Obstacle::Authority(room.id));
+        let was_origin_present = room.has_server(origin);
         room.state.merge(&difference);
+        // The origin's other stripes may have passed its later messages before this server subscribed.
+        let is_late_join = origin != self.server && !was_origin_present && room.has_server(origin);
+        self.actions
+            .extend((is_late_join && room.local.subscription.is_some()).then_some(Action::BackfillFrom(message.id)));
         self.review_new_roles(store, &mut room, &difference, self.follows_disk_loss(attachments));
         if obstacle.is_none() {
             self.store_certificates(&mut room, attachments);
+            self.review_own_changes(&mut room, message, state, attachments);
         }
         room.local.has_skipped_messages |= self.has_lost_subscription(&difference);
         self.save_room(now, store, room);

@@ -14,6 +14,7 @@ use super::confirmations::WithdrawalIds;
 use super::direct::LastTexts;
 use super::frontier::Frontier;
 use super::keys::{Epoch, RoomKey};
+use super::revocations::Revocation;
 use super::state::{Member, RoomState};
 use crate::message::{LogId, MAX_USER_NAME_BYTES, Message, MessageId, RoomId, ServerId};
 
@@ -81,6 +82,7 @@ pub(super) enum Attachment {
     Certificates(Vec<Certificate>),
     /// The origin's own texts that precede its [`Self::DirectLeave`].
     LastTexts(LastTexts),
+    Revocation(Revocation),
 }
 
 impl Record {

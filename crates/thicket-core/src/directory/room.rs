@@ -12,6 +12,7 @@ use super::frontier::Frontier;
 use super::history::UnservedInvitee;
 use super::keys::RoomKey;
 use super::marks::{Mark, MarkKind};
+use super::revocations::OwnChange;
 use super::state::{Member, RoomState};
 use super::{Access, AccountId, Description, Membership, Role, RoomSeed, UserId};
 use crate::message::{LogId, RoomId, ServerId};
@@ -100,6 +101,10 @@ pub(super) struct RoomExtension {
     pub written_texts: BTreeMap<Arc<str>, WrittenText>,
     /// The servers whose users this one has invited only at normal priority, each with the known log of that record.
     pub normal_invitations: BTreeMap<ServerId, Option<LogId>>,
+    /// The latest changes of local administrators, oldest first.
+    pub own_changes: Vec<OwnChange>,
+    /// For each other server, the minute of its last record that needed an administrator.
+    pub change_minutes: BTreeMap<ServerId, u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -186,11 +186,12 @@ impl Directory {
 
     /// Makes the change of `plan`.
     pub fn commit_plan(&mut self, now: Instant, store: &mut Store, plan: Plan) {
-        let Plan { mut room, mut state, author, priority, known_log } = plan;
+        let Plan { mut room, mut state, author, priority, known_log, unix_time_s } = plan;
         let mut attachments = Vec::from_iter(known_log.map(Attachment::KnownLog));
         if state.get_difference(&room.state).is_empty() {
             return;
         }
+        attachments.extend(room.record_own_change(&self.get_local_user(&author), unix_time_s, &state));
         let is_new = room.get_description().is_none();
         if room.is_seeded() || state.description.as_ref().is_some_and(|description| description.access == Access::Open)
         {

@@ -7,6 +7,7 @@ mod confirmations;
 mod grants;
 mod invitations;
 mod recovery;
+mod revocations;
 mod signed;
 
 use std::sync::Arc;

@@ -22,6 +22,8 @@ pub struct Server {
 
 pub struct Cluster {
     pub now: Instant,
+    /// The wall clock of every server.
+    pub unix_time_s: u64,
     pub roster: Arc<Roster>,
     pub servers: Vec<Server>,
     /// Every message, in the order sent.
@@ -42,7 +44,8 @@ impl Cluster {
             is_retired: false,
         };
         let roster = Arc::new(Roster { servers: (0..SERVER_COUNT).map(build_entry).collect(), ..Roster::default() });
-        let mut cluster = Self { now: Instant::default(), roster, servers: Vec::new(), messages: Vec::new() };
+        let mut cluster =
+            Self { now: Instant::default(), unix_time_s: 0, roster, servers: Vec::new(), messages: Vec::new() };
         for index in 0..SERVER_COUNT {
             let server = cluster.start_server(index.into(), [index as u8 + 1; 32], MemoryStorage::default());
             cluster.servers.push(server);
@@ -225,6 +228,7 @@ impl Cluster {
         let log = LogId { origin: ServerId(index as u16), incarnation: self.servers[index].incarnation };
         let mut message =
             outgoing.draft.clone().into_message(MessageId { log, sequence: self.messages.len() as u32 }, 0, 0);
+        message.sent_minute = (self.unix_time_s / 60) as u32;
         if message.kind.is_chat() {
             message.sort_after(self.servers[index].store.storage.get_last_rank(outgoing.real_room).unwrap());
         }
@@ -298,9 +302,9 @@ impl Cluster {
         author: &str,
         plan: impl FnOnce(&mut Directory, &mut Store, &Arc<str>) -> Result<Plan, RoomError>,
     ) -> Result<RoomId, RoomError> {
-        let author = get_user(author);
+        let (author, unix_time_s) = (get_user(author), self.unix_time_s);
         self.call_directory(author.server.0.into(), |directory, now, store| {
-            let plan = plan(directory, store, &author.name)?;
+            let plan = Plan { unix_time_s, ..plan(directory, store, &author.name)? };
             let room = plan.get_room();
             directory.commit_plan(now, store, plan);
             Ok(room)

@@ -29,6 +29,8 @@ struct Run {
     room: RoomId,
     server_count: usize,
     faults: Faults,
+    /// Whether the wall clock advances, so that servers undo the changes of removed administrators.
+    has_clock: bool,
     texts: Vec<SentText>,
     /// The users who have left or were removed, and whether an invitation has followed.
     exits: BTreeMap<UserId, bool>,
@@ -39,7 +41,7 @@ struct Run {
 }
 
 impl Run {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, has_clock: bool) -> Self {
         let (mut cluster, mut rng) = (Cluster::new(), ChaCha12Rng::seed_from_u64(seed));
         let (server_count, is_signed) = (if rng.random_bool(0.2) { 15 } else { ACTOR_COUNT }, rng.random_bool(0.3));
         let invitees = (1..server_count).filter(|&index| index >= ACTOR_COUNT || rng.random_bool(0.6));
@@ -56,6 +58,7 @@ impl Run {
             room: room.unwrap(),
             server_count,
             faults,
+            has_clock,
             texts: Vec::new(),
             exits: BTreeMap::new(),
             appointed_users: [get_user("amina@0")].into(),
@@ -78,6 +81,7 @@ impl Run {
     }
 
     fn perform_step(&mut self) {
+        self.cluster.unix_time_s += if self.has_clock { 60 } else { 0 };
         let (action, target, first_index) =
             (self.rng.random_range(0..20), self.draw_user(), self.cluster.messages.len());
         let candidates = [(); 6].map(|()| self.draw_user());
@@ -139,7 +143,11 @@ impl Run {
         if let Change::SetRole { user, .. } = &change {
             self.appointed_users.extend([user.clone(), author.clone()]);
         }
+        let may_be_undone = self.has_clock && self.exits.contains_key(&author);
         match change.clone() {
+            Change::Invite(user) | Change::Remove(user) | Change::SetRole { user, .. } if may_be_undone => {
+                self.exits.insert(user, true);
+            }
             Change::Invite(user) => drop(self.exits.entry(user).and_modify(|is_invited| *is_invited = true)),
             Change::Remove(user) => drop(self.exits.insert(user, false)),
             Change::Leave => drop(self.exits.insert(author, false)),
@@ -293,13 +301,22 @@ impl Run {
     }
 }
 
-/// `THICKET_FIRST_SEED` and `THICKET_SEED_COUNT` select other seeds.
 #[test]
 fn concurrent_changes_converge_without_leak_or_loss() {
+    assert_seeds_converge(false);
+}
+
+#[test]
+fn concurrent_changes_converge_while_those_of_removed_administrators_are_undone() {
+    assert_seeds_converge(true);
+}
+
+/// `THICKET_FIRST_SEED` and `THICKET_SEED_COUNT` select other seeds.
+fn assert_seeds_converge(has_clock: bool) {
     let read_variable = |name, default| std::env::var(name).map_or(default, |value| value.parse().unwrap());
     let (first_seed, seed_count) = (read_variable("THICKET_FIRST_SEED", 0), read_variable("THICKET_SEED_COUNT", 300));
     let describe_failure = |seed| {
-        let mut run = Run::new(seed);
+        let mut run = Run::new(seed, has_clock);
         let cause = run.run_to_convergence().err()?;
         let describe_message =
             |message: &Arc<Message>| format!("{} to {:?}", message.id, message.addressing.recipients);

@@ -246,3 +246,57 @@ fn inviter_forwards_text_that_it_got_during_its_recovery() {
     cluster.synchronize_servers(&[0, 2]);
     assert_eq!(cluster.list_texts(2), ["history", "concurrent"]);
 }
+
+#[test]
+fn inviter_sends_text_that_it_wrote_while_its_invitation_was_on_a_lost_disk() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1"]);
+    let snapshot = cluster.servers[0].store.storage.clone();
+    cluster.invite_user("amina@0", room, "jean@2");
+    cluster.servers[0] = cluster.start_server(0, cluster.servers[0].private_key, snapshot);
+    cluster.send_text("amina@0", room, "later").unwrap();
+    cluster.call_directory(0, |directory, _, store| directory.handle_rollback(store));
+    cluster.pass_whole_log(0, 0);
+    cluster.call_directory(0, |directory, now, store| directory.finish_recovery(now, store));
+    cluster.synchronize_servers(&[0, 2]);
+    assert_eq!(cluster.list_texts(2), ["later"]);
+}
+
+/// Without a frontier, the server cannot tell these texts from those that a cut-off origin wrote as early and that were due here.
+#[test]
+#[should_panic(expected = "the invitee shows texts from before its history")]
+fn known_issue_invitee_of_an_earlier_release_gets_whole_history_after_a_disk_loss() {
+    let mut cluster = Cluster::new();
+    let members = Vec::from_iter((1..14).map(|index| format!("jean@{index}")));
+    let room = cluster.create_joined_room(&Vec::from_iter(members.iter().map(String::as_str)));
+    (0..150).for_each(|_| drop(cluster.send_text("jean@1", room, "report")));
+    cluster.synchronize_all();
+    cluster.pass_whole_log(15, 1);
+    cluster.call_directory(0, |directory, now, store| {
+        let mut room = directory.copy_room(room);
+        room.state.edit_member(&get_user("jean@15")).marks.add(marks::MarkKind::INVITED, 0);
+        directory.send_whole_state(&mut room, &[ServerId(15)], &[], Priority::Normal);
+        directory.save_room(now, store, room);
+    });
+    cluster.synchronize_all();
+    assert!(cluster.list_texts(15).len() <= 100);
+    cluster.wipe_server(15);
+    cluster.call_directory(15, |directory, _, store| directory.handle_rollback(store));
+    (0..2).for_each(|_| cluster.synchronize_all());
+    assert!(cluster.list_texts(15).len() <= 100, "the invitee shows texts from before its history");
+}
+
+#[test]
+fn joiner_of_open_room_fetches_text_that_it_passed_ahead_of_its_origins_join() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_room("amina@0", Access::Open, &[]);
+    cluster.synchronize_all();
+    cluster.change_room("jean@1", room, Change::Join).unwrap();
+    cluster.change_room("jean@2", room, Change::Join).unwrap();
+    cluster.pass_whole_log(1, 2);
+    cluster.send_text("jean@1", room, "offer").unwrap();
+    // Another stripe than that of the join has the text.
+    cluster.servers[2].skipped.insert(cluster.messages.len() - 1);
+    (0..2).for_each(|_| cluster.synchronize_all());
+    assert_eq!(cluster.list_texts(2), ["offer"]);
+}

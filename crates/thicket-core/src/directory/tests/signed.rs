@@ -311,20 +311,3 @@ fn known_issue_modified_server_keeps_authority_after_demotion() {
     cluster.synchronize_all();
     assert!(!cluster.get_room(0, room).is_restricted(), "the change of a former administrator takes effect");
 }
-
-#[test]
-#[should_panic(expected = "the removed administrator has taken the room")]
-fn known_issue_removed_administrator_takes_room_back_during_a_cut() {
-    let mut cluster = Cluster::new();
-    let room = cluster.create_signed_room(Access::InviteOnly, &["jean@1"]);
-    cluster.appoint_administrator("amina@0", room, "jean@1");
-    cluster.synchronize_all();
-    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
-    cluster.invite_user("jean@1", room, "amina@1");
-    cluster.change_room("jean@1", room, Change::Remove(get_user("amina@0"))).unwrap();
-    cluster.synchronize_all();
-    assert!(
-        !cluster.get_room(0, room).is_removed(&get_user("amina@0")),
-        "the removed administrator has taken the room"
-    );
-}
