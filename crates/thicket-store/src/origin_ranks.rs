@@ -5,10 +5,10 @@
 //! Messages that are marked as recovered take no part, unless their log goes on to report the loss.
 
 use std::cmp::Ordering;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::{Range, RangeInclusive};
 
-use rusqlite::{Connection, Result, params};
+use rusqlite::{Connection, OptionalExtension, Result, params};
 use thicket_core::{
     Delivery, LogId, Message, MessageId, RANK_CLOCK_SHIFT, RANK_ORIGIN_SHIFT, RoomId, SendOrder, ServerId,
 };
@@ -70,6 +70,24 @@ fn rank_by_send_order(connection: &Connection, message: &Message, order: &SendOr
     let rank = older_count << RANK_ORIGIN_SHIFT | u64::from(message.id.sequence).min((1 << RANK_ORIGIN_SHIFT) - 1);
     let Some(position) = find_position(connection, message.id)? else { return Ok(()) };
     raise_rank(connection, message.room, OrderKey { rank: 0, position }, rank, position)
+}
+
+/// Returns `log`, and the logs before it on its disk, as far as the timeline has put none of their messages in order.
+fn list_unordered_logs(connection: &Connection, log: LogId) -> Result<Vec<LogId>> {
+    let mut header =
+        connection.prepare(&format!("SELECT {MESSAGE_COLUMNS} FROM messages WHERE log = ? AND sequence = 0"))?;
+    let mut ordered_row = connection.prepare(
+        "SELECT 1 FROM messages CROSS JOIN timeline ON position = timeline_position WHERE log = ? AND delivery != ?",
+    )?;
+    let (mut logs, mut last_log) = (vec![log], log);
+    while let Some(message) = header.query_row([encode_log(last_log)], decode_message).optional()?
+        && let Some(log) = message.get_continued_log().filter(|log| !logs.contains(log))
+        && !ordered_row.exists(params![encode_log(log), encode_delivery(Delivery::Recovered)])?
+    {
+        logs.push(log);
+        last_log = log;
+    }
+    Ok(logs)
 }
 
 /// Describes the rows of one origin in one room that have a rank of at least `start`.
@@ -134,7 +152,7 @@ impl OriginRanks {
         Ok(rank)
     }
 
-    /// Handles the messages that precede the disk loss `notice` in its log, whose origin wrote them before it knew of the loss.
+    /// Handles the messages that the origin of the disk loss `notice` has written since that loss, before it knew of it.
     /// If it was cut off, they were shown as recovered, since no record had put them in order.
     pub fn apply_disk_loss(
         &mut self,
@@ -152,21 +170,30 @@ impl OriginRanks {
             let key = OrderKey { rank: get_unsigned(0)?, position: get_unsigned(1)? };
             Ok((decode_message(row)?, key, decode_delivery(row, MESSAGE_COLUMN_COUNT + 2)?))
         };
-        let log = notice.id.log;
-        let rows: Vec<_> =
-            statement.query_map(params![encode_log(log), notice.id.sequence], decode_row)?.collect::<Result<_>>()?;
-        for (message, key, own_delivery) in rows.into_iter().filter(|(message, ..)| message.kind.is_chat()) {
-            // A notice that is in order proves that its log is the origin's newest.
-            if (delivery, own_delivery) == (Delivery::InOrder, Delivery::Recovered) {
-                let log_ranks = &self.load_summary(connection, &message, get_clock_start(&message))?.log_ranks;
-                let older_ranks = log_ranks.iter().filter(|(other, _)| **other != log).map(|(_, ranks)| *ranks.end());
-                if let Some(rank) = older_ranks.max().filter(|&rank| rank > key.rank) {
-                    raise_rank(connection, message.room, key, rank, notice_position)?;
+        let (logs, mut rows, mut rooms) = (list_unordered_logs(connection, notice.id.log)?, Vec::new(), HashSet::new());
+        for &log in &logs {
+            let end = if log == notice.id.log { notice.id.sequence } else { u32::MAX };
+            for row in statement.query_map(params![encode_log(log), end], decode_row)? {
+                let (message, key, own_delivery) = row?;
+                if message.kind.is_chat() {
+                    rooms.insert(message.room);
+                    // A notice that is in order proves that these logs are the origin's newest.
+                    rows.extend(
+                        ((delivery, own_delivery) == (Delivery::InOrder, Delivery::Recovered))
+                            .then_some((message, key)),
+                    );
                 }
             }
-            record_loss(connection, message.room, log)?;
         }
-        record_own_loss(connection, log)
+        for (message, key) in rows {
+            let log_ranks = &self.load_summary(connection, &message, get_clock_start(&message))?.log_ranks;
+            let older_ranks = log_ranks.iter().filter(|(log, _)| !logs.contains(log)).map(|(_, ranks)| *ranks.end());
+            if let Some(rank) = older_ranks.max().filter(|&rank| rank > key.rank) {
+                raise_rank(connection, message.room, key, rank, notice_position)?;
+            }
+        }
+        rooms.into_iter().try_for_each(|room| record_loss(connection, room, notice.id.log))?;
+        record_own_loss(connection, notice.id.log)
     }
 
     /// Returns whether a row of fetched history from the origin of `message`, possibly its own, has at least its rank.

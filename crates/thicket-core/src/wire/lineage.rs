@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::bits::{BitReader, BitWriter, DecodeResult};
 use super::descriptor::LogDescriptor;
 use super::fields::read_sequence;
-use crate::message::Payload;
+use crate::message::{LogId, Message, Payload};
 
 /// A statement by an origin about one of its earlier logs.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,6 +30,14 @@ pub struct LineageRecord {
     pub entries: Vec<LineageEntry>,
     /// Set if the first entry names the log that was last written on the origin's disk.
     pub continues_first_entry: bool,
+}
+
+impl Message {
+    /// Returns the log that was written before that of this header, on the same disk.
+    pub fn get_continued_log(&self) -> Option<LogId> {
+        let record = decode_lineage(&self.payload).ok().filter(|record| record.continues_first_entry)?;
+        Some(LogId { incarnation: record.entries.first()?.get_log().0, ..self.id.log })
+    }
 }
 
 /// A log whose header names only the log that it continues, as after most restarts.

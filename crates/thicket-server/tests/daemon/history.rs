@@ -80,7 +80,7 @@ async fn late_arrival_sorts_further_up_and_is_unread_and_last_in_order_of_arriva
 }
 
 /// If `is_isolated`, `hq` stays cut off until it has shown its new message, which then has no record of its position.
-async fn assert_message_from_empty_disk_follows_earlier_ones(is_isolated: bool) {
+async fn assert_message_from_empty_disk_follows_earlier_ones(is_isolated: bool, restart_count: u32) {
     let deployment = Deployment::new(&build_chain(""));
     let [hq, relay, field] = start_chain(&deployment).await;
     let jean = Client::add_user(&field, "jean");
@@ -92,10 +92,14 @@ async fn assert_message_from_empty_disk_follows_earlier_ones(is_isolated: bool) 
         server.stop().await.unwrap();
     }
     std::fs::remove_dir_all(deployment.load_config("hq").data_directory).unwrap();
-    let hq = deployment.start_server("hq").await;
+    let mut hq = deployment.start_server("hq").await;
     send_text(&hq, "fourth").await.unwrap();
     if is_isolated {
         wait_for_texts(&hq, &["fourth"]).await;
+    }
+    for _ in 0..restart_count {
+        hq.stop().await.unwrap();
+        hq = deployment.start_server("hq").await;
     }
     let _relay = deployment.start_server("relay").await;
     // Only the notice of the loss puts a message in order that is marked as recovered.
@@ -109,12 +113,14 @@ async fn assert_message_from_empty_disk_follows_earlier_ones(is_isolated: bool) 
 
 #[tokio::test]
 async fn message_sent_from_an_empty_disk_stays_after_the_earlier_ones_of_its_camp() {
-    assert_message_from_empty_disk_follows_earlier_ones(false).await;
+    assert_message_from_empty_disk_follows_earlier_ones(false, 0).await;
 }
 
 #[tokio::test]
 async fn message_sent_from_an_empty_disk_during_a_long_cut_moves_after_the_earlier_ones_of_its_camp() {
-    assert_message_from_empty_disk_follows_earlier_ones(true).await;
+    for restart_count in 0..2 {
+        assert_message_from_empty_disk_follows_earlier_ones(true, restart_count).await;
+    }
 }
 
 #[tokio::test]
