@@ -148,6 +148,25 @@ async def test_correction_that_repeats_one_from_a_lost_disk_is_sent_once(start_f
     assert amina.list_bodies("operations") == ["12", "21", "25", "21"]
 
 
+async def test_correction_that_is_a_possible_duplicate_can_be_sent_again(colleagues, open_page):
+    """The reply is mocked, because the dialog gets it only after a repair has lost its key."""
+    amina, _jean = colleagues
+    message_id = amina.send_message("operations", "12")
+    page = await open_page(amina)
+    await open_room(page, "operations")
+    await click_button(find_row_by_id(page, message_id), "Correct")
+    await page.locator("dialog [name=body]").fill("21")
+    keys = []
+    page.on("request", lambda request: keys.append(request.headers.get("idempotency-key")))
+    reply = {"error": "conflict", "reason": "possible_duplicate", "message": "the room has this text"}
+    await page.route("**/corrections", lambda route: route.fulfill(status=409, json=reply), times=1)
+    await click_button(page, "Send correction")
+    await expect(page.locator("dialog .error")).to_contain_text("may have been sent")
+    await click_button(page, "Send correction")
+    await expect(page.locator("dialog")).to_have_count(0)
+    assert len(set(keys) - {None}) == 2
+
+
 async def test_direct_message_that_was_withdrawn_during_its_recipients_absence_is_gone(start_federation, open_page):
     federation = start_federation(["hq", "north", "south", "field"])
     amina, jean = federation.add_user("hq", "amina"), federation.add_user("field", "jean")

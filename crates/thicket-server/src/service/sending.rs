@@ -26,7 +26,7 @@ pub enum KeyMode {
     /// An attempt may be from before the server lost its keys.
     #[default]
     Unknown,
-    /// None is.
+    /// Every attempt had the request's token. Only a repair loses a key and keeps its token.
     New,
     /// One may be, and the client would rather ask its user than save a second message.
     Confirm,
@@ -139,7 +139,8 @@ impl Sender {
             Ok(sent) => sent,
             Err(error) => self.find_sent_message(session, &key_scope, key.as_deref()).await?.ok_or(error)?.0,
         };
-        if key_scope == messages::CHECKED_KEY_SCOPE && sent.request_hash != request_hash {
+        let is_uncertain = sent.request_hash == messages::UNCERTAIN_REQUEST_HASH;
+        if is_uncertain || key_scope == messages::CHECKED_KEY_SCOPE && sent.request_hash != request_hash {
             let (key, id) = (sent.idempotency_key.unwrap_or_default(), sent.id);
             return Err(match sent.request_hash {
                 messages::WITHDRAWN_REQUEST_HASH => {
@@ -148,7 +149,7 @@ impl Sender {
                 }
                 messages::UNCERTAIN_REQUEST_HASH => Error::Conflict(format!(
                     "message {id} has the same text, and this server has lost its idempotency key; to send the text once \
-                     more, use another key than {key:?} and `Idempotency-Mode: new`"
+                     more, use another key than {key:?}"
                 ))
                 .with_reason("possible_duplicate"),
                 _ => Error::Conflict(format!("idempotency key {key:?} was used for a different message, {id}")).with_reason("key_reused"),
@@ -204,8 +205,8 @@ impl Sender {
             request;
         let priority = if self.rooms.describe_joined_room(session, room)?.urgent { Priority::Urgent } else { priority };
         let (user, server_id) = (session.get_user()?.clone(), self.context.server_id);
-        let may_be_retry = kind.has_text() && idempotency_key.is_some() && key_mode != KeyMode::New;
-        if (may_be_retry || key_mode == KeyMode::Confirm)
+        let (is_keyed_text, is_new) = (kind.has_text() && idempotency_key.is_some(), key_mode == KeyMode::New);
+        if (is_keyed_text && !is_new || key_mode == KeyMode::Confirm)
             && self.find_sent_message(session, &key_scope, idempotency_key.as_deref()).await?.is_none()
         {
             if key_mode == KeyMode::Confirm {
@@ -235,10 +236,10 @@ impl Sender {
             }
             let user = user.to_string();
             let target = relation.map(|(_, target)| target);
-            if may_be_retry
+            if is_keyed_text
                 && let Some(id) = node
                     .get_storage_mut()
-                    .write(|connection| messages::take_text_without_key(connection, &draft, target))?
+                    .write(|connection| messages::take_text_without_key(connection, &draft, target, is_new))?
             {
                 let request_hash = messages::UNCERTAIN_REQUEST_HASH;
                 let sent = SentMessage { id, user, key_scope, idempotency_key, request_hash, is_forwarded: true };

@@ -7,6 +7,8 @@ use thicket_server::testing::InjectedFaults;
 
 use crate::client::*;
 use crate::federation::{build_chain, start_chain_servers};
+use crate::matrix::{OPERATIONS, add_matrix_user};
+use crate::relations::repair_without_table;
 use crate::support::*;
 
 const MESSAGES_PATH: &str = "/v1/rooms/operations/messages";
@@ -126,6 +128,47 @@ async fn retry_of_a_message_that_has_returned_after_a_disk_loss_is_not_saved_aga
     assert_eq!(send_order(&amina, "second", None).await.0, 201);
     texts.push("send 40 tents");
     wait_for_texts(&hq, &texts).await;
+}
+
+#[tokio::test]
+async fn retry_of_a_correction_of_an_urgent_message_is_recognized_after_a_disk_loss() {
+    let deployment = Deployment::new(&build_chain(""));
+    let [hq, relay, _field] = start_chain_servers(&deployment).await;
+    let correct_message = async |client: &Client, id: &str, body: &str| {
+        post_with_key(client, &format!("{MESSAGES_PATH}/{id}/corrections"), body, json!({"body": body})).await
+    };
+    let amina = Client::add_user(&hq, "amina");
+    let order = amina.send_urgent_text("north").await;
+    let correction = get_string(&correct_message(&amina, &order, "south").await.1, "message_id");
+    correct_message(&amina, &correction, "west").await;
+    wait_for_texts(&relay, &["north", "south", "west"]).await;
+    wipe_server(hq).await;
+    let hq = deployment.start_server("hq").await;
+    wait_for_texts(&hq, &["north", "south", "west"]).await;
+    let amina = Client::add_user(&hq, "amina");
+    for (id, body) in [(&order, "south"), (&correction, "west")] {
+        assert_refusal(&correct_message(&amina, id, body).await, 409, "possible_duplicate");
+    }
+}
+
+#[tokio::test]
+async fn retry_with_the_same_token_is_recognized_after_a_repair_has_lost_its_key() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let (amina, jean) = (Client::add_user(&server, "amina"), add_matrix_user(&server, "jean"));
+    let send_messages = async |server: &Server, key: &str| {
+        let request_line = format!("PUT /_matrix/client/v3/rooms/{OPERATIONS}/send/m.room.message/{key}");
+        let (amina, jean) = (Client::new(server, &amina.token), Client::new(server, &jean.token));
+        let content = json!({"msgtype": "m.text", "body": "OK"});
+        [send_order(&amina, key, Some("new")).await.0, jean.send_request(&request_line, content).await.0]
+    };
+    assert_eq!(send_messages(&server, "first").await, [201, 200]);
+    repair_without_table(server, "sent_messages").await;
+    let server = deployment.start_server("hq").await;
+    assert_eq!(
+        [send_messages(&server, "first").await, send_messages(&server, "second").await],
+        [[409, 409], [201, 200]]
+    );
 }
 
 #[tokio::test]

@@ -142,6 +142,22 @@ async fn origin_gets_acknowledgements_and_other_members_ask_for_them() {
     assert_eq!(Client::new(&deployment.start_server("relay").await, &kofi.token).fetch_json(&path).await, report);
 }
 
+/// Stops `server`, overwrites the first page of `table`, and repairs the database.
+pub async fn repair_without_table(server: thicket_server::Server, table: &'static str) {
+    let (data_directory, readers) =
+        (server.get_context().config.data_directory.clone(), server.get_context().readers.clone());
+    let sql = "SELECT rootpage FROM sqlite_schema WHERE name = ?";
+    let page_number: u32 = readers.read(|connection| connection.query_row(sql, [table], |row| row.get(0))).unwrap();
+    server.stop().await.unwrap();
+
+    let database_path = data_directory.join(thicket_store::DATABASE_FILE_NAME);
+    let mut bytes = std::fs::read(&database_path).unwrap();
+    bytes.chunks_mut(4096).nth(page_number as usize - 1).unwrap().fill(0);
+    std::fs::write(database_path, bytes).unwrap();
+    let report = Repair::begin(&data_directory).unwrap().finish(Default::default()).unwrap();
+    assert!(report.incomplete_tables.contains(table), "{report}");
+}
+
 #[tokio::test]
 async fn repair_derives_damaged_acknowledgements_from_their_messages() {
     let deployment = Deployment::new(&build_chain(""));
@@ -152,17 +168,7 @@ async fn repair_derives_damaged_acknowledgements_from_their_messages() {
     let path = format!("/v1/rooms/operations/messages/{order}/acknowledgements");
     let is_complete = |report: &Value| list_strings(&report["acknowledged"], "/user") == ["jean"];
     amina.wait_for_reply(&path, is_complete).await;
-    let (data_directory, readers) = (hq.get_context().config.data_directory.clone(), hq.get_context().readers.clone());
-    let sql = "SELECT rootpage FROM sqlite_schema WHERE name = 'acknowledgements'";
-    let page_number: u32 = readers.read(|connection| connection.query_row(sql, [], |row| row.get(0))).unwrap();
-    hq.stop().await.unwrap();
-
-    let database_path = data_directory.join(thicket_store::DATABASE_FILE_NAME);
-    let mut bytes = std::fs::read(&database_path).unwrap();
-    bytes.chunks_mut(4096).nth(page_number as usize - 1).unwrap().fill(0);
-    std::fs::write(database_path, bytes).unwrap();
-    let report = Repair::begin(&data_directory).unwrap().finish(Default::default()).unwrap();
-    assert!(report.incomplete_tables.contains("acknowledgements"), "{report}");
+    repair_without_table(hq, "acknowledgements").await;
     let hq = deployment.start_server("hq").await;
     Client::new(&hq, &amina.token).wait_for_reply(&path, is_complete).await;
 }

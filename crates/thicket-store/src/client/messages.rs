@@ -2,8 +2,9 @@
 
 use rusqlite::{Connection, OptionalExtension, Result, Row, params};
 use sha2::{Digest, Sha256};
-use thicket_core::{Draft, MAX_TARGET_BYTES, MessageId, RoomId, ServerId};
+use thicket_core::{Draft, MAX_TARGET_BYTES, MessageId, MessageKind, RoomId, ServerId};
 
+use crate::relations::find_target;
 use crate::rows::{MESSAGE_COLUMNS, decode_log, decode_message, encode_log};
 
 /// The scope of the keys whose reuse for a different request is an error.
@@ -105,22 +106,35 @@ pub fn may_lack_keys(connection: &Connection) -> Result<bool> {
 }
 
 /// Returns this server's latest message that equals `draft` with `target`, and whose idempotency key is lost. No later call
-/// returns it again, nor an equal message from over [`RETRY_PERIOD_MINUTES`] before it.
+/// returns it again, nor an equal message from over [`RETRY_PERIOD_MINUTES`] before it. With `needs_valid_token`, only a message counts
+/// whose key was lost without its sender's token.
 pub fn take_text_without_key(
     connection: &Connection,
     draft: &Draft,
     target: Option<MessageId>,
+    needs_valid_token: bool,
 ) -> Result<Option<MessageId>> {
+    // A correction gets the priority of its target, and refers to the original even if the request names another correction.
+    let is_correction = draft.kind == MessageKind::CORRECTION;
+    let original = target.filter(|_| is_correction).map(|id| find_target(connection, id)).transpose()?.flatten();
     let mut statement = connection.prepare_cached(&format!(
         "SELECT {MESSAGE_COLUMNS} FROM messages WHERE (log, sequence) IN
-             (SELECT log, sequence FROM texts_without_key WHERE user = ?1 AND room = ?2 AND bit_count BETWEEN ?3 AND ?3 + ?4)"
+             (SELECT log, sequence FROM texts_without_key WHERE user = ?1 AND room = ?2 AND bit_count BETWEEN ?3 AND ?3 + ?4
+              AND has_valid_token >= ?5)"
     ))?;
     let target_bit_count = target.map_or(0, |_| 8 * MAX_TARGET_BYTES);
-    let parameters = params![draft.user, draft.room.0 as i64, draft.payload.bit_count as i64, target_bit_count as i64];
+    let parameters = params![
+        draft.user,
+        draft.room.0 as i64,
+        draft.payload.bit_count as i64,
+        target_bit_count as i64,
+        needs_valid_token
+    ];
     let mut matches = Vec::new();
     for message in statement.query_map(parameters, decode_message)? {
         let message = message?;
-        if (message.kind, message.priority, message.get_target()) == (draft.kind, draft.priority, target)
+        if (message.kind, message.get_target()) == (draft.kind, original.or(target))
+            && (is_correction || message.priority == draft.priority)
             && message.get_text().is_some_and(|text| *text == draft.payload)
         {
             matches.push((message.sent_minute, message.id));

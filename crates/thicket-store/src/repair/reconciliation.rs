@@ -46,7 +46,8 @@ pub(super) fn reconcile_tables(connection: &Connection, losses: &Losses, report:
         connection.execute("DELETE FROM decoded_bodies", [])?;
     }
     if has_lost("sent_messages") || has_lost("texts_without_key") {
-        connection.execute("REPLACE INTO texts_without_key SELECT * FROM derived_texts_without_key", [])?;
+        let sql = "INSERT OR IGNORE INTO texts_without_key SELECT *, ? FROM derived_texts_without_key";
+        connection.execute(sql, [has_lost("sent_messages")])?;
     }
     if has_lost("timeline_marks") {
         connection

@@ -35,27 +35,30 @@ END;
 -- The search index now has previews, and folds more digits and letters.
 DELETE FROM search_blocks;
 
--- This server's own texts that have come back from other servers without their idempotency keys.
+-- This server's own texts that have come back from other servers without their idempotency keys, or whose keys a repair has lost.
 CREATE TABLE texts_without_key (
     log INTEGER NOT NULL,
     sequence INTEGER NOT NULL,
     user TEXT NOT NULL,
     room INTEGER NOT NULL,
     bit_count INTEGER NOT NULL,
+    has_valid_token INTEGER NOT NULL, -- whether the token of its send may have outlasted the key
     PRIMARY KEY (log, sequence)
 ) STRICT, WITHOUT ROWID;
 CREATE INDEX texts_without_key_by_author ON texts_without_key (user, room, bit_count);
 CREATE VIEW derived_texts_without_key AS SELECT log, sequence, user, room, bit_count FROM messages
 WHERE log BETWEEN (SELECT server << 32 FROM owner) AND (SELECT (server + 1 << 32) - 1 FROM owner) AND has_text
     AND NOT EXISTS (SELECT 1 FROM sent_messages WHERE log = messages.log AND sequence = messages.sequence);
-INSERT INTO texts_without_key SELECT * FROM derived_texts_without_key;
+INSERT INTO texts_without_key SELECT *, FALSE FROM derived_texts_without_key;
 CREATE TRIGGER own_text_stored AFTER INSERT ON messages WHEN new.log >> 32 = (SELECT server FROM owner) BEGIN
-    REPLACE INTO texts_without_key SELECT * FROM derived_texts_without_key WHERE log = new.log AND sequence = new.sequence;
+    REPLACE INTO texts_without_key SELECT *, FALSE FROM derived_texts_without_key
+    WHERE log = new.log AND sequence = new.sequence;
 END;
 -- The text is decrypted or withdrawn.
 CREATE TRIGGER own_text_changed AFTER UPDATE OF payload ON messages WHEN new.log >> 32 = (SELECT server FROM owner) BEGIN
     DELETE FROM texts_without_key WHERE log = new.log AND sequence = new.sequence;
-    INSERT INTO texts_without_key SELECT * FROM derived_texts_without_key WHERE log = new.log AND sequence = new.sequence;
+    INSERT INTO texts_without_key SELECT *, FALSE FROM derived_texts_without_key
+    WHERE log = new.log AND sequence = new.sequence;
 END;
 CREATE TRIGGER own_text_deleted AFTER DELETE ON messages BEGIN
     DELETE FROM texts_without_key WHERE log = old.log AND sequence = old.sequence;

@@ -6,7 +6,7 @@ import { getText } from "../strings.js";
 import { createIdempotencyKey } from "./relations.js";
 import { formatAddress, store } from "./store.js";
 
-/** Tells this session from earlier ones. A server that loses its idempotency keys also loses or revokes every token. */
+/** Tells this session from earlier ones. A server that loses its disk, and so its idempotency keys, also loses every token. */
 const SESSION_TAG = token?.slice(-8);
 
 /** @param {Room} room */

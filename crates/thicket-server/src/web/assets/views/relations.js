@@ -1,6 +1,6 @@
 // What a message shows of the messages that it is related to, and the actions that add one.
 
-import { callApi, getMessagePath } from "../api.js";
+import { ApiError, callApi, getMessagePath } from "../api.js";
 import { html, nothing } from "../libraries.js";
 import { updateDraft } from "../model/drafts.js";
 import { isMessage } from "../model/message_cache.js";
@@ -132,7 +132,11 @@ function openCorrectionDialog(message) {
       `${getMessagePath(message)}/corrections`,
       { body: body.replaceAll("\r\n", "\n").trim() },
       headers,
-    );
+    ).catch((error) => {
+      // Only a new key sends the text again.
+      if (error instanceof ApiError && error.reason === "possible_duplicate") attempts.push("");
+      throw error;
+    });
   };
   dialog.open(() => dialog.renderForm(form, sendCorrection));
 }
