@@ -8,6 +8,8 @@
 
 **Fix.** A database whose change count is below the backup's is not a later state. A restore records how long the replaced database's own logs were, and a further message of one proves a rollback.
 
+**Failed attempts.** The first version needed two records that an image of an earlier release lacks, as a retest showed. Such a database is now compared by its last row ID, and the log of its last own message counts as one that it wrote.
+
 **Cost.** An image that is newer than the backup still looks current until a neighbour answers, as it does without a restore.
 
-**Test.** `restore_over_image_with_the_accounts_of_the_backup_returns_no_access` in the server's `tests/recovery/access.rs`.
+**Tests.** `restore_over_image_of_earlier_release_keeps_no_access` in the store's `upgrade.rs`, and `restore_over_image_with_the_accounts_of_the_backup_returns_no_access` in the server's `tests/recovery/access.rs`.

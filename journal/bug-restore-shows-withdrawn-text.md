@@ -6,8 +6,10 @@
 
 **Cause.** The restore left the withdrawal to the catch-up.
 
-**Fix.** It applies every tombstone of the replaced database to the backup.
+**Fix.** It applies to the backup each tombstone of the replaced database whose withdrawal is another server's, or was forwarded.
 
-**Cost.** One pass over the replaced database's messages. Who withdrew the text is shown once the withdrawal has returned.
+**Failed attempts.** The first version applied every tombstone. A model that retested it discarded an unsent withdrawal: the order was then withdrawn at its own camp alone, and could not be withdrawn again.
 
-**Test.** `restore_shows_no_withdrawn_text_while_it_is_cut_off` in the server's `tests/recovery/pages.rs`.
+**Cost.** One pass over the replaced database's relations. Who withdrew the text is shown once the withdrawal has returned.
+
+**Tests.** `restore_shows_no_withdrawn_text_while_it_is_cut_off` and `message_whose_withdrawal_a_restore_discards_can_be_withdrawn_again` in the server's `tests/recovery/pages.rs`.

@@ -39,18 +39,17 @@ fn try_step<T>(restored: &Connection, step: impl FnOnce() -> Result<T>) -> Resul
 /// Returns whether `replaced` is a later state of `restored`, so that its accounts were kept. Damage is the usual reason for a
 /// restore, so a damaged table costs only what depends on it.
 pub(crate) fn carry_over_state(replaced: &Connection, restored: &Connection, server: ServerId) -> Result<bool> {
-    let backup_count = ChangeCount::query(restored)?;
-    let is_older =
-        try_step(restored, || ChangeCount::query(replaced))?.is_some_and(|count| backup_count.exceeds(count));
+    let is_older = try_step(restored, || is_older_than_backup(replaced, restored))? == Some(true);
     recovery::forget_started_logs(restored)?;
     try_step(restored, || delete_expired_text(replaced, restored))?;
-    try_step(restored, || delete_withdrawn_text(replaced, restored))?;
+    try_step(restored, || delete_withdrawn_text(replaced, restored, server))?;
     try_step(restored, || recovery::keep_roster_updates(restored, &list_roster_payloads(replaced)?))?;
     if try_step(restored, || recovery::needs_loss_notice(replaced))? != Some(false) {
         recovery::request_loss_notice(restored)?;
     }
     let has_accounts = !is_older && try_step(restored, || copy_later_accounts(replaced, restored))? == Some(true);
     if has_accounts {
+        try_step(restored, || recovery::infer_started_log(replaced, server))?;
         for table in MERGED_TABLES {
             // The rows before any damage are kept.
             TableCopy::new(replaced, restored, table)?
@@ -81,6 +80,20 @@ pub(crate) fn carry_over_state(replaced: &Connection, restored: &Connection, ser
     Ok(has_accounts)
 }
 
+/// A database of an earlier release has no change count, but its last row ID of a message never falls either.
+fn is_older_than_backup(replaced: &Connection, restored: &Connection) -> Result<bool> {
+    let get_last_row_id = |connection: &Connection| -> Result<i64> {
+        connection.query_row("SELECT coalesce(max(seq), 0) FROM sqlite_sequence WHERE name = 'messages'", [], |row| {
+            row.get(0)
+        })
+    };
+    match ChangeCount::query(replaced) {
+        Ok(count) => Ok(ChangeCount::query(restored)?.exceeds(count)),
+        Err(cause) if is_read_error(&cause) => Err(cause),
+        Err(_) => Ok(get_last_row_id(replaced)? < get_last_row_id(restored)?),
+    }
+}
+
 /// Every database of the first release has the tag 0, so only its other random values tell it from one that was created after
 /// a lost disk: the tags of its timeline, its tokens and the salts of its passwords.
 fn has_common_past(replaced: &Connection, restored: &Connection) -> Result<bool> {
@@ -100,14 +113,21 @@ fn delete_expired_text(replaced: &Connection, restored: &Connection) -> Result<(
     if ends.is_empty() { Ok(()) } else { request_state_repair(restored, false) }
 }
 
-/// Omits the tombstones that a relay may have made up. The withdrawals themselves return from the neighbours.
-/// A damaged page costs only the tombstones from there on.
-fn delete_withdrawn_text(replaced: &Connection, restored: &Connection) -> Result<()> {
+/// Applies the tombstones whose withdrawal returns from the neighbours. If the restore discards a withdrawal, the text is valid at
+/// every other server, and its user has to be able to withdraw it again. A damaged page costs only the tombstones from there on.
+fn delete_withdrawn_text(replaced: &Connection, restored: &Connection, server: ServerId) -> Result<()> {
     let mut statement = replaced.prepare(&format!(
-        "SELECT {MESSAGE_COLUMNS} FROM messages WHERE kind = ? AND (timeline_position NOT NULL
-        OR EXISTS (SELECT 1 FROM relations WHERE target_log = log AND target_sequence = sequence))"
+        "WITH targets AS MATERIALIZED (
+             SELECT target_log, target_sequence FROM relations JOIN messages ON id = message
+             WHERE relations.kind = ?1 AND (log >> 32 != ?2 OR EXISTS (
+                 SELECT 1 FROM sent_messages WHERE log = messages.log AND sequence = messages.sequence AND is_forwarded)))
+         SELECT {MESSAGE_COLUMNS} FROM messages WHERE kind = ?3 AND id IN (
+             SELECT id FROM targets JOIN messages ON log = target_log AND sequence = target_sequence
+             UNION SELECT message FROM targets JOIN relations USING (target_log, target_sequence) WHERE kind = ?4)"
     ))?;
-    for tombstone in statement.query_map([encode_kind(MessageKind::TOMBSTONE)], decode_wire_message)? {
+    let [withdrawal, tombstone, correction] =
+        [MessageKind::WITHDRAWAL, MessageKind::TOMBSTONE, MessageKind::CORRECTION].map(encode_kind);
+    for tombstone in statement.query_map((withdrawal, server.0, tombstone, correction), decode_wire_message)? {
         match tombstone {
             Ok(tombstone) => replace_message(restored, &tombstone)?,
             Err(cause) if is_read_error(&cause) => return Err(cause),

@@ -3,7 +3,7 @@
 //! The transaction that reveals lost commits also stores all their consequences, so no crash can separate the two.
 
 use rusqlite::{Connection, OptionalExtension, Result};
-use thicket_core::{LogId, MessageId};
+use thicket_core::{LogId, MessageId, ServerId};
 
 use crate::client::accounts::{advance_access_version, lock_all_passwords};
 use crate::client::rooms::carry_over_rooms;
@@ -91,6 +91,15 @@ pub(crate) fn record_own_log(connection: &Connection, log: LogId, previous: Opti
     let sql = "INSERT OR IGNORE INTO started_logs SELECT ? UNION ALL SELECT ?2 FROM recovery
                WHERE ?2 NOT NULL AND NOT expects_rollback AND NOT EXISTS (SELECT 1 FROM started_logs)";
     connection.prepare_cached(sql)?.execute((encode_log(log), previous.map(encode_log))).map(drop)
+}
+
+/// A database of an earlier release has not recorded its logs. Unless it is recovering, it has written its last own message itself.
+pub(crate) fn infer_started_log(connection: &Connection, server: ServerId) -> Result<()> {
+    let sql = "INSERT INTO started_logs SELECT log FROM messages, recovery
+               WHERE log BETWEEN ?1 << 32 AND (?1 + 1 << 32) - 1 AND NOT expects_rollback
+                   AND NOT EXISTS (SELECT 1 FROM started_logs)
+               ORDER BY messages.id DESC LIMIT 1";
+    connection.execute(sql, [server.0]).map(drop)
 }
 
 /// See [`Storage::record_rollback`](thicket_core::Storage::record_rollback).

@@ -121,9 +121,11 @@ async fn message_for_a_replaced_key_is_read_after_that_key_file_is_deleted() {
         .unwrap();
     deployment.start_server("hq").await.stop().await.unwrap();
     deployment.provision_text(&chain.replace("name = 'hq'", &fields)).unwrap();
+    let replaced_key = ServerKey::load(&deployment.get_path("camps/hq/server.key")).unwrap();
     std::fs::remove_file(deployment.get_path("camps/hq/server.key")).unwrap();
     let (hq, _relay) = (deployment.start_server("hq").await, deployment.start_server("relay").await);
     Client::new(&hq, &amina.token).wait_for_bodies(&room, &["we need insulin"]).await;
+    assert!(!has_bytes_on_disk(&hq, &replaced_key.0), "the database has the replaced private key");
 }
 
 #[tokio::test]

@@ -250,3 +250,31 @@ fn restore_shows_no_withdrawn_text_while_it_is_cut_off() {
     network.run_for(SETTLING_S);
     assert_eq!(network.list_texts(FIELD), expected);
 }
+
+#[test]
+fn message_whose_withdrawal_a_restore_discards_can_be_withdrawn_again() {
+    let mut network = copy_fixture();
+    let (directory, backup_path) = (network.get_data_directory(FIELD), network.directory.path().join("backup.db"));
+    [HQ, FIELD].into_iter().for_each(|camp| network.start_node(camp));
+    network.run_for(120);
+    create_backup(&directory, &backup_path).unwrap();
+    let withdraw_order = |network: &mut Network| {
+        let (now, draft) = (network.now, build_draft(ROOM, MessageKind::WITHDRAWAL, ""));
+        network.get_node(FIELD).send_relation(now, draft, FIXTURE.corrected).unwrap();
+        network.run_for(120);
+    };
+    let has_order =
+        |network: &mut Network| [HQ, FIELD].map(|camp| network.list_texts(camp).contains(&"correction".to_owned()));
+    network.is_cut = true;
+    withdraw_order(&mut network);
+    assert_eq!(has_order(&mut network), [true, false]);
+    network.stop_node(FIELD);
+    thicket_store::restore_backup(&backup_path, &directory, get_identity(FIELD), thicket_store::UnsentPolicy::Discard)
+        .unwrap();
+    network.is_cut = false;
+    network.start_node(FIELD);
+    network.run_for(SETTLING_S);
+    assert_eq!(has_order(&mut network), [true, true]);
+    withdraw_order(&mut network);
+    assert_eq!(has_order(&mut network), [false, false]);
+}

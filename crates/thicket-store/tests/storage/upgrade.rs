@@ -116,3 +116,29 @@ fn database_of_first_release_from_after_lost_disk_is_no_later_state_of_its_backu
     let summary = restore_backup(&backup_path, target.path(), &read_identity(), UnsentPolicy::Protect).unwrap();
     assert!(!summary.has_current_accounts);
 }
+
+#[test]
+fn restore_over_image_of_earlier_release_keeps_no_access() {
+    for is_backup_later in [true, false] {
+        let (source, image) = (create_version_2_directory(), create_version_2_directory());
+        let (backup_path, identity) = (source.path().join("backup.db"), read_identity());
+        let mut storage = SqliteStorage::open(source.path()).unwrap();
+        let sql = "SELECT log & 0xffffffff FROM messages WHERE log >> 32 = ? ORDER BY id DESC";
+        let incarnation =
+            storage.read(|connection| connection.query_row(sql, [identity.id.0], |row| row.get(0))).unwrap();
+        let id = MessageId { log: LogId { origin: identity.id, incarnation }, sequence: 1000 };
+        let later_message = Arc::new(Message { id, ..Message::clone(&create_message(0)) });
+        if is_backup_later {
+            storage.insert_message(&later_message).and_then(|_| storage.commit()).unwrap();
+        }
+        create_backup(source.path(), &backup_path).unwrap();
+        let summary = restore_backup(&backup_path, image.path(), &identity, UnsentPolicy::Protect).unwrap();
+        assert_eq!(summary.has_current_accounts, !is_backup_later);
+
+        // Otherwise the image's lost future reveals it.
+        let mut storage = SqliteStorage::open(image.path()).unwrap();
+        storage.claim_database(&identity).unwrap();
+        storage.insert_message(&later_message).unwrap();
+        assert_eq!(storage.read(thicket_store::recovery::has_unreported_rollback), Ok(!is_backup_later));
+    }
+}
