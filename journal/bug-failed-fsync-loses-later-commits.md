@@ -8,7 +8,7 @@
 
 **Fix.** A failed commit truncates the log to where its handle's unsynced records start. Other processes notice by comparing the last record's header. Reading SQLite's use of the VFS showed two more faults. A checkpoint's fsync, which has no write lock, could append the frames of a rolled-back transaction. A writer whose index ended at damage could overwrite committed records. Both are now refused, and neither has a test.
 
-A kill before that truncation left the record in the kernel's cache, where the next start found it valid and built on it. Each start therefore checkpoints the log. That also erases text which was withdrawn just before a kill.
+A kill before that truncation left the record in the kernel's cache, where the next start found it valid. A start closes the database once, which checkpoints it, but not while a command has it open. Each start now requests the checkpoint. That also erases text which was withdrawn just before a kill.
 
 **Cost.** One checkpoint after a crash, so the compact log stays the default.
 

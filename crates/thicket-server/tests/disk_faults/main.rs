@@ -13,6 +13,7 @@ use std::path::PathBuf;
 use support::*;
 use system_calls::*;
 use thicket_server::Server;
+use thicket_store::client::open_shared_connection;
 use thicket_store::repair::{Repair, list_reports};
 use thicket_store::rusqlite::Connection;
 use thicket_store::{DATABASE_FILE_NAME, OpenError, UnsentPolicy, count_read_errors, create_backup, restore_backup};
@@ -171,6 +172,8 @@ async fn sends_after_crash_do_not_depend_on_the_log_from_before_it() {
         fs::write(config.data_directory.join("thicket.db-log"), &log).unwrap();
         cached_log = log[..64].to_vec();
         server.stop().await.unwrap();
+        // Without a command, the start would close the last connection once, and so checkpoint by itself.
+        let _command = open_shared_connection(&config.data_directory, &deployment.load_identity("hq")).unwrap();
         server = Server::start(config).await.unwrap();
     }
     assert_eq!(read_texts(&server), ["saved", "before", "after"]);
