@@ -7,6 +7,7 @@ warning.
 
 **Cause.** A connecting link was excused while its peer had been heard recently, and the peer's handshakes renewed that.
 
-**Fix.** The excuse ends when the link has not been up for 3 minutes.
+**Fix.** The excuse ends when the link has not been up for 3 minutes. The first fix counted that time from the first
+status report that saw the link down, so a single `thicket status` had no warning. The link now reports the time itself.
 
 **Test.** `link_that_is_heard_but_never_connects_raises_a_warning` in `thicket-server/tests/daemon/operator.rs`.

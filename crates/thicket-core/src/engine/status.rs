@@ -94,6 +94,7 @@ impl Engine {
             is_alternating: link.is_alternating(now),
             last_heard_s: link.heard_at.map(|time| now.get_seconds_since(time)),
             silence_s: if self.links.get_active().contains(&id) { link.get_silence_s(now) } else { 0.0 },
+            disconnected_s: link.get_disconnected_s(now),
             availability: 1.0 - link.path.outages.get_share(now),
             outage_count: link.path.outages.get_count(now),
             remaining_budget_bytes: self.links.get_remaining_budget_bytes(id),

@@ -57,6 +57,8 @@ pub struct Link {
     pub(super) has_resend: bool,
     handshaker: Handshaker,
     created_at: Instant,
+    /// When the last session ended, or `created_at`.
+    session_ended_at: Instant,
     session_started_at: Instant,
     /// See [`Self::expedite_records`].
     expedited_position: u64,
@@ -96,6 +98,7 @@ impl Link {
             last_fill: FrameFill::default(),
             has_resend: false,
             created_at: now,
+            session_ended_at: now,
             session_started_at: now,
             expedited_position: 0,
             dial_at: now,
@@ -221,8 +224,15 @@ impl Link {
     }
 
     pub fn end_session(&mut self, now: Instant) {
-        self.session = None;
+        if self.session.take().is_some() {
+            self.session_ended_at = now;
+        }
         self.dial_at = now.add_seconds(self.path.get_response_timeout_s());
+    }
+
+    /// Returns for how long the link has had no session.
+    pub fn get_disconnected_s(&self, now: Instant) -> f64 {
+        if self.session.is_some() { 0.0 } else { now.get_seconds_since(self.session_ended_at) }
     }
 
     /// Sets the number of active links on the shared modem. A change of under an eighth is ignored, because attempts to

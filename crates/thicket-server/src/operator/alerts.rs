@@ -39,22 +39,13 @@ impl Alert {
 pub(crate) struct AlertTracker {
     /// The server's uptime at the start of each current alert, by its ID.
     starts_s: BTreeMap<String, f64>,
-    /// The uptime at which each link that is connecting or unresponsive was first seen so, by its name.
-    outage_starts_s: BTreeMap<String, f64>,
 }
 
 impl AlertTracker {
     /// Fills `report.alerts`, gravest first, and makes `report.warnings` the list of their problems.
     pub fn add_alerts(&mut self, mut report: StatusReport) -> StatusReport {
         let mut alerts = list_server_alerts(&report);
-        let previous_outage_starts_s = std::mem::take(&mut self.outage_starts_s);
-        for (config, status) in report.list_links() {
-            let outage_start_s = previous_outage_starts_s.get(&config.name).copied().unwrap_or(report.uptime_s);
-            if matches!(status.state, LinkState::Connecting | LinkState::Unresponsive) {
-                self.outage_starts_s.insert(config.name.clone(), outage_start_s);
-            }
-            alerts.extend(find_link_alert(&report, config, status, report.uptime_s - outage_start_s));
-        }
+        alerts.extend(report.list_links().filter_map(|(config, status)| find_link_alert(&report, config, status)));
         alerts.extend(report.list_nets().filter_map(|(name, net)| find_net_alert(&report, name, net)));
         alerts.extend(report.warnings.iter().map(|warning| {
             let id = warning.replace(|character: char| character.is_ascii_digit(), "");
@@ -133,9 +124,8 @@ fn find_reachability_alert(report: &StatusReport) -> Option<Alert> {
     (count > 0).then(|| Alert::new("unreachable", problem, action))
 }
 
-/// `outage_s` is for how long the link has not been up. A peer is heard meanwhile if only this server's transmitter is dead.
-fn find_link_alert(report: &StatusReport, config: &LinkConfig, status: &LinkStatus, outage_s: f64) -> Option<Alert> {
-    let silence_s = status.last_heard_s.unwrap_or(report.uptime_s).max(outage_s);
+fn find_link_alert(report: &StatusReport, config: &LinkConfig, status: &LinkStatus) -> Option<Alert> {
+    let silence_s = status.last_heard_s.unwrap_or(report.uptime_s).max(status.disconnected_s);
     let is_budget_spent = status.remaining_budget_bytes.is_some_and(|bytes| bytes < config.mtu_bytes as u64);
     let (kind, problem, duration_s, action) = match &status.state {
         LinkState::Standby => return None,

@@ -224,11 +224,12 @@ async fn link_that_is_heard_but_never_connects_raises_a_warning() {
         }
     });
     let (hq, _relay) = (Server::start(config).await.unwrap(), Server::start(relay_config).await.unwrap());
-    let mut report = get_report(&hq).await;
+    // The warning must not depend on an earlier report, so this reads only the node's own status.
+    let started_at = hq.get_context().node.inspect(|_, now| now).await.unwrap();
     wait_until("a recent handshake after 6 minutes", async || {
-        report = get_report(&hq).await;
-        report.uptime_s > 360.0 && report.node.links[0].last_heard_s.is_some_and(|age_s| age_s < 100.0)
+        let (status, now) = hq.get_context().node.inspect(|node, now| (node.get_status(now), now)).await.unwrap();
+        (now - started_at).as_secs() > 360 && status.links[0].last_heard_s.is_some_and(|age_s| age_s < 100.0)
     })
     .await;
-    assert_contains(report, &["link hq-relay to relay is silent"]);
+    assert_contains(get_report(&hq).await, &["link hq-relay to relay is silent"]);
 }

@@ -1,6 +1,8 @@
 //! Compares what each server says about itself with what it has shown.
 
 use thicket_core::{ServerId, Status, TimelineEntry};
+use thicket_sim::checker::ViolationKind;
+use thicket_sim::fuzz::{FIRST_ROSTER_SEED, FuzzMode};
 use thicket_sim::scenario::{Budget, NodeFault, Scenario};
 use thicket_sim::simulator::Simulator;
 
@@ -198,5 +200,25 @@ fn cut_server_stays_unreachable_while_its_neighbor_restarts() {
     for time_s in (0..2400).step_by(5) {
         run_until_second(&mut simulator, HEALED_S + f64::from(time_s));
         assert!(simulator.get_status(0).unwrap().unreachable_servers.contains(&ServerId(4)), "time_s is {time_s}");
+    }
+}
+
+#[test]
+fn status_check_reports_a_cut_that_the_scenario_does_not_have() {
+    let scenario = build_chain(3, 1200);
+    let mut simulator = start_simulator(&scenario);
+    simulator.enable_status_checks();
+    run_until_second(&mut simulator, 3600.0);
+    assert_eq!(simulator.get_checker_mut().iter_violations().next(), None);
+    simulator.stop_node(2);
+    run_until_second(&mut simulator, 7200.0);
+    let kinds = Vec::from_iter(simulator.get_checker_mut().iter_violations().map(|violation| violation.kind));
+    assert_eq!(kinds, [ViolationKind::FalseStatus]);
+}
+
+#[test]
+fn fixed_fuzz_seeds_with_roster_changes_pass() {
+    for seed in (FIRST_ROSTER_SEED..).step_by(4).take(16) {
+        assert_seeds_pass(seed..seed + 1, FuzzMode::Faults);
     }
 }
