@@ -13,4 +13,8 @@ to name exactly that version.
 updates of version 0, which the previous release ignores. An override names the version under which it was made, and counts if
 that is after the last unrestricted one.
 
+At first those updates were comment lines for the previous release. A model that retested the fix found that a file which was
+applied at a server of that release then lost them, so a new restriction had no effect. They now have an index and a name that it
+accepts.
+
 **Test.** `last_update_file_alone_gives_the_former_administrators_and_the_unrestricted_version`.

@@ -1,13 +1,16 @@
 //! Signed updates that carry what a seeded room's earlier versions imply for the present one.
 //!
 //! A server may never get those versions: the coordinator can provision twice before applying, and a replaced coalition key
-//! verifies nothing. Such an update is a [`RoomUpdate`] of version 0, which changes no entry, also in the previous release. Its
-//! first administrator's line has the last unrestricted version or is empty, and the others name former administrators.
+//! verifies nothing. Such an update is a [`RoomUpdate`] of version 0 with an index and a name that no room has, which the previous
+//! release sends on and otherwise ignores. Its first administrator's line has the last unrestricted version or is empty, and the
+//! others name former administrators.
 
 use super::{RoomUpdate, Roster};
 
 /// This many of the longest addresses fit into one update.
 const MAX_ADMINISTRATOR_COUNT: usize = 50;
+/// Precedes the room's name.
+const NAME_PREFIX: &str = "history of ";
 
 impl RoomUpdate {
     pub(super) fn is_history(&self) -> bool {
@@ -18,11 +21,11 @@ impl RoomUpdate {
 impl Roster {
     pub(super) fn list_room_history_updates(&self) -> Vec<RoomUpdate> {
         let mut updates = Vec::new();
-        for (room, index) in self.rooms.iter().zip(0..=u16::MAX) {
+        for room in &self.rooms {
             let build_update = |lines| RoomUpdate {
-                index,
+                index: u16::MAX,
                 version: 0,
-                name: room.name.clone(),
+                name: format!("{NAME_PREFIX}{}", room.name),
                 flags: 0,
                 servers: Default::default(),
                 administrators: lines,
@@ -37,7 +40,8 @@ impl Roster {
 
     /// Does nothing unless the roster has the room of `update`.
     pub(super) fn apply_room_history(&mut self, update: RoomUpdate) {
-        if let Some(room) = self.rooms.get_mut(usize::from(update.index)).filter(|room| room.name == update.name) {
+        let name = update.name.strip_prefix(NAME_PREFIX);
+        if let Some(room) = self.rooms.iter_mut().find(|room| Some(&room.name[..]) == name) {
             let mut lines = update.administrators.into_iter();
             room.record_unrestricted_version(lines.next().and_then(|line| line.parse().ok()));
             room.record_former_administrators(lines);

@@ -17,8 +17,8 @@ use crate::keys::{CoalitionKey, PublicKey};
 /// Signed before the body, so that a signature is valid for no other purpose or format.
 const SIGNATURE_CONTEXT: &[u8] = b"thicket roster update 1";
 const ROOM_SIGNATURE_CONTEXT: &[u8] = b"thicket room update 1";
-/// Precedes the payload of a replaced key or of a room's history. The previous release would refuse that update, and takes the line for a comment.
-const HISTORY_PREFIX: &str = "#history ";
+/// Precedes the payload of a replaced key. The previous release would refuse that update, and takes the line for a comment.
+const REPLACED_KEY_PREFIX: &str = "#key ";
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Update {
@@ -32,7 +32,7 @@ impl fmt::Display for Update {
             Self::Server(update) if update.is_replaced_key() => {
                 write!(formatter, "replaced key of {}", update.entry.name)
             }
-            Self::Room(update) if update.is_history() => write!(formatter, "history of room {}", update.name),
+            Self::Room(update) if update.is_history() => formatter.write_str(&update.name),
             Self::Server(update) => update.entry.fmt(formatter),
             Self::Room(update) => update.fmt(formatter),
         }
@@ -219,19 +219,21 @@ impl Roster {
 
 /// Returns the text of an update file: every entry of `roster` that changed after the federation was founded.
 pub fn format_update_file(roster: &Roster, key: &CoalitionKey) -> String {
-    let histories =
-        roster.list_replaced_key_updates().chain(roster.list_room_history_updates().into_iter().map(Update::Room));
-    let updates = roster.list_updates().into_iter().map(|update| ("", update));
+    let histories = roster.list_room_history_updates().into_iter().map(Update::Room);
+    let updates = roster.list_updates().into_iter().chain(histories).map(|update| ("", update));
     let format_update =
         |(prefix, update): (&str, Update)| format!("# {update}\n{prefix}{}\n", hex::encode(update.sign_payload(key)));
-    updates.chain(histories.map(|update| (HISTORY_PREFIX, update))).map(format_update).collect()
+    updates
+        .chain(roster.list_replaced_key_updates().map(|update| (REPLACED_KEY_PREFIX, update)))
+        .map(format_update)
+        .collect()
 }
 
 /// Returns each update in `text` with its payload. A line is blank, a `#` comment, or a payload in hexadecimal.
 pub fn parse_update_file(text: &str, roster: &Roster) -> Result<Vec<(Update, Vec<u8>)>> {
     let mut updates = Vec::new();
     for (index, line) in text.lines().map(str::trim).enumerate() {
-        let line = line.strip_prefix(HISTORY_PREFIX).unwrap_or(line);
+        let line = line.strip_prefix(REPLACED_KEY_PREFIX).unwrap_or(line);
         if line.is_empty() || line.starts_with('#') {
             continue;
         }
@@ -302,7 +304,10 @@ mod tests {
         (room.version, room.founding_servers, room.restricted) = (4, Some(Vec::new()), true);
         room.unrestricted_version = Some(3);
         room.former_administrators = (0..300).map(|index| format!("{index:064}@{}", "c".repeat(64))).collect();
-        let updates = parse_update_file(&format_update_file(&latest, &key), &roster).unwrap();
+        // The previous release skips every comment.
+        let text = format_update_file(&latest, &key);
+        let text = Vec::from_iter(text.lines().filter(|line| !line.starts_with('#'))).join("\n");
+        let updates = parse_update_file(&text, &roster).unwrap();
         updates.iter().for_each(|(update, _)| latest.check_update(update).unwrap());
         roster.apply_updates(&Vec::from_iter(updates.into_iter().rev().map(|(_, payload)| payload)));
         assert_eq!(roster, latest);
