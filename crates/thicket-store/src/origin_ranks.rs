@@ -10,13 +10,14 @@ use std::ops::{Range, RangeInclusive};
 
 use rusqlite::{Connection, OptionalExtension, Result, params};
 use thicket_core::{
-    Delivery, LogId, Message, MessageId, RANK_CLOCK_SHIFT, RANK_ORIGIN_SHIFT, RoomId, SendOrder, ServerId,
+    Delivery, LogId, Message, MessageId, MessageKind, RANK_CLOCK_SHIFT, RANK_ORIGIN_SHIFT, RoomId, SendOrder, ServerId,
 };
 
 use crate::history::{OrderKey, raise_rank};
 use crate::loss_ranks::{record_loss, record_own_loss};
 use crate::rows::{
-    MESSAGE_COLUMN_COUNT, MESSAGE_COLUMNS, decode_delivery, decode_log, decode_message, encode_delivery, encode_log,
+    MESSAGE_COLUMN_COUNT, MESSAGE_COLUMNS, decode_delivery, decode_log, decode_message, encode_delivery, encode_kind,
+    encode_log,
 };
 use crate::timeline::{clamp_integer, find_position};
 
@@ -72,15 +73,25 @@ fn rank_by_send_order(connection: &Connection, message: &Message, order: &SendOr
     raise_rank(connection, message.room, OrderKey { rank: 0, position }, rank, position)
 }
 
+fn find_header(connection: &Connection, log: LogId) -> Result<Option<Message>> {
+    let sql = format!("SELECT {MESSAGE_COLUMNS} FROM messages WHERE log = ? AND sequence = 0");
+    connection.prepare_cached(&sql)?.query_row([encode_log(log)], decode_message).optional()
+}
+
+/// Returns whether the message `id` is in the first log of a new disk, before the notice of the loss. That notice may be far behind.
+fn precedes_loss_notice(connection: &Connection, id: MessageId) -> Result<bool> {
+    let mut notice = connection.prepare_cached("SELECT 1 FROM messages WHERE log = ? AND sequence < ? AND kind = ?")?;
+    Ok(find_header(connection, id.log)?.is_some_and(|header| header.follows_other_disk())
+        && !notice.exists(params![encode_log(id.log), id.sequence, encode_kind(MessageKind::DISK_LOSS)])?)
+}
+
 /// Returns `log`, and the logs before it on its disk, as far as the timeline has put none of their messages in order.
 fn list_unordered_logs(connection: &Connection, log: LogId) -> Result<Vec<LogId>> {
-    let mut header =
-        connection.prepare(&format!("SELECT {MESSAGE_COLUMNS} FROM messages WHERE log = ? AND sequence = 0"))?;
     let mut ordered_row = connection.prepare(
         "SELECT 1 FROM messages CROSS JOIN timeline ON position = timeline_position WHERE log = ? AND delivery != ?",
     )?;
     let (mut logs, mut last_log) = (vec![log], log);
-    while let Some(message) = header.query_row([encode_log(last_log)], decode_message).optional()?
+    while let Some(message) = find_header(connection, last_log)?
         && let Some(log) = message.get_continued_log().filter(|log| !logs.contains(log))
         && !ordered_row.exists(params![encode_log(log), encode_delivery(Delivery::Recovered)])?
     {
@@ -140,13 +151,17 @@ impl OriginRanks {
             let parameters = params![message.room.0 as i64, RANK_CLOCK_SHIFT];
             return connection.prepare_cached(sql)?.query_row(parameters, |row| Ok(row.get::<_, i64>(0)? as u64));
         }
-        if own_rank == 0 || delivery == Delivery::Recovered {
+        if own_rank == 0 {
             return Ok(own_rank);
+        } else if delivery == Delivery::Recovered {
+            // A notice of the loss may yet raise it.
+            return record_loss(connection, message.room, message.id.log).map(|()| own_rank);
         }
         let summary = self.load_summary(connection, message, get_clock_start(message))?;
         let rank = if delivery == Delivery::InOrder { own_rank.max(summary.max_in_order_rank) } else { own_rank };
+        let is_new_log = delivery == Delivery::InOrder && !summary.log_ranks.contains_key(&message.id.log);
         summary.record_row(rank, message.id.log, delivery);
-        if rank > own_rank {
+        if rank > own_rank || is_new_log && precedes_loss_notice(connection, message.id)? {
             record_loss(connection, message.room, message.id.log)?;
         }
         Ok(rank)

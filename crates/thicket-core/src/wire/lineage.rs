@@ -33,6 +33,11 @@ pub struct LineageRecord {
 }
 
 impl Message {
+    /// Returns whether this header names earlier logs and continues none, as the first one on a new disk does.
+    pub fn follows_other_disk(&self) -> bool {
+        decode_lineage(&self.payload).is_ok_and(|record| !record.continues_first_entry && !record.entries.is_empty())
+    }
+
     /// Returns the log that was written before that of this header, on the same disk.
     pub fn get_continued_log(&self) -> Option<LogId> {
         let record = decode_lineage(&self.payload).ok().filter(|record| record.continues_first_entry)?;

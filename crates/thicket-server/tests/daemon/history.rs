@@ -1,11 +1,14 @@
 //! A room's history on a server that catches up or joins late.
 
+use std::sync::Arc;
+
 use serde_json::json;
-use thicket_core::{Draft, MessageKind, Priority, RoomId};
+use thicket_core::{Draft, Message, MessageId, MessageKind, Priority, RoomId, Storage};
 use thicket_store::{UnsentPolicy, create_backup, restore_backup};
 
 use crate::client::*;
 use crate::federation::{build_chain, start_chain, start_chain_servers};
+use crate::remote_messages::{build_message, show_message};
 use crate::support::*;
 
 /// Reads the history backward, three messages at a time.
@@ -200,6 +203,65 @@ async fn camp_that_joins_an_open_room_reports_earlier_messages_and_fetches_them_
     assert_eq!(wait_for_page(&["shift change"]).await["has_earlier"], true);
     jean.call_api("POST /v1/rooms/orders/history", json!({})).await;
     assert_eq!(wait_for_page(&["boil all water", "shift change"]).await["has_earlier"], false);
+}
+
+#[tokio::test]
+async fn answer_follows_a_question_whose_notice_of_the_disk_loss_is_behind_a_backlog() {
+    let deployment = Deployment::new(&build_chain(""));
+    let [hq, relay, field] = start_chain(&deployment).await;
+    let [amina, omar, jean] =
+        [(&hq, "amina"), (&relay, "omar"), (&field, "jean")].map(|(server, name)| Client::add_user(server, name));
+    field.stop().await.unwrap();
+    for (index, client) in [&amina, &omar].repeat(3).into_iter().enumerate() {
+        client.send_text("operations", "only at hq").await;
+        for reader in [&amina, &omar] {
+            wait_for_message_count(reader, "operations", index + 2).await;
+        }
+    }
+    for server in [hq, relay] {
+        server.stop().await.unwrap();
+    }
+    std::fs::remove_dir_all(deployment.load_config("relay").data_directory).unwrap();
+    let relay = deployment.start_server("relay").await;
+    send_text(&relay, "question").await.unwrap();
+    let (room, kind, priority) = (RoomId::from_configured_index(0), MessageKind::Extension(100), Priority::Normal);
+    let draft = Draft { room, kind, priority, user: "amina".into(), payload: vec![0; 8000].into() };
+    let node = &relay.get_context().node;
+    let send_backlog =
+        node.call(move |node, now| (0..20).try_for_each(|_| node.send_message(now, draft.clone()).map(drop)));
+    send_backlog.await.unwrap().unwrap();
+    let field = deployment.start_server("field").await;
+    let jean = Client::new(&field, &jean.token);
+    wait_for_message_count(&jean, "operations", 2).await;
+    jean.send_text("operations", "answer").await;
+    let hq = deployment.start_server("hq").await;
+    let amina = Client::new(&hq, &amina.token);
+    wait_for_message_count(&amina, "operations", 9).await;
+    let mut history = list_history(&amina, "operations").await;
+    history.retain(|body| body == "question" || body == "answer");
+    assert_eq!(history, ["question", "answer"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the answer is out of order")]
+async fn known_issue_answer_precedes_a_question_if_its_server_has_no_sign_of_the_disk_loss() {
+    let deployments = [(); 2].map(|()| Deployment::new(SINGLE_CAMP));
+    let [holder, answerer] = [deployments[0].start_server("hq").await, deployments[1].start_server("hq").await];
+    let [amina, jean] = [&holder, &answerer].map(|server| Client::add_user(server, "jean"));
+    show_message(&holder, &build_message(&holder, 9, Priority::Normal, "lost")).await;
+    let mut question = Message::clone(&build_message(&holder, 1, Priority::Normal, "question"));
+    question.id.log.incarnation += 100;
+    for server in [&holder, &answerer] {
+        show_message(server, &Arc::new(question.clone())).await;
+    }
+    let id: MessageId = jean.send_text("operations", "answer").await.parse().unwrap();
+    let read_answer = answerer
+        .get_context()
+        .node
+        .call(move |node, _| node.get_storage_mut().read_messages(id.log, id.sequence..id.sequence + 1, 1));
+    show_message(&holder, &read_answer.await.unwrap().unwrap()[0]).await;
+    wait_for_message_count(&amina, "operations", 3).await;
+    assert_eq!(list_history(&amina, "operations").await, ["lost", "question", "answer"], "the answer is out of order");
 }
 
 #[derive(PartialEq)]
