@@ -46,8 +46,12 @@ impl DirectConnection {
     }
 
     fn record_revisions(&self, service: &Service, session: &Session, revision_ids: Vec<String>) {
-        if let Some(connection) = self.0.as_ref().filter(|_| !revision_ids.is_empty()) {
-            service.devices.record_revisions(session, revision_ids, connection.track_response());
+        if !revision_ids.is_empty() {
+            service.devices.record_revisions(
+                session,
+                revision_ids,
+                self.0.as_ref().map(ConnectionHandle::track_response),
+            );
         }
     }
 }
@@ -67,7 +71,7 @@ pub(super) async fn select_acknowledged_text(
     };
     let Some(revision) = &message.last_revision else { return Ok(content) };
     let current_id = message.corrections.last().map_or(&message.message_id, |correction| &correction.message_id);
-    if !service.devices.has_revision(session, revision).await {
+    if !service.devices.has_revision(session, room, revision).await {
         return Err(Error::Conflict(format!(
             "the text of ${target} has changed, and this device may still show an earlier one; nothing was acknowledged. Sync, \
              read it and react again{}",

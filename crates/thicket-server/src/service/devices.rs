@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
-use futures_util::future::OptionFuture;
 use lru::LruCache;
 use serde::Serialize;
+use thicket_core::RoomId;
 use thicket_store::client::accounts;
 use utoipa::ToSchema;
 
@@ -17,6 +18,7 @@ use crate::http::receipts::ResponseReceipt;
 
 const SYNCED_DEVICE_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 const SENT_REVISION_COUNT: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
+const SKIPPED_RANGE_COUNT: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
 
 /// A device, or a service token with one of its users.
 type ClientId = (TokenHash, Option<Arc<str>>);
@@ -47,7 +49,9 @@ pub struct Devices {
     /// The timeline position from which each Matrix client last asked to continue.
     synced_positions: Mutex<LruCache<ClientId, u64>>,
     /// For a Matrix client and the ID of a [`Revision`], the receipt of a response that had it.
-    sent_revisions: Mutex<LruCache<(ClientId, String), ResponseReceipt>>,
+    sent_revisions: Mutex<LruCache<(ClientId, String), Option<ResponseReceipt>>>,
+    /// For a Matrix client and a room, a range with every position that its syncs have skipped.
+    skipped_positions: Mutex<LruCache<(ClientId, RoomId), Range<u64>>>,
 }
 
 /// Returns the name to store for `text`, or `None` if that is blank.
@@ -68,6 +72,7 @@ impl Devices {
             unsaved_uses: Mutex::default(),
             synced_positions: Mutex::new(LruCache::new(SYNCED_DEVICE_COUNT)),
             sent_revisions: Mutex::new(LruCache::new(SENT_REVISION_COUNT)),
+            skipped_positions: Mutex::new(LruCache::new(SKIPPED_RANGE_COUNT)),
         }
     }
 
@@ -75,24 +80,39 @@ impl Devices {
         lock_mutex(&self.synced_positions).put(get_client_id(session), position);
     }
 
-    pub fn record_revisions(&self, session: &Session, revision_ids: Vec<String>, receipt: ResponseReceipt) {
+    /// Records that a limited sync has omitted the entries of `room` at `positions`.
+    pub fn record_skipped_positions(&self, session: &Session, room: RoomId, positions: Range<u64>) {
+        let mut skipped_positions = lock_mutex(&self.skipped_positions);
+        let range = skipped_positions.get_or_insert_mut((get_client_id(session), room), || positions.clone());
+        *range = range.start.min(positions.start)..range.end.max(positions.end);
+    }
+
+    /// `receipt` is `None` if the response goes to a proxy.
+    pub fn record_revisions(&self, session: &Session, revision_ids: Vec<String>, receipt: Option<ResponseReceipt>) {
         let mut sent_revisions = lock_mutex(&self.sent_revisions);
         for key in revision_ids.into_iter().map(|id| (get_client_id(session), id)) {
-            if !sent_revisions.get(&key).is_some_and(ResponseReceipt::is_confirmed) {
+            if !sent_revisions.get(&key).and_then(Option::as_ref).is_some_and(ResponseReceipt::is_confirmed) {
                 sent_revisions.put(key, receipt.clone());
             }
         }
     }
 
-    /// Returns whether the client has synced past `revision`, or has received a response with it, since the server's start.
-    pub async fn has_revision(&self, session: &Session, revision: &Revision) -> bool {
-        let is_synced = || {
-            let synced_position = lock_mutex(&self.synced_positions).get(&get_client_id(session)).copied();
-            revision.position.is_some() && revision.position <= synced_position
-        };
-        let key = (get_client_id(session), revision.message_id.clone());
-        let receipt = lock_mutex(&self.sent_revisions).get(&key).cloned();
-        is_synced() || OptionFuture::from(receipt.map(ResponseReceipt::wait_for_result)).await == Some(true)
+    /// Returns whether, since the server's start, the client has received a response with `revision` of `room`, or has synced
+    /// past it. If a sync may have skipped it, another response must have had it.
+    pub async fn has_revision(&self, session: &Session, room: RoomId, revision: &Revision) -> bool {
+        let client = get_client_id(session);
+        let synced_position = lock_mutex(&self.synced_positions).get(&client).copied();
+        let skipped_positions = lock_mutex(&self.skipped_positions).get(&(client.clone(), room)).cloned();
+        let response = lock_mutex(&self.sent_revisions).get(&(client, revision.message_id.clone())).cloned();
+        let is_synced = revision.position.is_some() && revision.position <= synced_position;
+        let may_be_skipped =
+            skipped_positions.zip(revision.position).is_some_and(|(range, position)| range.contains(&position));
+        match response {
+            _ if is_synced && !may_be_skipped => true,
+            Some(Some(receipt)) => receipt.wait_for_result().await,
+            Some(None) => is_synced,
+            None => false,
+        }
     }
 
     pub(super) fn record_use(&self, session: &Session) {

@@ -162,6 +162,26 @@ async fn reaction_is_refused_while_the_response_with_the_edit_may_be_lost() {
 }
 
 #[tokio::test]
+async fn reaction_is_refused_until_the_client_fetches_an_edit_that_its_sync_has_skipped() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let (amina, jean) = (Client::add_user(&server, "amina"), add_matrix_user(&server, "jean"));
+    let order = amina.send_urgent_text("give 50 mg").await;
+    let mut response = jean.fetch_json("/sync").await;
+    correct_message(&amina, &order, "give 5 mg").await;
+    amina.send_text("operations", "stock").await;
+    crate::remote_messages::wait_for_feed(&amina).await;
+    for _ in 0..2 {
+        let (since, filter) = (get_string(&response, "next_batch"), json!({"room": {"timeline": {"limit": 1}}}));
+        response = jean.fetch_json(&format!("/sync?since={since}&filter={filter}")).await;
+    }
+    assert_eq!(react_to_message(&jean, &order, 1).await, 409);
+    jean.fetch_json(&format!("/rooms/{OPERATIONS}/messages?dir=b")).await;
+    assert_eq!(react_to_message(&jean, &order, 1).await, 200);
+    assert_eq!(list_acknowledging_users(&amina, &order).await, json!([null, ["jean"]]));
+}
+
+#[tokio::test]
 async fn withdrawal_of_a_correction_restores_the_reactions_until_the_next_correction() {
     let deployment = Deployment::new(SINGLE_CAMP);
     let server = deployment.start_server("hq").await;

@@ -155,7 +155,13 @@ impl ResponseBuilder {
         let (Self { service, session, updates, .. }, end) = (self, self.position.cursor);
         match (&self.since, self.timeline_limit) {
             (Some(since), limit) if !is_new => {
-                read_incremental_timeline(service, session, room, updates, (since.position.cursor, end), limit).await
+                let start = since.position.cursor;
+                let timeline = read_incremental_timeline(service, session, room, updates, (start, end), limit).await?;
+                if timeline.is_limited {
+                    let positions = start.position + 1..timeline.previous.cursor.arrival.position + 1;
+                    service.devices.record_skipped_positions(session, room, positions);
+                }
+                Ok(timeline)
             }
             // A direct room, or one that was closed, appears without the user's doing, and with any number of messages.
             (Some(since), None) if session.is_private_room(room) => {
