@@ -131,7 +131,11 @@ async fn open_stream(endpoint: &Endpoint) -> io::Result<Either<TcpStream, Serial
             Ok(Either::Left(stream))
         }
         Endpoint::Serial { path, baud } => {
-            Ok(Either::Right(SerialStream::open(&tokio_serial::new(path.to_string_lossy(), *baud))?))
+            let mut stream = SerialStream::open(&tokio_serial::new(path.to_string_lossy(), *baud))?;
+            // A pseudo-terminal keeps `TIOCEXCL` after a crash. The `flock` that remains keeps a second server out.
+            #[cfg(unix)]
+            stream.set_exclusive(false)?;
+            Ok(Either::Right(stream))
         }
     }
 }

@@ -108,6 +108,30 @@ async fn serial_reconnects_after_device_is_replaced() {
     }
 }
 
+/// Only the kernel's flag, and not the lock, outlasts a killed server.
+#[tokio::test]
+async fn serial_port_is_locked_without_the_exclusive_flag() {
+    let directory = tempfile::tempdir().unwrap();
+    let endpoint = Endpoint::Serial { path: directory.path().join("tty"), baud: 9600 };
+    let _master = create_serial_device(&directory.path().join("tty"));
+    let Either::Right(stream) = open_stream(&endpoint).await.unwrap() else { panic!("the endpoint is serial") };
+    assert!(!stream.exclusive());
+    assert!(open_stream(&endpoint).await.is_err());
+}
+
+#[tokio::test]
+#[should_panic(expected = "outdated frames")]
+async fn known_issue_stalled_tnc_gets_outdated_frames_at_once() {
+    let (listener, config) = bind_listener().await;
+    let adapter = TestAdapter::start(&[config]);
+    let mut tnc = accept_connection(&listener).await;
+    adapter.wait_for_connection_state(true).await;
+    (0..50).for_each(|_| adapter.senders[0].send_datagram(&[1; 200]));
+    sleep(IO_TIMEOUT + RECONNECT_INTERVAL).await;
+    let result = timeout(TEST_TIMEOUT, tnc.read_exact(&mut [0; 10_000])).await;
+    assert!(!matches!(result, Ok(Ok(_))), "the TNC has read 10 kB of outdated frames");
+}
+
 #[tokio::test]
 async fn station_header_selects_link_on_shared_channel() {
     let (listener, config) = bind_listener().await;
