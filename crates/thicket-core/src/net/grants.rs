@@ -10,6 +10,7 @@ use crate::time::Instant;
 const NOISE_COUNT: u32 = 4;
 const MAX_REQUEST_DELAY_S: f64 = 30.0;
 const MAX_REQUEST_DOUBLINGS: u32 = 5;
+const MAX_SEARCH_DOUBLINGS: u32 = 8;
 /// A station that shows this often that it lacks the plans, although each time it was sent them, probably cannot hear this one.
 const MAX_PROMPT_INVITATIONS: u32 = 6;
 /// Each further invitation to it waits one more beacon interval, up to this many.
@@ -36,6 +37,11 @@ pub struct Grants {
     /// When the last round of offers to silent stations was, or the net last idle, and the station with which the next one starts.
     pub offered_at: Instant,
     next_offered_station: usize,
+    /// For each station that is probably within range, how many more grants it gets without a request, and from when on.
+    pending_offers: [(u8, Instant); MAX_NET_STATIONS],
+    /// How often unreadable datagrams have caused offers in this term, and from when they may again.
+    search_count: u32,
+    search_at: Instant,
 }
 
 /// Returns the first one of the bit set `stations` from `first` on, wrapping around.
@@ -59,6 +65,9 @@ impl Grants {
             invitations: Default::default(),
             offered_at: Instant::default(),
             next_offered_station: 0,
+            pending_offers: Default::default(),
+            search_count: 0,
+            search_at: Instant::default(),
         }
     }
 
@@ -93,7 +102,34 @@ impl Grants {
             let station = find_next_station(stations, self.next_offered_station);
             (stations, self.next_offered_station) = (stations & !(1 << station), station + 1);
             self.owed_stations |= 1 << station;
+            self.pending_offers[station].0 = self.pending_offers[station].0.saturating_sub(1);
         }
+    }
+
+    /// Schedules `count` offers from `due_at` on to each of the bit set `stations` that has none pending.
+    pub fn schedule_offers(&mut self, stations: u32, count: u8, due_at: Instant) {
+        for (station, offers) in self.pending_offers.iter_mut().enumerate() {
+            if stations >> station & 1 == 1 && offers.0 == 0 {
+                *offers = (count, due_at);
+            }
+        }
+    }
+
+    /// Returns whether an unreadable datagram causes offers. It may be another network's, so the interval doubles each time.
+    pub fn try_search(&mut self, now: Instant, medium: &Medium) -> bool {
+        let is_due = now >= self.search_at;
+        if is_due {
+            let factor = f64::from(1 << self.search_count.min(MAX_SEARCH_DOUBLINGS));
+            (self.search_count, self.search_at) =
+                (self.search_count + 1, now.add_seconds(factor * medium.get_nominal_relay_interval_s()));
+        }
+        is_due
+    }
+
+    /// Returns the bit set of the stations whose pending offers are due.
+    pub fn find_due_offers(&self, now: Instant) -> u32 {
+        let is_due = self.pending_offers.iter().map(|&(count, due_at)| count > 0 && due_at <= now);
+        is_due.enumerate().fold(0, |stations, (station, is_due)| stations | u32::from(is_due) << station)
     }
 
     /// Records that `station` has the key of the current term.
@@ -101,6 +137,7 @@ impl Grants {
         self.owed_stations &= !(1 << station);
         self.unconfirmed_stations &= !(1 << station);
         self.requesting_stations &= !(1 << station);
+        self.pending_offers[station].0 = 0;
     }
 
     /// Schedules a request, at a random time, since other stations may have started together with this one.
@@ -121,5 +158,6 @@ impl Grants {
 
     pub fn cancel_request(&mut self) {
         (self.request_at, self.unreadable_count, self.request_count) = (Instant::NEVER, 0, 0);
+        (self.search_count, self.search_at) = (0, Instant::default());
     }
 }

@@ -45,6 +45,7 @@ impl NetStation {
     /// Plans the cycle that starts at the net time `start_s`.
     fn start_cycle(&mut self, now: Instant, start_s: f64, source: &dyn StreamSource, rng: &mut impl Rng) {
         self.offer_key(now, false);
+        self.send_pending_offers(now, 0.0);
         let previous = self.election.schedule.as_ref();
         if self.planner.cycle_count < STARTUP_CYCLES {
             self.grants.owed_stations |= self.grants.unconfirmed_stations;

@@ -4,9 +4,13 @@ use super::NetStation;
 use crate::net::keys::GRANT_BYTES;
 use crate::net::tuning::*;
 use crate::time::Instant;
+use crate::wire::net_frame::SYMBOL_BITS;
 
 /// A station that needs plans from this one gets them in this many turns, until it names this one as its source.
 pub(super) const OWED_PLAN_COUNT: u8 = 3;
+/// A station that is within range and is not heard in this many cycles after a grant or a request gets this many more grants.
+pub(super) const ANSWER_TIMEOUT_CYCLES: f64 = 2.0;
+pub(super) const REPEATED_OFFER_COUNT: u8 = 3;
 
 impl NetStation {
     pub(super) fn handle_key_request(&mut self, now: Instant, station: usize) {
@@ -22,9 +26,36 @@ impl NetStation {
             && station != self.neighbors.own
             && !self.is_excluded(station)
             && self.grants.try_invite(now, &self.medium, station)
-            && self.grants.handle_request(station, is_responsible)
         {
-            self.owed_plan_count = OWED_PLAN_COUNT;
+            if self.grants.handle_request(station, is_responsible) {
+                self.owed_plan_count = OWED_PLAN_COUNT;
+            }
+            // The answer may be lost, or the responsible station out of range, and the next request may collide.
+            self.schedule_offers(now, 1 << station, REPEATED_OFFER_COUNT, ANSWER_TIMEOUT_CYCLES);
+        }
+    }
+
+    /// Schedules `count` grants to each of the bit set `stations`, unless it is heard within `cycle_count` cycles.
+    pub(super) fn schedule_offers(&mut self, now: Instant, stations: u32, count: u8, cycle_count: f64) {
+        if self.medium.config.budget.is_none() {
+            self.grants.schedule_offers(stations, count, now.add_seconds(cycle_count * self.election.get_cycle_s()));
+        }
+    }
+
+    /// Schedules a grant to each station that nobody is known to hear. Call it at a sign that some of them are within range.
+    pub(super) fn search_stations(&mut self, now: Instant) {
+        let silent = self.neighbors.find_silent_stations(now, &self.medium, Instant::default());
+        self.schedule_offers(now, silent, 1, 0.0);
+    }
+
+    /// Sends the pending offers that fit in a turn of `turn_s` beside a frame, and at least those that fit in the shortest slot.
+    pub(super) fn send_pending_offers(&mut self, now: Instant, turn_s: f64) {
+        let stations = self.grants.find_due_offers(now) & !self.election.get_excluded_stations(&self.medium);
+        if stations != 0 && self.grants.granted_stations == 0 && self.election.has_plans(now, &self.medium) {
+            let spare_symbols = self.medium.estimate_symbol_count(turn_s - self.medium.get_slot_s(0));
+            let byte_count = self.medium.count_base_slot_bytes().max(spare_symbols * SYMBOL_BITS / 8);
+            self.grants.offer_key(stations, byte_count / GRANT_BYTES);
+            self.owed_plan_count = self.owed_plan_count.max(2);
         }
     }
 
@@ -51,7 +82,10 @@ impl NetStation {
         }
         let interval_s = KEY_OFFER_INTERVAL_S + KEY_OFFER_INTERVAL_CYCLES * self.election.get_cycle_s();
         let is_spending = has_data || self.medium.config.budget.is_some();
-        if now.get_seconds_since(self.grants.offered_at) < interval_s * if is_spending { 2.0 } else { 1.0 } {
+        // A frame that reported these grants as a demand would keep the net busy, and so cause the next offer.
+        if self.is_frame_owed
+            || now.get_seconds_since(self.grants.offered_at) < interval_s * if is_spending { 2.0 } else { 1.0 }
+        {
             return;
         }
         let since = std::mem::replace(&mut self.grants.offered_at, now);

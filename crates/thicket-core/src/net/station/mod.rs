@@ -55,6 +55,8 @@ pub struct NetStation {
     relayed_layout: Option<Layout>,
     /// Set if this station has invited one of another term, or asked for its key, since it last started a cycle.
     has_rival: bool,
+    /// Set if the last turn had only grants. This one then starts with a frame, which has the plan and asks for a longer slot.
+    is_frame_owed: bool,
     pub poll_at: Instant,
     pub counters: NetCounters,
 }
@@ -86,6 +88,7 @@ impl NetStation {
             plan_sent_at: now,
             relayed_layout: None,
             has_rival: false,
+            is_frame_owed: false,
             poll_at: now,
             counters: NetCounters::default(),
         }

@@ -3,7 +3,7 @@
 use rand::{Rng, RngExt};
 
 use super::NetStation;
-use super::inviting::OWED_PLAN_COUNT;
+use super::inviting::{ANSWER_TIMEOUT_CYCLES, OWED_PLAN_COUNT, REPEATED_OFFER_COUNT};
 use crate::message::Payload;
 use crate::net::NetEvent;
 use crate::net::keys::{Opened, Term};
@@ -41,6 +41,9 @@ impl NetStation {
                 self.election.record_activity(now);
                 let has_peers = self.has_peers(now);
                 self.grants.handle_unreadable(now, &self.medium, has_peers, rng);
+                if has_plans && self.grants.try_search(now, &self.medium) {
+                    self.search_stations(now);
+                }
                 return false;
             }
         };
@@ -54,7 +57,12 @@ impl NetStation {
         }
         self.counters.received_frames += 1;
         let was_orphan = self.neighbors.get(frame.sender).is_some_and(Neighbor::is_orphan);
+        let is_first = self.neighbors.get(frame.sender).is_none();
         let is_newest = self.neighbors.record_frame(now, &self.medium, term, &frame);
+        // Stations that only this one hears destroy each other's requests, so more of them may be waiting.
+        if is_first && frame.report.as_ref().is_some_and(|report| report.source == Some(self.neighbors.own)) {
+            self.search_stations(now);
+        }
         if is_newest {
             self.handle_access(now, term, &frame, has_plans, was_orphan);
             self.forget_excluded_stations(events);
@@ -86,6 +94,7 @@ impl NetStation {
             let hidden_stations = self.election.get_hidden_stations();
             self.grants.owed_stations =
                 self.neighbors.choose_followers(now, &self.medium, hidden_stations) & !(1 << frame.sender);
+            self.schedule_offers(now, self.grants.owed_stations, REPEATED_OFFER_COUNT, ANSWER_TIMEOUT_CYCLES);
             // A station that has just started does not know which stations took their plans from it.
             let may_have_followers =
                 previous_term.is_none() && hidden_stations & self.neighbors.get_other_stations() != 0;

@@ -41,8 +41,10 @@ impl NetStation {
         let is_active = live_count + catch_up_count > 0 || self.children.has_new_replies();
         let plan_count = RELAYED_PLAN_SYMBOLS * usize::from(self.neighbors.needs_plans(now, medium));
         let header_count = (2 * self.children.list_children().count() + plan_count) * usize::from(is_active);
-        let symbol_count =
-            (live_count + catch_up_count + header_count + self.count_grant_symbols()).saturating_sub(sent_count);
+        let offers = self.grants.find_due_offers(now) & !self.grants.owed_stations;
+        let offer_count = offers.count_ones() as usize * GRANT_BYTES * 8 / SYMBOL_BITS;
+        let symbol_count = (live_count + catch_up_count + header_count + self.count_grant_symbols() + offer_count)
+            .saturating_sub(sent_count);
         Report {
             is_orphan: self.election.is_orphan(now, medium),
             source: self.election.get_relay(),

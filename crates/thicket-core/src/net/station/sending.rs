@@ -88,7 +88,8 @@ impl NetStation {
         // The tolerance keeps rounding or a late timer from costing a modem with fixed frames its only block.
         let tolerance_s = self.medium.get_guard_s() - MIN_GUARD_S / 2.0;
         let turn_bytes = self.medium.fit_datagram_bytes(self.medium.count_wire_bytes(remaining_s + tolerance_s));
-        if self.grants.owed_stations != 0 && has_plans || self.grants.owed_stations >> term.coordinator & 1 == 1 {
+        let has_grants = self.grants.owed_stations != 0 && has_plans && !self.is_frame_owed;
+        if has_grants || self.grants.owed_stations >> term.coordinator & 1 == 1 {
             let datagram = self.build_grants(term, turn_bytes.min(available_bytes));
             if !datagram.is_empty() {
                 return Some(datagram);
@@ -100,7 +101,7 @@ impl NetStation {
             }
         }
         let frame = self.build_frame(now, (turn, term), path, source, FrameLimits { turn_bytes, available_bytes })?;
-        self.grants.granted_stations = 0;
+        (self.grants.granted_stations, self.is_frame_owed) = (0, false);
         Some(frame)
     }
 
@@ -120,8 +121,13 @@ impl NetStation {
     }
 
     fn start_turn(&mut self, now: Instant, turn: Turn, source: &dyn StreamSource) {
+        self.is_frame_owed = self.grants.granted_stations != 0 && !self.election.is_coordinator();
+        if self.is_frame_owed {
+            self.request_report();
+        }
         if !self.election.is_coordinator() {
             self.offer_key(now, self.estimate_demand(now, source, 0.0) != (0, 0));
+            self.send_pending_offers(now, turn.end_s - turn.start_s);
         }
         (self.turn_cycle_start_s, self.turn_frame_count) = (turn.cycle_start_s, 0);
         let capacity = self.medium.estimate_symbol_count(turn.end_s - turn.start_s - self.medium.preamble_s);

@@ -1,7 +1,8 @@
 //! A station that can be heard gets its turn within minutes, whatever the other stations transmit.
 
-use thicket_sim::scenario::{FaultKind, Link, NodeFault, Priority};
-use thicket_sim::simulator::Simulator;
+use thicket_core::{NetStatus, ServerId};
+use thicket_sim::scenario::{FaultKind, Link, NodeFault, Priority, Scenario};
+use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
 use super::fixtures::*;
 use crate::support::*;
@@ -118,15 +119,44 @@ fn restarted_coordinator_resumes_net_without_carrier_sense() {
     }
 }
 
-/// Only the second station hears the gateway, and it has to pass the key to ten others, three in each of its turns.
-#[test]
-#[should_panic(expected = "exceeds the limit")]
-fn known_issue_slow_net_of_many_hidden_stations_forms_slowly_under_load() {
+/// Only the second station hears the gateway, and it has to pass the key to ten others.
+fn build_loaded_star() -> Scenario {
     let pairs = (1..=12).flat_map(|a| (a + 1..=12).map(move |b| (a, b)));
     let hidden_pairs = Vec::from_iter(pairs.filter(|&(a, b)| a != 2 && b != 2));
     let mut scenario = build_office_net(&build_mercury(262, 126), 12, &hidden_pairs);
     for node in 0..=12 {
         add_messages(&mut scenario, 5.0 + 10.0 * node as f64..3600.0, 130.0, (node, ALL_NODES_ROOM), Priority::Normal);
     }
-    assert_at_most(run_scenario(&scenario).0.latency.all.max, 900.0);
+    scenario
+}
+
+#[track_caller]
+fn assert_formation(scenario: &Scenario, time_s: f64) {
+    for seed in 1..=4 {
+        let mut simulator = Simulator::new(scenario, SimulatorOptions { seed, ..build_options() }).unwrap();
+        run_until_second(&mut simulator, time_s);
+        for node in 2..scenario.nodes.len() {
+            let NetStatus { coordinator, parent, .. } = simulator.get_status(node).unwrap().nets[0];
+            assert!(coordinator == Some(ServerId(1)) && parent.is_some(), "seed={seed} node={node}");
+        }
+    }
+}
+
+#[test]
+fn relay_admits_all_hidden_stations_once_it_has_found_one() {
+    assert_formation(&build_loaded_star(), 1200.0);
+}
+
+#[test]
+fn idle_terms_merge_although_their_coordinators_are_three_hops_apart() {
+    let pairs = (1..=6).flat_map(|a| (a + 1..=6).map(move |b| (a, b)));
+    let hidden_pairs = Vec::from_iter(pairs.filter(|pair| ![(1, 2), (1, 5), (1, 6), (2, 3), (3, 4)].contains(pair)));
+    assert_formation(&build_office_net(&build_mercury(262, 126), 6, &hidden_pairs), 1500.0);
+}
+
+/// The net needs a quarter of an hour to form, and as long again for the messages of that time.
+#[test]
+#[should_panic(expected = "exceeds the limit")]
+fn known_issue_slow_net_of_many_hidden_stations_forms_slowly_under_load() {
+    assert_at_most(run_scenario(&build_loaded_star()).0.latency.all.max, 900.0);
 }
