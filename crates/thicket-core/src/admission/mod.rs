@@ -22,7 +22,7 @@ use signal::{Signal, get_restart_backlog_s};
 use slow_start::SlowStart;
 use tuning::*;
 
-use crate::broadcast::{Broadcaster, NetCongestion};
+use crate::broadcast::{Broadcaster, NetCongestion, NetLevels, NetPrices};
 use crate::config::Config;
 use crate::federation::Federation;
 use crate::log::Logs;
@@ -49,8 +49,7 @@ fn count_servers(view: &View) -> usize {
 #[derive(Default)]
 pub struct Announcements {
     pub records: Vec<(LinkId, Record)>,
-    /// The levels of the price and of the urgent interval, for the children on nets.
-    pub net_price_levels: Option<[u8; 2]>,
+    pub net_price_levels: Option<NetLevels>,
 }
 
 pub struct Admission {
@@ -117,12 +116,11 @@ impl Admission {
         if now.get_seconds_since(self.updated_at) >= interval_s {
             (self.updated_at, self.has_new_levels) = (now, false);
             let nets = self.measure_nets(view, broadcaster, get_cycle_s);
-            announcements.records = self.signal.update_levels(view, replicator, &nets.attached_delays_s);
-            let [general_price_s, urgent_interval_s] =
-                [0, 1].map(|index| decode_price_s(self.signal.price_levels[index].max(nets.price_levels[index])));
-            let outbound_delay_s = self.signal.outbound_delay_s + nets.upward_delay_s;
+            announcements.records = self.signal.update_levels(view, replicator, &nets);
+            let [general_price_s, urgent_interval_s] = self.signal.price_levels.map(decode_price_s);
             self.prices.server_count = count_servers(view);
-            self.prices.set_general_prices(outbound_delay_s, general_price_s);
+            self.prices.set_general_prices(self.signal.outbound_delay_s, general_price_s);
+            self.prices.attached_servers = nets.attached_delays.iter().map(|&(server, ..)| server).collect();
             self.limiter.urgent_interval_s = urgent_interval_s;
             let (federation, delayed_servers) =
                 (&view.config.federation, Vec::from_iter(self.signal.list_delayed_servers()));
@@ -131,7 +129,9 @@ impl Admission {
             if !view.config.nets.is_empty() {
                 let prices_s = [self.prices.get_attached_price_s(federation), urgent_interval_s];
                 self.net_price_levels = [0, 1].map(|index| encode_price(self.net_price_levels[index], prices_s[index]));
-                announcements.net_price_levels = Some(self.net_price_levels);
+                let prices = NetPrices { levels: self.net_price_levels, outbound_level: self.signal.outbound_level };
+                let delayed_servers = self.signal.list_server_levels();
+                announcements.net_price_levels = Some(NetLevels { prices, delayed_servers });
             }
         }
         announcements

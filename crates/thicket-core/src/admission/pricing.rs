@@ -39,6 +39,8 @@ pub struct Prices {
     /// The highest price in `congested_rooms`.
     highest_room_price_s: f64,
     outbound_price_s: f64,
+    /// The servers that this one feeds over nets.
+    pub attached_servers: BTreeSet<ServerId>,
     general_price_s: f64,
     tail_delays: TailDelays,
     updated_at: Instant,
@@ -127,7 +129,12 @@ impl Prices {
             {
                 self.congested_rooms.entry(room).or_default().expires_at = now.add_seconds(CONGESTION_TIMEOUT_S);
             }
-            self.update_room_price(now, room, member_count, &delays);
+            let is_behind_on_net = |(server, delay_s): &&(ServerId, f64)| {
+                *delay_s >= BEHIND_DELAY_S && self.attached_servers.contains(server)
+            };
+            let is_net_behind = 2 * delayed_members.iter().filter(is_behind_on_net).count() >= member_count;
+            let max_price_s = if is_net_behind { MAX_NET_PRICE_S } else { MAX_PRICE_S };
+            self.update_room_price(now, room, member_count, &delays, max_price_s);
         }
         self.highest_room_price_s = self.congested_rooms.values().map(|state| state.price_s).fold(0.0, f64::max);
         self.updated_at = now;
@@ -149,13 +156,13 @@ impl Prices {
         self.server_count.max(federation.get_founder_count())
     }
 
-    fn update_room_price(&mut self, now: Instant, room: RoomId, member_count: usize, delays: &[f64]) {
+    fn update_room_price(&mut self, now: Instant, room: RoomId, member_count: usize, delays: &[f64], max_price_s: f64) {
         if let Some(CongestedRoom { price_s, smoothed_price_s, length_limit_until, .. }) =
             self.congested_rooms.get_mut(&room)
         {
             let square_sum: f64 = delays.iter().map(|delay_s| delay_s * delay_s).sum();
             let full_price_s = square_sum / (PRICE_SCALE_S * (member_count as f64).sqrt());
-            let target_s = (full_price_s * (full_price_s / LOW_PRICE_S).min(1.0)).min(MAX_PRICE_S);
+            let target_s = (full_price_s * (full_price_s / LOW_PRICE_S).min(1.0)).min(max_price_s);
             if now < self.binding_until && *smoothed_price_s > 0.0 {
                 *smoothed_price_s = limit_change(*smoothed_price_s, target_s, now.get_seconds_since(self.updated_at));
                 *price_s = apply_proportional_term(*smoothed_price_s, target_s);

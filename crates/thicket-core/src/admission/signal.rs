@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use super::general_price::{GeneralPrice, encode_price};
 use super::tuning::*;
 use super::{count_servers, list_rates_bps};
+use crate::broadcast::NetCongestion;
 use crate::message::{LinkId, ServerId};
 use crate::replication::Replicator;
 use crate::replication::View;
@@ -93,6 +94,9 @@ pub struct Signal {
     server_levels: LevelTable,
     /// The queueing delay that this server's own messages meet on their way to the root.
     pub outbound_delay_s: f64,
+    pub outbound_level: u8,
+    /// The part of it that lies beyond this server's parent on a net, or in the stream to that parent.
+    uplink_delay_s: f64,
     share_level: u8,
     /// Only at the root of the signal's tree.
     pub general_price: Option<Box<GeneralPrice>>,
@@ -111,6 +115,8 @@ impl Signal {
             exchanges: Default::default(),
             server_levels: LevelTable::default(),
             outbound_delay_s: 0.0,
+            outbound_level: 0,
+            uplink_delay_s: 0.0,
             share_level: 0,
             general_price: None,
             price_levels: [0; 2],
@@ -133,6 +139,10 @@ impl Signal {
         self.server_levels
             .list_levels(0)
             .map(|(index, level)| (ServerId(index as u16), self.freshness * get_delay_s(level)))
+    }
+
+    pub fn list_server_levels(&self) -> LevelChanges {
+        self.server_levels.list_levels(0).map(|(index, level)| (index as u32, level)).collect()
     }
 
     fn get_share_key(&self) -> usize {
@@ -169,19 +179,19 @@ impl Signal {
     }
 
     /// Recomputes the levels from the queues and the neighbours' tables, and returns the records that are due.
-    ///
-    /// `attached_delays_s` has the servers that this one feeds over nets, each with the delay on its net.
     pub fn update_levels(
         &mut self,
         view: &View,
         replicator: &Replicator,
-        attached_delays_s: &[(ServerId, f64)],
+        nets: &NetCongestion,
     ) -> Vec<(LinkId, Record)> {
         let (own_tree, mut records) = (view.get_tree(view.logs.get_current(), 0), Vec::new());
-        self.outbound_delay_s =
-            (self.get_outbound_delay_s(view, replicator, own_tree) - self.get_transient_backlog_s(view)).max(0.0);
+        self.uplink_delay_s = nets.upward_delay_s + get_delay_s(nets.prices.outbound_level);
+        self.outbound_delay_s = self.uplink_delay_s
+            + (self.get_outbound_delay_s(view, replicator, own_tree) - self.get_transient_backlog_s(view)).max(0.0);
+        self.outbound_level = update_level(self.outbound_level, self.outbound_delay_s);
         let mut reports = self.collect_reports(view);
-        self.add_attached_reports(view, attached_delays_s, &mut reports);
+        self.add_attached_reports(view, &nets.attached_delays, &mut reports);
         self.server_levels.0.clear();
         reports.iter().for_each(|&(index, level, _)| self.server_levels.set_level(index, level));
         let levels = reports.iter().map(|&(_, level, _)| level).filter(|&level| level < BEHIND_LEVEL);
@@ -204,7 +214,8 @@ impl Signal {
             [0, 1].map(|index| encode_price(self.price_levels[index], prices_s[index]))
         } else {
             self.general_price = None;
-            self.get_price_keys().map(|key| self.get_parent_level(view, SIGNAL_TREE, key))
+            let levels = self.get_price_keys().map(|key| self.get_parent_level(view, SIGNAL_TREE, key));
+            [0, 1].map(|index| levels[index].max(nets.prices.levels[index]))
         };
         self.share_level = match view.forest.get_parent(SIGNAL_TREE) {
             Some(_) => self.get_parent_level(view, SIGNAL_TREE, self.get_share_key()),
@@ -259,16 +270,17 @@ impl Signal {
         reports
     }
 
-    /// An attached server has this one's delay, and that of its net.
+    /// An attached server has this one's delay, that of its net, and the one that the child reports beyond it.
     fn add_attached_reports(
         &self,
         view: &View,
-        attached_delays_s: &[(ServerId, f64)],
+        attached_delays: &[(ServerId, f64, u8)],
         reports: &mut Vec<(usize, u8, Option<LinkId>)>,
     ) {
         let own_report = reports.first().filter(|report| report.0 == usize::from(view.config.server.0));
         let own_delay_s = own_report.map_or(0.0, |&(_, level, _)| get_delay_s(level));
-        for &(server, delay_s) in attached_delays_s {
+        for &(server, net_delay_s, reported_level) in attached_delays {
+            let delay_s = net_delay_s + get_delay_s(reported_level);
             let index = usize::from(server.0);
             let level = update_level(self.server_levels.get_level(index), own_delay_s + delay_s);
             reports.extend((level > 0).then_some((index, level, None)));
@@ -280,9 +292,8 @@ impl Signal {
         let drain_s = replicator.estimate_drain_s(view.links, link);
         for tree in (0..self.tree_count).filter(|&tree| view.forest.get_child_rooms(tree, link).is_some()) {
             let inbound_s = drain_s + get_delay_s(self.get_parent_level(view, tree, tree));
-            for (key, delay_s) in
-                [(tree, inbound_s), (self.tree_count + tree, self.get_outbound_delay_s(view, replicator, tree))]
-            {
+            let outbound_s = self.get_outbound_delay_s(view, replicator, tree) + self.uplink_delay_s;
+            for (key, delay_s) in [(tree, inbound_s), (self.tree_count + tree, outbound_s)] {
                 levels.set_level(key, update_level(sent.get_level(key), delay_s));
             }
             if tree == SIGNAL_TREE {

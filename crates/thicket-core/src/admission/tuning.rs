@@ -48,6 +48,9 @@ pub const MAX_RECORD_INTERVAL_S: f64 = 240.0;
 pub const MIN_PRICE_S: f64 = 0.05;
 /// The highest price of a room, and the highest outbound price.
 pub const MAX_PRICE_S: f64 = 300.0;
+/// That of a room half of whose members have fallen behind on this server's nets. A slow net with relays can carry less than one
+/// message of each station in [`MAX_PRICE_S`].
+pub const MAX_NET_PRICE_S: f64 = 1500.0;
 /// A room becomes congested when this share of its members is delayed by [`ONSET_DELAY_S`], and the delays add up to
 /// [`ONSET_MARGIN_S`] more than that minimum. The margin decides in small rooms.
 pub const ONSET_SHARE: f64 = 0.25;

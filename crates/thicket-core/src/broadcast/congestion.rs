@@ -1,33 +1,77 @@
-//! Tells admission of the queues on the nets, and carries its price to the children.
+//! Tells admission of the queues on the nets, and carries its prices to the children and its delays to the parent.
 
-use super::Broadcaster;
-use super::downstream::Downstream;
+use super::downstream::{Child, Downstream};
 use super::outgoing::{Control, Outgoing};
 use super::tuning::LIVE_RATE_SHARE;
+use super::{Broadcaster, NetState};
 use crate::message::{NetId, Payload, ServerId};
 use crate::replication::View;
 use crate::time::Instant;
 use crate::wire::bits::{BitReader, BitWriter};
-use crate::wire::congestion::LEVEL_COUNT;
+use crate::wire::congestion::{LEVEL_COUNT, LevelChanges, read_level_changes, write_level_changes};
 use crate::wire::net_item::NetItem;
 
-/// The kind of the [`NetItem::Optional`] that holds the levels of the price and of the urgent interval. They are the digits of
-/// one number in base [`LEVEL_COUNT`], the price last.
+/// The kinds of the [`NetItem::Optional`] that hold a parent's [`Prices`], and a child's delayed servers.
 pub(super) const PRICE_KIND: u32 = 0;
+pub(super) const DELAYS_KIND: u32 = 6;
 const LEVEL_PAIR_COUNT: u8 = LEVEL_COUNT * LEVEL_COUNT;
+/// A child reports only this many of the most delayed servers, which fit in one item.
+const MAX_REPORTED_SERVERS: usize = 64;
+
+/// What a parent tells its children.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Prices {
+    /// Those of the price and of the urgent interval.
+    pub levels: [u8; 2],
+    /// That of the delay from the parent toward the root.
+    pub outbound_level: u8,
+}
+
+impl Prices {
+    fn encode(self) -> Payload {
+        let mut writer = BitWriter::default();
+        writer.write_bounded((self.levels[1] * LEVEL_COUNT + self.levels[0]).into(), LEVEL_PAIR_COUNT.into());
+        writer.write_bounded(self.outbound_level.into(), LEVEL_COUNT.into());
+        writer.into_payload()
+    }
+
+    /// An absent field is 0.
+    pub(super) fn decode(bits: &Payload) -> Self {
+        let mut reader = BitReader::new(bits);
+        let [pair, outbound_level] =
+            [LEVEL_PAIR_COUNT, LEVEL_COUNT].map(|count| reader.read_bounded(count.into()).unwrap_or(0) as u8);
+        Self { levels: [pair % LEVEL_COUNT, pair / LEVEL_COUNT], outbound_level }
+    }
+}
+
+/// What admission has for the neighbours on nets.
+pub struct NetLevels {
+    pub prices: Prices,
+    /// The index and the level of each delayed server.
+    pub delayed_servers: LevelChanges,
+}
 
 #[derive(Default)]
 pub struct NetCongestion {
-    /// Each server behind a child, with the delay of the stream to that child.
-    pub attached_delays_s: Vec<(ServerId, f64)>,
+    /// Each server behind a child, with the delay of the stream to that child and the level that the child reports beyond it.
+    pub attached_delays: Vec<(ServerId, f64, u8)>,
     /// The longest delay of a stream to a parent.
     pub upward_delay_s: f64,
-    /// The highest price and the longest urgent interval that a parent has announced.
-    pub price_levels: [u8; 2],
+    /// Those of the parent through which this server reaches the federation.
+    pub prices: Prices,
 }
 
-pub(super) fn decode_price_level(bits: &Payload) -> u8 {
-    BitReader::new(bits).read_bounded(LEVEL_PAIR_COUNT.into()).map_or(0, |level| level as u8)
+/// A malformed report lists no server.
+pub(super) fn decode_delayed_servers(bits: &Payload) -> LevelChanges {
+    read_level_changes(&mut BitReader::new(bits)).unwrap_or_default()
+}
+
+/// Queues an item in place of any earlier one of its `kind` that still waits.
+fn replace_optional(outgoing: &mut Outgoing, kind: u32, bits: Payload) {
+    outgoing
+        .control
+        .retain(|item| !matches!(item, Control::Item(NetItem::Optional { kind: other, .. }) if *other == kind));
+    outgoing.control.push_back(Control::Item(NetItem::Optional { kind, bits }));
 }
 
 /// The length of a queue shows an overload sooner than its age does.
@@ -80,28 +124,39 @@ impl Broadcaster {
             };
             if let Some(upstream) = net.upstream.as_ref().filter(|upstream| upstream.is_subscribed()) {
                 congestion.upward_delay_s = congestion.upward_delay_s.max(get_delay_s(&upstream.outgoing));
-                let levels = [upstream.price_level % LEVEL_COUNT, upstream.price_level / LEVEL_COUNT];
-                congestion.price_levels = [0, 1].map(|index| congestion.price_levels[index].max(levels[index]));
+                congestion.prices = upstream.prices;
             }
             if let Some(downstream) = &net.downstream {
-                let servers = downstream.children.by_station.values().flat_map(|child| child.interest.list_servers());
                 let delay_s = get_delay_s(&downstream.outgoing);
-                congestion.attached_delays_s.extend(servers.map(|server| (server, delay_s)));
+                for Child { interest, delayed_servers, .. } in downstream.children.by_station.values() {
+                    congestion.attached_delays.extend(interest.list_servers().map(|server| {
+                        let index = delayed_servers.binary_search_by_key(&server.0.into(), |&(index, _)| index);
+                        (server, delay_s, index.map_or(0, |index| delayed_servers[index].1))
+                    }));
+                }
             }
         }
         congestion
     }
 
-    /// Tells the children that do not know it yet of the levels of the price and of the urgent interval.
-    pub fn announce_prices(&mut self, [price_level, urgent_level]: [u8; 2]) {
-        let level = urgent_level * LEVEL_COUNT + price_level;
-        for downstream in self.nets.iter_mut().filter_map(|net| net.downstream.as_mut()) {
-            if downstream.price_level.replace(level) != Some(level) {
+    /// Sends the parts of `levels` that have changed: the prices to the children, and the delayed servers to the parent.
+    pub fn announce_prices(&mut self, NetLevels { prices, mut delayed_servers }: NetLevels) {
+        delayed_servers.sort_by_key(|&(_, level)| std::cmp::Reverse(level));
+        delayed_servers.truncate(MAX_REPORTED_SERVERS);
+        delayed_servers.sort_unstable();
+        for NetState { upstream, downstream, .. } in &mut self.nets {
+            if let Some(downstream) = downstream
+                && downstream.prices.replace(prices) != Some(prices)
+            {
+                replace_optional(&mut downstream.outgoing, PRICE_KIND, prices.encode());
+            }
+            if let Some(upstream) = upstream.as_mut().filter(|upstream| upstream.is_subscribed())
+                && upstream.delayed_servers != delayed_servers
+            {
                 let mut writer = BitWriter::default();
-                writer.write_bounded(level.into(), LEVEL_PAIR_COUNT.into());
-                let control = &mut downstream.outgoing.control;
-                control.retain(|item| !matches!(item, Control::Item(NetItem::Optional { kind: PRICE_KIND, .. })));
-                control.push_back(Control::Item(NetItem::Optional { kind: PRICE_KIND, bits: writer.into_payload() }));
+                write_level_changes(&delayed_servers, &mut writer);
+                replace_optional(&mut upstream.outgoing, DELAYS_KIND, writer.into_payload());
+                upstream.delayed_servers = delayed_servers.clone();
             }
         }
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
+use super::congestion::Prices;
 use super::incoming::Incoming;
 use super::outgoing::{Control, Outgoing};
 use super::tuning::*;
@@ -18,6 +19,7 @@ use crate::replication::View;
 use crate::room_set::RoomSet;
 use crate::time::Instant;
 use crate::tree::Interest;
+use crate::wire::congestion::LevelChanges;
 use crate::wire::net_item::{LogReference, NetItem};
 
 #[derive(Default)]
@@ -29,6 +31,8 @@ pub struct Child {
     /// The rooms of the other subscribers, if there are any.
     other_rooms: Option<Arc<RoomSet>>,
     subscription_count: u32,
+    /// The child's last report of the delays behind it.
+    pub delayed_servers: LevelChanges,
     /// The lengths that the child has been told of the logs that it supplies.
     reported_ends: FxHashMap<LogIndex, u32>,
 }
@@ -111,8 +115,8 @@ fn has_unsent_messages(view: &View, log: LogIndex) -> bool {
 pub struct Downstream {
     pub outgoing: Outgoing,
     pub children: Children,
-    /// The last price that was announced, or `None` if a child has joined while it was not 0.
-    pub price_level: Option<u8>,
+    /// The last prices that were announced, or `None` if a child has joined while they were not 0.
+    pub prices: Option<Prices>,
     /// The configured rooms of all stations of the net.
     net_rooms: RoomSet,
     /// How far the stream that this station had been listening to had come.
@@ -136,7 +140,7 @@ impl Downstream {
         Self {
             outgoing: Outgoing::default(),
             children: Children::default(),
-            price_level: Some(0),
+            prices: Some(Prices::default()),
             net_rooms: interest.build_room_set(&view.config.federation),
             overheard_ends,
             sent_queries: BTreeMap::new(),
@@ -148,7 +152,7 @@ impl Downstream {
 
     pub fn add_child(&mut self, station: usize) {
         self.children.by_station.insert(station, Child::default());
-        self.price_level.take_if(|level| *level > 0);
+        self.prices.take_if(|prices| *prices != Prices::default());
         self.children.update_rooms();
         self.sent_queries.clear();
     }

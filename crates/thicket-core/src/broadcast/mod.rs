@@ -25,7 +25,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-pub use congestion::NetCongestion;
+pub use congestion::{NetCongestion, NetLevels, Prices as NetPrices};
 use downstream::Downstream;
 use incoming::Incoming;
 use outgoing::{Control, Outgoing};

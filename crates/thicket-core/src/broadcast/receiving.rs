@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::coding::Statement;
-use super::congestion::{PRICE_KIND, decode_price_level};
+use super::congestion::{DELAYS_KIND, PRICE_KIND, Prices, decode_delayed_servers};
 use super::downstream::Downstream;
 use super::hints::HINT_KIND;
 use super::incoming::Incoming;
@@ -135,7 +135,14 @@ impl Broadcaster {
             }
             Statement::Item(NetItem::Optional { kind: PRICE_KIND, bits }) if !is_from_child => {
                 let upstream = self.nets[stream.net.0].upstream.iter_mut();
-                upstream.for_each(|upstream| upstream.price_level = decode_price_level(&bits));
+                upstream.for_each(|upstream| upstream.prices = Prices::decode(&bits));
+            }
+            Statement::Item(NetItem::Optional { kind: DELAYS_KIND, bits }) if is_from_child => {
+                let downstream = self.nets[stream.net.0].downstream.as_mut();
+                if let Some(child) = downstream.and_then(|downstream| downstream.children.by_station.get_mut(&station))
+                {
+                    child.delayed_servers = decode_delayed_servers(&bits);
+                }
             }
             Statement::Item(NetItem::Optional { kind: EXPIRY_KIND, bits }) => {
                 self.actions.extend(decode_expiry(&bits).map(|(log, end)| Action::RecordExpiry(log, end)));

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::congestion::Prices;
 use super::incoming::Incoming;
 use super::outgoing::{Control, Outgoing};
 use super::tuning::QUERY_GAP_DELAY_S;
@@ -15,6 +16,7 @@ use crate::replication::View;
 use crate::room_set::RoomSet;
 use crate::time::Instant;
 use crate::tree::Interest;
+use crate::wire::congestion::LevelChanges;
 use crate::wire::control::TreeRecord;
 use crate::wire::net_item::NetItem;
 
@@ -32,8 +34,9 @@ pub struct Upstream {
     /// The number of subscriptions before the first of `versions`.
     dropped_count: u32,
     pub is_confirmed: bool,
-    /// The last price that the parent has announced.
-    pub price_level: u8,
+    /// The last prices that the parent has announced, and the last delays that it was told.
+    pub prices: Prices,
+    pub delayed_servers: LevelChanges,
     /// The parent's queries, each with the time from which this station answers it.
     pub queries: BTreeMap<LogIndex, (RangeSet, Instant)>,
     /// For each log of which this station knows more than the parent has said: its length at the last audit, and whether the
@@ -47,7 +50,8 @@ impl Upstream {
     pub fn new(parent: ServerId) -> Self {
         Self {
             parent,
-            price_level: 0,
+            prices: Prices::default(),
+            delayed_servers: Vec::new(),
             outgoing: Outgoing::default(),
             incoming: Incoming::default(),
             interest: Interest::default(),

@@ -122,6 +122,12 @@ impl Neighbors {
         self.list_present(now, medium).any(|(station, _)| self.is_follower(station))
     }
 
+    /// Returns the bit set of the stations that this one hears, and that feed children of their own.
+    pub fn get_feeding_stations(&self, now: Instant, medium: &Medium) -> u32 {
+        let present = self.list_present(now, medium);
+        present.fold(0, |stations, (station, neighbor)| stations | u32::from(neighbor.is_feeding) << station)
+    }
+
     /// Returns whether a station is known that takes its plans from another one than the coordinator.
     pub fn has_relayed_stations(&self, now: Instant, medium: &Medium) -> bool {
         self.list_relayed(now, medium).next().is_some()

@@ -47,8 +47,7 @@ impl Planner {
                 *class = u8::from(heard_stations & hidden_stations != 0).max(*class);
             }
         }
-        let burst_s = choose_burst_s(medium, demand);
-        let mut classes = choose_classes(medium, classes, burst_s);
+        let burst_s = divide_cycle(medium, &mut classes, demand, neighbors.get_feeding_stations(now, medium));
         let is_idle = demand.live_symbols + demand.catch_up_symbols == 0
             && self.cycle_count > STARTUP_CYCLES
             && classes.iter().all(|&class| class == 0);
@@ -94,14 +93,28 @@ fn get_max_burst_s(medium: &Medium) -> f64 {
     MAX_BURST_S.max(MAX_BURST_FRAMES * medium.get_airtime_s(medium.max_datagram_bytes))
 }
 
-/// Lowers the highest demands until all extensions together fit in the limit. They may also have the time that `burst_s` leaves
-/// unused, since a station other than the coordinator may be the parent.
-fn choose_classes(medium: &Medium, mut classes: Vec<u8>, burst_s: f64) -> Vec<u8> {
-    let unused_s = (get_max_burst_s(medium) - burst_s).max(0.0);
-    let limit_s = MAX_BURST_S.max(3.0 * medium.get_airtime_s(medium.max_datagram_bytes) + unused_s);
+/// Lowers the highest of `classes` until all extensions together fit in the limit, and returns the length of the burst. They may
+/// also have the time that the burst leaves unused, since a station other than the coordinator may be the parent.
+///
+/// A relay in the bit set `feeding_stations` repeats the burst, and passes its children's messages on too. If it lacks time, the
+/// burst therefore yields. Only the relay's queue would grow otherwise, and too few servers would be delayed to set a price.
+fn divide_cycle(medium: &Medium, classes: &mut [u8], demand: BurstDemand, feeding_stations: u32) -> f64 {
+    let (mut burst_s, frame_s) = (choose_burst_s(medium, demand), medium.get_airtime_s(medium.max_datagram_bytes));
+    let live_symbols = demand.live_symbols.min(MIN_BURST_FRAMES * medium.count_frame_symbols());
+    let min_burst_s = choose_burst_s(medium, BurstDemand { live_symbols, catch_up_symbols: 0, ..demand });
+    let limit_s = burst_s + MAX_BURST_S.max(3.0 * frame_s + (get_max_burst_s(medium) - burst_s).max(0.0));
     let get_extension_s = |&class: &u8| medium.get_slot_s(class) - medium.get_slot_s(0);
-    while classes.iter().map(get_extension_s).sum::<f64>() > limit_s {
-        classes.iter_mut().max().into_iter().for_each(|class| *class -= 1);
+    while burst_s + classes.iter().map(get_extension_s).sum::<f64>() > limit_s {
+        let Some(station) = (0..classes.len()).max_by_key(|&station| classes[station]) else { break };
+        let shorter_s = round_up_to_unit(burst_s - frame_s.max(1.0));
+        let relay_s = medium.get_slot_s(classes[station].saturating_sub(1));
+        if feeding_stations >> station & 1 == 1
+            && shorter_s >= min_burst_s.max(demand.delay_s + RELAYED_SLOT_SHARE * relay_s)
+        {
+            burst_s = shorter_s;
+        } else {
+            classes[station] -= 1;
+        }
     }
-    classes
+    burst_s
 }

@@ -37,6 +37,9 @@ pub const REPLY_REPEAT_COUNT: u8 = 3;
 
 /// The longest burst, and the longest time that all slots together are extended by.
 pub const MAX_BURST_S: f64 = 45.0;
+/// If a relay needs more, the burst shrinks to this share of the relay's slot, but not below this many frames.
+pub const RELAYED_SLOT_SHARE: f64 = 0.4;
+pub const MIN_BURST_FRAMES: usize = 2;
 /// The longest that catch-up extends a burst by.
 pub const MAX_CATCH_UP_S: f64 = 18.0;
 /// The time constant of the average traffic of a stream.
@@ -93,6 +96,8 @@ pub const OVERLAP_SHARE: f64 = 0.55;
 pub const OVERLAP_LIMIT_S: f64 = 550.0;
 /// A parent drops a child that has missed this many of its reports or heartbeats. Joining again costs minutes.
 pub const CHILD_TIMEOUT_COUNT: f64 = 8.0;
+/// A parent asks a child for a report once it has been silent for this many heartbeat intervals.
+pub const CHILD_POLL_HEARTBEATS: f64 = 2.0;
 /// On a slow net the longest burst has this many frames.
 pub const MAX_BURST_FRAMES: f64 = 7.0;
 /// The first slot starts only after this many frames of the burst can have arrived, and this time more.

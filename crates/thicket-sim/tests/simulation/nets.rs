@@ -3,6 +3,8 @@
 mod access;
 mod fixtures;
 mod gaps;
+mod operations;
+mod overload;
 mod replication;
 mod retirement;
 mod second_copies;

@@ -148,24 +148,3 @@ fn new_message_of_wiped_station_follows_its_old_ones_however_long_it_takes_to_jo
         );
     }
 }
-
-/// Each of several relays transmits all traffic again, so one message in 12 s is above the capacity.
-#[test]
-#[should_panic(expected = "exceeds the limit")]
-fn known_issue_overloaded_net_with_several_relays_accepts_messages_that_arrive_an_hour_late() {
-    let modem = Link { bps: 150, latency_ms: 3000, jitter: 0.4, preamble_ms: 2000, ..build_direwolf_300() };
-    let modem = Link { frame_overhead_bytes: 6, mtu_bytes: 200, ..modem };
-    // The stations form a binary tree below the gateway.
-    let pairs = (1..=12).flat_map(|a| (a + 1..=12).map(move |b| (a, b)));
-    let mut scenario = build_office_net(&modem, 12, &Vec::from_iter(pairs.filter(|&(a, b)| b / 2 != a)));
-    for node in 0..=12 {
-        add_messages(
-            &mut scenario,
-            6000.0 + 12.0 * node as f64..12_000.0,
-            156.0,
-            (node, ALL_NODES_ROOM),
-            Priority::Normal,
-        );
-    }
-    assert_at_most(run_scenario(&scenario).0.latency.all.max.expect("every message is delivered"), 3600.0);
-}

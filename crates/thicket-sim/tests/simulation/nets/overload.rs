@@ -1,0 +1,70 @@
+//! An overload is explicit wherever on a net its queue builds.
+
+use thicket_sim::scenario::{Link, Priority, Scenario};
+
+use super::fixtures::*;
+use crate::support::*;
+
+/// Adds a message every `interval_s` for 100 minutes, from each of `nodes` in turn.
+fn add_even_load(scenario: &mut Scenario, nodes: std::ops::RangeInclusive<usize>, interval_s: f64) {
+    let node_interval_s = interval_s * nodes.clone().count() as f64;
+    for node in nodes {
+        let period_s = 6000.0 + interval_s * node as f64..12_000.0;
+        add_messages(scenario, period_s, node_interval_s, (node, ALL_NODES_ROOM), Priority::Normal);
+    }
+}
+
+fn find_max_latency_s(scenario: &Scenario) -> f64 {
+    run_scenario(scenario).0.latency.all.max.expect("every message is delivered")
+}
+
+/// Returns a net on which only the second station hears those from `first_hidden` on.
+fn build_relayed_net(first_hidden: usize) -> Scenario {
+    let pairs = (1..first_hidden).filter(|&a| a != 2).flat_map(|a| (first_hidden..=7).map(move |b| (a, b)));
+    build_office_net(&build_direwolf_300(), 7, &Vec::from_iter(pairs))
+}
+
+#[test]
+fn queue_of_relay_limits_origins_beyond_its_parent() {
+    for first_hidden in [6, 7] {
+        let mut scenario = build_relayed_net(first_hidden);
+        add_even_load(&mut scenario, 0..=7, 1.0);
+        assert_at_most(find_max_latency_s(&scenario), 1800.0);
+    }
+}
+
+#[test]
+fn queue_on_link_of_gateway_limits_its_stations() {
+    let mut scenario = build_office_net(&build_direwolf_1200(), 3, &[]);
+    scenario.links[0].bps = 100;
+    // The office is the root, since it has the faster links.
+    for node in 4..9 {
+        scenario.nodes.push(thicket_sim::scenario::Node::new(format!("n{node}")));
+        scenario.links.push(Link { name: format!("extra{node}"), b: node, bps: 2000, ..scenario.links[0].clone() });
+    }
+    add_even_load(&mut scenario, 2..=3, 0.7);
+    assert_at_most(find_max_latency_s(&scenario), 1800.0);
+}
+
+/// The stations form a binary tree below the gateway. Each relay transmits all traffic again, so one message in 12 s is above the capacity.
+fn build_overloaded_tree() -> Scenario {
+    let modem = Link { bps: 150, latency_ms: 3000, jitter: 0.4, preamble_ms: 2000, ..build_direwolf_300() };
+    let modem = Link { frame_overhead_bytes: 6, mtu_bytes: 200, ..modem };
+    let pairs = (1..=12).flat_map(|a| (a + 1..=12).map(move |b| (a, b)));
+    let mut scenario = build_office_net(&modem, 12, &Vec::from_iter(pairs.filter(|&(a, b)| b / 2 != a)));
+    add_even_load(&mut scenario, 0..=12, 12.0);
+    scenario
+}
+
+#[test]
+fn price_rises_further_while_net_carries_less_than_highest_price_permits() {
+    let (result, _) = run_scenario(&build_overloaded_tree());
+    // A price of 300 s would accept over half of these 488 messages.
+    assert!(result.replies.busy > 260, "{:?}", result.replies);
+}
+
+#[test]
+#[should_panic(expected = "exceeds the limit")]
+fn known_issue_overloaded_net_with_several_relays_accepts_messages_that_arrive_an_hour_late() {
+    assert_at_most(find_max_latency_s(&build_overloaded_tree()), 3600.0);
+}
