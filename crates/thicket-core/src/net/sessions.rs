@@ -169,6 +169,9 @@ struct MissedReports {
     first_at: Option<Instant>,
     counted_at: Instant,
     outstanding_symbols: usize,
+    /// How often the child has been asked for a report since its heartbeats stopped, and when last.
+    poll_count: u32,
+    polled_at: Instant,
 }
 
 /// A parent's end of the sessions with all its children on one net.
@@ -303,7 +306,8 @@ impl ChildSessions {
         waiting.sort_by_key(|(_, child)| std::cmp::Reverse(child.reply_count));
         let build_reply = |(&station, child): (&usize, &Child)| {
             let acknowledgement = child.inbound.get_acknowledgement();
-            let entry = child.entry.filter(|_| !child.has_confirmed);
+            // A child that is accepted again reports in its next turn.
+            let entry = child.entry.filter(|_| !child.has_confirmed || child.missed_reports.poll_count > 0);
             (station, entry.map_or(Reply::Acknowledge(acknowledgement), |entry| Reply::Accept(acknowledgement, entry)))
         };
         let rejections = self.rejected.iter().map(|&station| (station, Reply::Reject));
@@ -337,11 +341,23 @@ impl ChildSessions {
                     first_at,
                     counted_at: now,
                     outstanding_symbols: outstanding,
+                    ..*missed
                 };
             }
+            // On an idle net, eight heartbeats can take hours.
+            let silence_s = now.get_seconds_since(child.heard_at);
+            let heartbeat_s = medium.get_presence_timeout_s() / HEARTBEAT_TIMEOUT_COUNT + cycle_s;
+            if silence_s > CHILD_POLL_HEARTBEATS * heartbeat_s
+                && medium.config.budget.is_none()
+                && now.get_seconds_since(missed.polled_at) >= REPORT_INTERVAL_S + cycle_s
+            {
+                (missed.poll_count, missed.polled_at) = (missed.poll_count + 1, now);
+                child.reply_count = REPLY_REPEAT_COUNT;
+            }
             if f64::from(missed.count) > CHILD_TIMEOUT_COUNT
-                || now.get_seconds_since(child.heard_at)
-                    > CHILD_TIMEOUT_COUNT * (medium.get_presence_timeout_s() / HEARTBEAT_TIMEOUT_COUNT + cycle_s)
+                || f64::from(missed.poll_count) > CHILD_TIMEOUT_COUNT
+                    && silence_s > HEARTBEAT_TIMEOUT_COUNT * heartbeat_s
+                || silence_s > CHILD_TIMEOUT_COUNT * heartbeat_s
                 || outstanding - least_outstanding > MAX_WINDOW_SYMBOLS * 3 / 4
             {
                 absent.push(station);

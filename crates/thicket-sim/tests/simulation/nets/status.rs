@@ -1,5 +1,6 @@
 //! A station reports that it is connected exactly while its net carries its messages.
 
+use thicket_core::ServerId;
 use thicket_sim::scenario::{FaultKind, Link, NodeFault, Priority};
 use thicket_sim::simulator::Simulator;
 
@@ -90,5 +91,16 @@ fn parent_is_disconnected_soon_after_send_while_its_radio_is_dead() {
     for (time_s, expected) in [(0.0, true), (90.0, false)] {
         run_until_second(&mut simulator, START_S + time_s);
         assert_eq!(simulator.get_status(GATEWAY).unwrap().is_connected, expected, "time_s is {time_s}");
+    }
+}
+
+#[test]
+fn dead_station_on_large_idle_net_is_reported() {
+    let mut scenario = build_office_net(&build_direwolf_300(), 24, &[]);
+    scenario.add_node_fault(6000.0, None, 7, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    for (time_s, expected) in [(5999.0, &[][..]), (6000.0 + 3900.0, &[ServerId(7)])] {
+        run_until_second(&mut simulator, time_s);
+        assert_eq!(simulator.get_status(OFFICE).unwrap().unreachable_servers, expected);
     }
 }
