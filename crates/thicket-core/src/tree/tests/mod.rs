@@ -3,6 +3,7 @@ mod deaths;
 mod moves;
 mod network;
 mod outages;
+mod traffic;
 
 use network::{Network, TREE_COUNT};
 
