@@ -49,6 +49,9 @@ pub(super) struct DeliveryChecker {
     pending_snapshots: Vec<(u64, usize)>,
     /// The messages in each snapshot, by (fault index, node).
     snapshots: FxHashMap<(usize, usize), FixedBitSet>,
+    /// By (node, run-time room), if the node has lost a disk: when it first showed a message of the room in order
+    /// after its last loss, or infinity.
+    room_recoveries_s: FxHashMap<(usize, usize), f64>,
     pub(super) recovered_count: u64,
 }
 
@@ -71,6 +74,7 @@ impl DeliveryChecker {
             last_missing_message: 0,
             pending_snapshots,
             snapshots: FxHashMap::default(),
+            room_recoveries_s: FxHashMap::default(),
             recovered_count: 0,
         }
     }
@@ -117,6 +121,18 @@ impl DeliveryChecker {
         if *content == send.content { Ok(()) } else { Err(ViolationKind::WrongContent) }
     }
 
+    /// Records that `node` showed a message of `room` in order at `time_s`, so that it knows the room.
+    pub(super) fn record_room_recovery(&mut self, node: usize, room: usize, time_s: f64) {
+        if let Some(recovery_s) = self.room_recoveries_s.get_mut(&(node, room)) {
+            *recovery_s = recovery_s.min(time_s);
+        }
+    }
+
+    /// Returns whether `node` has lost a disk, and `send` is older than its recovery of that run-time room.
+    pub(super) fn may_have_forgotten_room(&self, node: usize, send: &SentMessage) -> bool {
+        self.room_recoveries_s.get(&(node, send.content.room)).is_some_and(|&recovery_s| send.sent_s <= recovery_s)
+    }
+
     /// Advances the position of `node` in the origin's send order, or returns false if `send` is behind it.
     pub(super) fn advance_order(&mut self, node: usize, send: &SentMessage) -> bool {
         let last_ack_index = &mut self.last_ack_indexes[node][send.content.origin];
@@ -143,6 +159,8 @@ impl DeliveryChecker {
         let snapshot = self.snapshots.remove(&(fault_index, node)).unwrap_or_default();
         self.snapshots.retain(|&(index, _), _| index != fault_index);
         self.last_ack_indexes[node].fill(None);
+        let run_time_rooms = context.scenario.rooms.iter().enumerate().filter(|(_, room)| room.created_at_s.is_some());
+        self.room_recoveries_s.extend(run_time_rooms.map(|(room, _)| ((node, room), f64::INFINITY)));
         for message in self.list_room_messages(node) {
             let send = context.messages.get_send(message).expect("a shown message has a send");
             let visibility = &mut self.visibility_by_message[message];
@@ -169,14 +187,18 @@ impl DeliveryChecker {
             return PairStatus::Shown;
         }
         let send = context.messages.get_send(message).expect("an acknowledged message has a send");
-        let has_reachable_copy =
-            || visibility.current.ones().any(|holder| final_components.are_connected(node, holder));
+        let has_reachable_copy = |message: usize| {
+            let mut holders = self.visibility_by_message[message].current.ones();
+            holders.any(|holder| final_components.are_connected(node, holder))
+        };
         if final_components.are_connected(node, send.content.origin) {
-            let is_destroyed = context.faults.is_erased_at_origin(send, f64::INFINITY) && !has_reachable_copy();
+            let is_destroyed = context.faults.is_erased_at_origin(send, f64::INFINITY) && !has_reachable_copy(message);
             return if is_destroyed { PairStatus::Destroyed } else { PairStatus::Missing };
         }
         // The origin may have the only copy of this message, or of a predecessor that keeps it held.
-        let is_due = final_components.is_in_main(node) && !visibility.held.contains(node) && has_reachable_copy();
+        let has_reachable_predecessors =
+            || list_predecessors(context, message, send).is_some_and(|list| list.into_iter().all(has_reachable_copy));
+        let is_due = has_reachable_copy(message) && (!visibility.held.contains(node) || has_reachable_predecessors());
         if is_due { PairStatus::Missing } else { PairStatus::Unreachable }
     }
 
@@ -227,4 +249,17 @@ impl DeliveryChecker {
         let rooms = self.members_by_audience.iter().zip(&self.messages_by_audience);
         rooms.filter(|(members, _)| members.contains(node)).flat_map(|(_, messages)| messages).copied().collect()
     }
+}
+
+/// Lists the messages that the origin of `message` acknowledged before it. Returns `None` if the origin may also have
+/// stored records that the history omits: it has restarted, or the sequence number in the ID counts further records.
+fn list_predecessors(context: &Context, message: usize, send: &SentMessage) -> Option<Vec<usize>> {
+    let origin = send.content.origin;
+    let sequence: usize = context.messages.get_id(message).rsplit_once('-')?.1.parse().ok()?;
+    let is_predecessor = |other: &SentMessage| other.content.origin == origin && other.ack_index < send.ack_index;
+    let predecessors = context.messages.iter_acknowledged().filter(|(_, other)| is_predecessor(other));
+    let predecessors = Vec::from_iter(predecessors.map(|(message, _)| message));
+    // Sequence 0 is the record that starts the log, which every node that shows `message` has.
+    let is_complete = sequence == predecessors.len() + 1 && context.faults.count_restarts(origin, send.saved_s) == 0;
+    is_complete.then_some(predecessors)
 }

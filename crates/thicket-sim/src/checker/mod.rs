@@ -325,9 +325,11 @@ impl<'a> Checker<'a> {
         };
         self.deliveries.record_delivery(node, message, &send, content)?;
         // A room that the node had forgotten comes back outside the order.
-        let is_run_time_room = self.context.scenario.rooms[send.content.room].created_at_s.is_some();
-        if history && is_run_time_room && self.context.faults.has_lost_disk(node, convert_us_to_seconds(time_us)) {
+        if history && self.deliveries.may_have_forgotten_room(node, &send) {
             return Ok(());
+        }
+        if !history && !recovered {
+            self.deliveries.record_room_recovery(node, send.content.room, convert_us_to_seconds(time_us));
         }
         if !self.deliveries.advance_order(node, &send) {
             if !(recovered && self.context.faults.is_erased_at_origin(&send, convert_us_to_seconds(time_us))) {

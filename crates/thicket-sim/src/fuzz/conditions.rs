@@ -1,10 +1,12 @@
 //! Gives some fuzz scenarios harsh and lasting link conditions: fades, bit errors, wrong rates and small allowances.
 
 use rand::RngExt;
+use thicket_core::BitClass;
 
 use super::random::{FuzzRng, choose_value};
 use super::workload::build_body;
 use crate::scenario::{ActionKind, Budget, Fade, Fault, FaultKind, LinkDegradation, NodeFault, NodeSelector, Scenario};
+use crate::simulator::Simulator;
 
 /// The share of scenarios that has each condition, and the share of their links that it affects.
 const SCENARIO_SHARE: f64 = 0.08;
@@ -76,8 +78,16 @@ pub(super) fn add_short_contacts(rng: &mut FuzzRng, scenario: &mut Scenario) {
     }
 }
 
-pub(super) fn has_allowance(scenario: &Scenario) -> bool {
-    let modem_budgets = scenario.nodes.iter().flat_map(|node| &node.modems).map(|modem| modem.budget);
-    let mut budgets = scenario.links.iter().map(|link| link.budget).chain(modem_budgets).flatten();
-    budgets.any(|budget| budget.window_s >= ALLOWANCE_WINDOW_S)
+/// Counts the control bits that the running nodes have sent under an allowance of the link or of their own modem.
+pub(super) fn count_metered_control_bits(simulator: &Simulator) -> u64 {
+    let scenario = simulator.get_scenario();
+    let directions =
+        scenario.links.iter().enumerate().flat_map(|(index, link)| link.get_ends().map(|node| (index, node)));
+    let has_allowance = |&(index, node): &(usize, usize)| {
+        let (link, node) = (&scenario.links[index], &scenario.nodes[node]);
+        let modem_budget = node.find_modem(link).and_then(|modem| node.modems[modem].budget);
+        link.budget.into_iter().chain(modem_budget).any(|budget| budget.window_s >= ALLOWANCE_WINDOW_S)
+    };
+    let statuses = directions.filter(has_allowance).filter_map(|(index, node)| simulator.get_link_status(node, index));
+    statuses.map(|status| status.counters.sent_bits.get(BitClass::TreeControl)).sum()
 }

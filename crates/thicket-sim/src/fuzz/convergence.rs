@@ -3,7 +3,7 @@
 use thicket_core::{BitClass, Gap, MessageId, TimelineEntry};
 
 use super::FuzzFailure;
-use super::conditions::has_allowance;
+use super::conditions::count_metered_control_bits;
 use super::copies::check_second_copies;
 use crate::analysis::Network;
 use crate::checker::CheckResult;
@@ -135,7 +135,7 @@ fn wait_for_idle_window(
 
 fn run_idle_window(simulator: &mut Simulator, max_frame_count: u64) -> Result<(), FuzzFailure> {
     let (initial_totals, initial_counters) = (simulator.compute_totals(), simulator.get_link_model().list_counters());
-    let initial_sample = simulator.sample_airtime();
+    let (initial_sample, initial_metered_bits) = (simulator.sample_airtime(), count_metered_control_bits(simulator));
     simulator.run_until_time(simulator.get_time_us() + IDLE_WINDOW_US)?;
     let sample = simulator.sample_airtime().subtract_sample(&initial_sample);
     for (index, net) in simulator.get_scenario().nets.iter().enumerate() {
@@ -150,8 +150,8 @@ fn run_idle_window(simulator: &mut Simulator, max_frame_count: u64) -> Result<()
     let totals = simulator.compute_totals();
     let control_bits =
         totals.sent_bits.get(BitClass::TreeControl) - initial_totals.sent_bits.get(BitClass::TreeControl);
-    // Keep-alives spend an allowance, which is then announced. The limit on frames still applies.
-    let control_bits = if has_allowance(simulator.get_scenario()) { 0 } else { control_bits };
+    // Keep-alives spend an allowance, which is then announced on its links. The limit on frames still applies to those.
+    let control_bits = control_bits - count_metered_control_bits(simulator).saturating_sub(initial_metered_bits);
     for (name, count) in [
         ("sent_messages", totals.sent_messages - initial_totals.sent_messages),
         ("repairs", totals.repairs - initial_totals.repairs),

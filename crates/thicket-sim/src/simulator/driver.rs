@@ -51,7 +51,7 @@ impl Simulator<'_> {
         let (now, host) = (self.get_instant(arrival.to), &mut self.hosts[arrival.to]);
         let link_id = host.get_link_id(arrival.link);
         let Some(core) = &mut host.node else { return Ok(()) };
-        if self.now_us < self.healthy_paths.end_us {
+        if self.healthy_paths.periods.contains_time(self.now_us) {
             self.healthy_paths.record_arrival(arrival, &self.links.get_counters(arrival.link));
         }
         let mut fragments = Vec::new();
@@ -61,7 +61,7 @@ impl Simulator<'_> {
                 let ids = core.handle_datagram(now, link_id, &arrival.datagram).unwrap_or_default();
                 fragments.extend_from_slice(core.list_last_fragments(link_id));
                 for record in core.get_storage_mut().inserted_changes.drain(..) {
-                    if self.now_us < self.healthy_paths.end_us {
+                    if self.healthy_paths.periods.contains_time(self.now_us) {
                         self.delays.record_change_arrival(self.now_us, arrival.to, record);
                     }
                 }
@@ -91,7 +91,7 @@ impl Simulator<'_> {
             if is_late {
                 continue;
             }
-            let can_show_log = self.now_us < self.healthy_paths.end_us
+            let can_show_log = self.healthy_paths.periods.contains_time(self.now_us)
                 && !self.healthy_paths.trees.is_stripe(id.log)
                 && self.delays.list_preceding_records(id).all(|id| self.get_disk(arrival.to).contents.has_message(id));
             self.delays.record_arrival(self.now_us, id, arrival, can_show_log, &self.healthy_paths);
@@ -298,7 +298,7 @@ impl Simulator<'_> {
         match event {
             Event::Shown(message, _) if message.kind == MessageKind::Directory => {
                 self.healthy_paths.trees.record_room_change(self.now_us, node);
-                if self.now_us < self.healthy_paths.end_us {
+                if self.healthy_paths.periods.contains_time(self.now_us) {
                     self.delays.record_room_change(self.now_us, node, &self.healthy_paths.trees);
                 }
             }

@@ -15,8 +15,9 @@ const MIN_BUDGET_SHARE: f64 = 0.35;
 
 impl Simulator<'_> {
     /// It reads the nodes' disks, so it must be called at the time of the declaration.
-    pub(super) fn check_declared_gap(&mut self, origin: usize, gap: Gap) {
+    pub fn check_declared_gap(&mut self, origin: usize, gap: Gap) {
         // Promise 4 ends the wait after 5 minutes, also if slow links are then still carrying the query or its answer.
+        // So no path leads through a node with such a record.
         let nodes = (0..self.scenario.nodes.len()).map(|node| self.get_node(node));
         let is_in_transit =
             Vec::from_iter(nodes.map(|node| node.is_some_and(|node| node.is_search_in_transit(gap.log))));
@@ -29,12 +30,14 @@ impl Simulator<'_> {
         });
         let is_clean_neighbor = |node: usize| {
             let has_link = |links: &[&Link]| links.iter().any(|link| link.get_peer(origin) == node);
-            has_link(&clean_links) && !has_link(&other_links) && !is_in_transit[origin] && !is_in_transit[node]
+            has_link(&clean_links) && !has_link(&other_links)
         };
-        self.check_holders(origin, gap, NEIGHBOR_SEARCH_PERIOD_US, is_clean_neighbor);
-        if !is_in_transit.contains(&true) {
-            self.check_holders(origin, gap, SEARCH_PERIOD_US, |_| true);
+        let mut is_slow = self.list_spent_budgets();
+        for (is_slow, link) in is_slow.iter_mut().zip(&self.scenario.links) {
+            *is_slow |= link.get_ends().iter().any(|&node| is_in_transit[node]);
         }
+        self.check_holders(origin, gap, NEIGHBOR_SEARCH_PERIOD_US, &is_slow, is_clean_neighbor);
+        self.check_holders(origin, gap, SEARCH_PERIOD_US, &is_slow, |_| true);
     }
 
     /// Returns [`Self::is_budget_spent`] for each link.
@@ -50,20 +53,23 @@ impl Simulator<'_> {
                 self.scenario.nodes[node].find_modem(link).map(|modem| &self.scenario.nodes[node].modems[modem]);
             let budgets = link.budget.iter().chain(modem.and_then(|modem| modem.budget.as_ref()));
             let budget_bytes = budgets.map(|budget| budget.bytes).min().filter(|_| link.net.is_none())?;
-            let status = self.get_status(node)?;
-            Some(
-                status.links.get(self.hosts[node].get_link_id(index).0)?.remaining_budget_bytes? as f64
-                    / budget_bytes as f64,
-            )
+            Some(self.get_link_status(node, index)?.remaining_budget_bytes? as f64 / budget_bytes as f64)
         };
         link.get_ends().into_iter().filter_map(get_remaining_share).any(|share| share < MIN_BUDGET_SHARE)
     }
 
-    fn check_holders(&mut self, origin: usize, gap: Gap, period_us: u64, is_checked: impl Fn(usize) -> bool) {
+    /// `is_slow` marks the links that count as no path.
+    fn check_holders(
+        &mut self,
+        origin: usize,
+        gap: Gap,
+        period_us: u64,
+        is_slow: &[bool],
+        is_checked: impl Fn(usize) -> bool,
+    ) {
         let start_us = self.now_us.saturating_sub(period_us);
-        let is_spent = self.list_spent_budgets();
         let period_s = convert_us_to_seconds(start_us)..convert_us_to_seconds(self.now_us);
-        let components = self.get_checker_mut().find_fault_free_components(&period_s, &is_spent);
+        let components = self.get_checker_mut().find_fault_free_components(&period_s, is_slow);
         for node in (0..self.hosts.len()).filter(|&node| components.are_connected(origin, node) && is_checked(node)) {
             let disk = self.get_disk(node);
             let is_recent =

@@ -12,11 +12,12 @@ use rustc_hash::FxHashMap;
 use thicket_core::{Federation, LinkId, MessageId};
 
 use super::Simulator;
+use super::healthy_periods::{HealthyPeriods, RECOVERY_TIME_US};
 use super::receiver_wait::ReceiverWaits;
 use super::tree_history::TreeHistory;
 use crate::checker::ViolationKind;
 use crate::link_model::{Arrival, LinkCounters, compute_serialization_us};
-use crate::scenario::{Fault, Link, MICROSECONDS_PER_SECOND, Scenario, convert_seconds_to_us};
+use crate::scenario::{Link, MICROSECONDS_PER_SECOND, Scenario, convert_seconds_to_us};
 
 /// The share of the line rate at which a node paces its frames.
 const PACING_SHARE: f64 = 0.995;
@@ -46,8 +47,8 @@ struct Transmitter {
 
 pub(super) struct HealthyPathChecker<'a> {
     scenario: &'a Scenario,
-    /// Nothing is checked from this time on: the start of the first fault, or 0 with nets or without an eligible link.
-    pub(super) end_us: u64,
+    /// Empty with nets or without an eligible link.
+    pub(super) periods: HealthyPeriods,
     is_link_eligible: Vec<bool>,
     /// Like [`Transmitter::paced_until_us`], by link and direction.
     paced_until_us: Vec<[u64; 2]>,
@@ -64,10 +65,14 @@ pub(super) struct HealthyPathChecker<'a> {
 impl<'a> HealthyPathChecker<'a> {
     pub(super) fn new(scenario: &'a Scenario, federation: Arc<Federation>, redundancy: usize) -> Self {
         let is_link_eligible: Vec<_> = scenario.links.iter().map(|link| is_eligible(scenario, link)).collect();
-        let first_fault_us = scenario.faults.iter().map(Fault::get_start_us).fold(u64::MAX, u64::min);
+        let is_checked = is_link_eligible.contains(&true) && scenario.nets.is_empty();
         Self {
             scenario,
-            end_us: if is_link_eligible.contains(&true) && scenario.nets.is_empty() { first_fault_us } else { 0 },
+            periods: if is_checked {
+                HealthyPeriods::new(scenario, RECOVERY_TIME_US)
+            } else {
+                HealthyPeriods::default()
+            },
             is_link_eligible,
             paced_until_us: vec![[0; 2]; scenario.links.len()],
             receiver_waits: ReceiverWaits::new(scenario),
@@ -87,7 +92,7 @@ impl<'a> HealthyPathChecker<'a> {
         wire_bytes: u64,
         frame_interval_s: f64,
     ) {
-        if now_us >= self.end_us {
+        if !self.periods.contains_time(now_us) {
             return;
         }
         let link = &self.scenario.links[link_index];
@@ -149,7 +154,7 @@ impl<'a> HealthyPathChecker<'a> {
 
     /// Records when the last frame that `from` offered on `link` really ends. It may have waited for a half-duplex peer.
     pub(super) fn record_transmission_end(&mut self, now_us: u64, link: usize, from: usize, end_us: u64) {
-        if now_us < self.end_us {
+        if self.periods.contains_time(now_us) {
             let transmitter = self.transmitters.entry(self.get_transmitter_id(link, from)).or_default();
             transmitter.busy_until_us = transmitter.busy_until_us.max(end_us);
         }
@@ -160,7 +165,9 @@ impl<'a> HealthyPathChecker<'a> {
     pub(super) fn compute_hop_bound_us(&self, id: MessageId, hop_us: Range<u64>, arrival: &Arrival) -> Option<u64> {
         let link = &self.scenario.links[arrival.link];
         let (_, overflow_us) = self.overflows[arrival.link][link.get_direction(arrival.from)];
-        let is_healthy = hop_us.end < self.end_us && self.is_link_eligible[arrival.link] && overflow_us <= hop_us.start;
+        let is_healthy = self.periods.is_link_healthy(arrival.link, hop_us.start, hop_us.end)
+            && self.is_link_eligible[arrival.link]
+            && overflow_us <= hop_us.start;
         let transmitter =
             is_healthy.then(|| &self.transmitters[&self.get_transmitter_id(arrival.link, arrival.from)])?;
         let get_overlap_us = |idle: &Range<u64>| {
@@ -226,10 +233,16 @@ pub(super) struct HealthyDelivery {
 }
 
 impl Simulator<'_> {
+    /// Checks the bound from `recovery_time_us` after each fault. Call it before the run, and not for a scenario with nets.
+    pub fn set_recovery_time(&mut self, recovery_time_us: u64) {
+        self.healthy_paths.periods = HealthyPeriods::new(self.scenario, recovery_time_us);
+    }
+
     /// Records the changes of `node` that make a path through it unhealthy.
     pub(super) fn record_tree_changes(&mut self, node: usize) {
         let (host, checker) = (&self.hosts[node], &mut self.healthy_paths);
-        let Some(core) = host.node.as_ref().filter(|_| self.now_us < checker.end_us) else { return };
+        let (Some(core), Some(start_us)) = (&host.node, checker.periods.find_start_us(self.now_us)) else { return };
+        checker.trees.resume_observation(start_us, node);
         checker.trees.record_node(self.now_us, node, host, core);
     }
 
@@ -238,7 +251,7 @@ impl Simulator<'_> {
         let (checker, link) = (&self.healthy_paths, self.hosts[node].link_indexes[link_id.0]);
         let is_peer_responsive =
             |node: usize| self.get_node(node)?.is_peer_responsive(self.hosts[node].get_link_id(link));
-        if self.now_us < checker.end_us
+        if checker.periods.is_link_healthy(link, self.now_us, self.now_us)
             && checker.is_link_eligible[link]
             && is_peer_responsive(node) == Some(false)
             && is_peer_responsive(self.scenario.links[link].get_peer(node)).is_some()
@@ -253,7 +266,9 @@ impl Simulator<'_> {
     pub(super) fn check_healthy_delivery(&mut self, id: MessageId, delivery: HealthyDelivery) {
         let HealthyDelivery { sent_us, elapsed_us, bound_us, path } = delivery;
         let checker = &mut self.healthy_paths;
-        if self.now_us >= checker.end_us || !path.iter().all(|&node| checker.trees.is_settled(node, id, sent_us)) {
+        if !checker.periods.is_interval_healthy(sent_us, self.now_us)
+            || !path.iter().all(|&node| checker.trees.is_settled(node, id, sent_us))
+        {
             return;
         }
         let start_us =

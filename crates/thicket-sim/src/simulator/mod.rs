@@ -10,6 +10,7 @@ mod faults;
 mod figures;
 mod gaps;
 mod healthy_path;
+mod healthy_periods;
 mod nets;
 mod observations;
 mod receiver_wait;
@@ -265,7 +266,7 @@ impl<'a> Simulator<'a> {
     /// Calls `filter` with each datagram that reaches a node. It may edit the datagram, or return `false` to drop it.
     pub fn set_arrival_filter(&mut self, filter: impl FnMut(&mut Arrival) -> bool + 'a) {
         // The filter may drop frames, so no path counts as healthy.
-        self.healthy_paths.end_us = 0;
+        self.healthy_paths.periods = Default::default();
         self.arrival_filter = Some(Box::new(filter));
     }
 
@@ -373,6 +374,11 @@ impl<'a> Simulator<'a> {
     /// Returns `None` while the node is stopped.
     pub fn get_status(&self, node: usize) -> Option<Status> {
         self.get_node(node).map(|core| core.get_status(self.get_instant(node)))
+    }
+
+    /// Returns the status of the scenario's link `index` at its end `node`, or `None` if that is stopped or on a net.
+    pub(crate) fn get_link_status(&self, node: usize, index: usize) -> Option<thicket_core::LinkStatus> {
+        self.get_status(node)?.links.into_iter().nth(self.hosts[node].get_link_id(index).0)
     }
 
     /// Returns the sum of the counters of all nodes, across restarts.

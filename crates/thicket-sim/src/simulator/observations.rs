@@ -43,7 +43,7 @@ impl Simulator<'_> {
     /// Equivalent to [`Self::run_until_time`], but holds the observations in memory until `time_us`.
     pub(super) fn run_batch(&mut self, time_us: u64) -> Result<(), SimulationError> {
         // The healthy-path checker compares each observation with the current state of the nodes.
-        self.is_batching = self.now_us >= self.healthy_paths.end_us;
+        self.is_batching = !self.healthy_paths.periods.overlaps_interval(self.now_us, time_us);
         let result = self.run_until_time(time_us);
         self.is_batching = false;
         let (end_us, mut observations) = (self.now_us, std::mem::take(&mut self.observations));

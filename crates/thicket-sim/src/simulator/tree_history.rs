@@ -169,6 +169,19 @@ impl<'a> TreeHistory<'a> {
         }
     }
 
+    /// If `node` has not been observed since `start_us`, the end of a fault, takes its trees as changed at that time.
+    pub(super) fn resume_observation(&mut self, start_us: u64, node: usize) {
+        if self.observed_us[node] >= start_us {
+            return;
+        }
+        // A restart resets the node's revision.
+        self.tree_revisions[node] = u64::MAX;
+        for observed in &mut self.tree_nodes[node] {
+            (observed.links_changed_us, observed.parent_changed_us) = (start_us, start_us);
+            (observed.settled_us, observed.rooms_changed_us) = (start_us + SETTLING_TIME_US, start_us);
+        }
+    }
+
     pub(super) fn record_node(&mut self, now_us: u64, node: usize, host: &Host, core: &Node<Disk>) {
         let previous_revision = std::mem::replace(&mut self.tree_revisions[node], core.get_tree_revision());
         let trees = if previous_revision == self.tree_revisions[node] { Vec::new() } else { core.list_trees() };

@@ -1,10 +1,12 @@
 //! For each promise, a node that breaks it is detected.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use thicket_core::{Config, Event, Federation, Gap, Message, RoomId};
+use thicket_core::{Config, Delivery, Event, Federation, Gap, Message, RoomId, TimelineEntry};
 use thicket_sim::checker::ViolationKind;
-use thicket_sim::scenario::{Budget, NodeFault, Scenario, convert_seconds_to_us};
+use thicket_sim::fuzz::run_to_convergence;
+use thicket_sim::scenario::{Budget, NodeFault, Priority, Room, Scenario, convert_seconds_to_us};
 use thicket_sim::simulator::Simulator;
 
 use crate::support::*;
@@ -71,6 +73,49 @@ fn detects_gap_for_message_that_reachable_node_holds() {
 }
 
 #[test]
+fn detects_gap_for_distant_copy_although_search_is_in_transit_elsewhere() {
+    let mut scenario = build_network(1200, [(0, 1), (1, 2), (2, 3), (1, 4)]);
+    // With loss on its link, node 1 is checked like a distant node.
+    (scenario.links[0].loss, scenario.links[2].latency_ms) = (1e-9, 20_000);
+    scenario.add_message(START_S, 4, "first");
+    // The death of the origin starts a search for its last messages.
+    scenario.add_node_fault(START_S + 2000.0, None, 4, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 2000.0);
+    let TimelineEntry::Message(id, _) = simulator.get_disk(1).contents.get_timeline()[0] else { panic!("a gap") };
+    let is_only_slow_link_searched = |simulator: &mut Simulator| {
+        let is_in_transit = |node| simulator.get_node(node).unwrap().is_search_in_transit(id.log);
+        !(0..2).any(is_in_transit) && (2..4).any(is_in_transit)
+    };
+    assert!(simulator.run_until(convert_seconds_to_us(86_400.0), is_only_slow_link_searched).unwrap());
+    simulator.check_declared_gap(0, Gap { log: id.log, start: 1, end: 2 });
+    assert_violation(simulator, ViolationKind::FalseGap);
+}
+
+#[test]
+fn detects_message_of_dead_origin_that_stays_held_although_its_predecessors_are_reachable() {
+    let mut scenario = build_scenario();
+    scenario.add_message(START_S + 200.0, 0, "last");
+    scenario.add_node_fault(START_S + 400.0, None, 0, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    simulator.set_event_filter(|_, node, event| match event {
+        Event::Shown(message, _) if node == 2 && message.payload.bytes == b"last" => vec![Event::Held(message)],
+        event => vec![event],
+    });
+    assert_violation(simulator, ViolationKind::Undelivered);
+}
+
+#[test]
+fn detects_undelivered_message_of_dead_origin_outside_largest_component() {
+    let mut scenario = Scenario { drain_s: 3600.0, ..build_chain(6, 1200) };
+    scenario.add_message(START_S, 2, "last");
+    scenario.add_node_fault(START_S + 400.0, None, 2, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    simulator.set_event_filter(|_, node, event| if node == 0 { vec![] } else { vec![event] });
+    assert_violation(simulator, ViolationKind::Undelivered);
+}
+
+#[test]
 fn detects_omitted_message() {
     assert_display_violation(
         ViolationKind::Undelivered,
@@ -118,6 +163,44 @@ fn detects_reordering() {
 }
 
 #[test]
+fn detects_reordering_marked_as_history_after_room_is_recovered() {
+    let mut scenario = Scenario { drain_s: 3600.0, ..build_chain(3, 1200) };
+    scenario.rooms.push(Room { created_at_s: Some(START_S), ..Room::new("crew".to_owned(), vec![0, 2]) });
+    scenario.add_node_fault(START_S + 300.0, Some(1.0), 2, NodeFault::Wipe);
+    for (offset_s, body) in [(100.0, "before"), (2000.0, "after"), (2100.0, "delayed"), (2200.0, "last")] {
+        scenario.add_room_message(START_S + offset_s, 0, scenario.rooms.len() - 1, Priority::Normal, body);
+    }
+    run_scenario(&scenario);
+    let (mut simulator, mut delayed_event) = (start_simulator(&scenario), None);
+    simulator.set_event_filter(move |_, node, event| match &event {
+        Event::Shown(message, _) if node == 2 && message.payload.bytes == b"delayed" => {
+            delayed_event = Some(Event::Shown(message.clone(), Delivery::History));
+            vec![]
+        }
+        Event::Shown(..) if node == 2 => [event].into_iter().chain(delayed_event.take()).collect(),
+        _ => vec![event],
+    });
+    assert_violation(simulator, ViolationKind::OutOfOrder);
+}
+
+#[test]
+fn detects_control_records_on_idle_link_although_other_link_has_allowance() {
+    let mut scenario = build_chain(3, 1200);
+    scenario.links[0].budget = Some(Budget { bytes: 300_000, window_s: 7200.0 });
+    run_scenario(&scenario);
+    // Node 2 keeps announcing its spending of an allowance that link 1 does not have.
+    let add_allowance = |config: &mut Config| {
+        if config.server.0 == 2 {
+            config.links[0].budget = Some(thicket_core::Budget { bytes: 25_000, window: Duration::from_secs(7200) });
+            config.links[0].keep_alive = Some(Duration::from_secs(20));
+        }
+    };
+    let simulator = Simulator::with_config_override(&scenario, build_options(), add_allowance).unwrap();
+    let failure = run_to_convergence(simulator).unwrap_err().to_string();
+    assert!(failure.starts_with("not idle: control_bits"), "{failure}");
+}
+
+#[test]
 fn detects_history_that_is_not_restored_after_disk_loss() {
     let mut scenario = build_scenario();
     scenario.add_node_fault(START_S + 300.0, Some(1.0), 1, NodeFault::Wipe);
@@ -154,6 +237,17 @@ fn detects_sender_that_leaves_healthy_link_idle() {
     let mut scenario = build_chain(3, 1200);
     scenario.add_message(START_S, 0, &"x".repeat(2000));
     assert_config_violation(&scenario, ViolationKind::HealthyPathExceeded, |config| config.links[0].bps *= 0.7);
+}
+
+#[test]
+fn detects_sender_that_leaves_healthy_link_idle_after_fault() {
+    for (node, duration_s) in [(1, Some(60.0)), (2, None)] {
+        let mut scenario = build_chain(3, 1200);
+        scenario.add_node_fault(START_S, duration_s, node, NodeFault::Kill);
+        scenario.add_message(START_S + 2000.0, 0, &"x".repeat(2000));
+        run_scenario(&scenario);
+        assert_config_violation(&scenario, ViolationKind::HealthyPathExceeded, |config| config.links[0].bps *= 0.7);
+    }
 }
 
 #[test]

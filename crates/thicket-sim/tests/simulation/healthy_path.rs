@@ -2,7 +2,9 @@
 
 use thicket_core::LinkState;
 use thicket_sim::fuzz::{FuzzCase, FuzzMode};
-use thicket_sim::scenario::{HalfDuplex, Link, Modem, Priority, Room, Scenario};
+use thicket_sim::scenario::{
+    FaultKind, HalfDuplex, Link, LinkDegradation, Modem, Priority, Room, Scenario, convert_seconds_to_us,
+};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
 use crate::support::*;
@@ -172,6 +174,18 @@ fn overtaken_silence_travels_with_next_message_past_backlog() {
         scenario.add_room_message(at_s, 2, ALL_NODES_ROOM, Priority::Urgent, "order");
     }
     run_scenario(&scenario);
+}
+
+#[test]
+#[should_panic(expected = "healthy_path_exceeded")]
+fn known_issue_link_stays_slow_for_over_5_minutes_after_degradation() {
+    let mut scenario = build_chain(3, 1200);
+    scenario.add_load(START_S..START_S + 1800.0, 3.0, 0..3);
+    let degradation = LinkDegradation { bps: Some(100), latency_ms: Some(10_000), loss: Some(0.3) };
+    scenario.add_fault(START_S + 300.0, Some(900.0), FaultKind::DegradeLink { link: 0, degradation });
+    let mut simulator = start_simulator(&scenario);
+    simulator.set_recovery_time(convert_seconds_to_us(300.0));
+    assert_convergence(simulator);
 }
 
 /// Counts the nodes of all trees whose parents lead to no root.
