@@ -20,6 +20,9 @@ pub(super) const KEY_REQUEST_DELAY_S: f64 = 600.0;
 const GRANT_REQUEST_DELAY_S: f64 = 10.0;
 /// An answer may be as useless as the grant that it replaces, so the requests for one origin and hint are limited.
 const MAX_UNANSWERED_REQUESTS: usize = 4;
+/// Without the origin's answer after this long, up to [`MAX_OTHER_HOLDERS`] of the message's other recipients are asked.
+const ANSWER_TIMEOUT_S: f64 = 2400.0;
+const MAX_OTHER_HOLDERS: usize = 3;
 /// A message is reported as a gap after this long without its key, or without the proof of its authority.
 const UNREADABLE_TIMEOUT_S: f64 = 6.0 * 3600.0;
 /// The same if its log has an earlier gap, which has probably had the key.
@@ -186,12 +189,20 @@ impl Directory {
             let Some(message) = store.read_message(id).filter(|_| hint < FIRST_ROOM_HINT) else { continue };
             // Messages of one origin and hint nearly always share a key, but each grant may be for another room.
             let is_grant = Envelope::parse(&message).is_some_and(|envelope| !envelope.wrapped_keys.is_empty());
-            let holders =
-                if id.log.origin == self.server { message.addressing.recipients.clone() } else { vec![id.log.origin] };
-            if *unanswered_count >= if is_grant { MAX_UNANSWERED_REQUESTS } else { 1 } {
-                pending.request_at = now.add_seconds(KEY_REQUEST_DELAY_S * MAX_UNANSWERED_REQUESTS as f64);
-            } else if !holders.is_empty() {
-                (pending.is_requested, *unanswered_count) = (true, *unanswered_count + 1);
+            let is_own = id.log.origin == self.server;
+            let mut holders = message.addressing.recipients.clone();
+            if pending.is_requested {
+                // The origin has not answered, and may be closed for good.
+                holders.retain(|&server| server != self.server);
+                holders.truncate(MAX_OTHER_HOLDERS);
+            } else if *unanswered_count >= if is_grant { MAX_UNANSWERED_REQUESTS } else { 1 } {
+                pending.request_at = now.add_seconds(ANSWER_TIMEOUT_S);
+                continue;
+            } else if !is_own {
+                (holders, pending.request_at) = (vec![id.log.origin], now.add_seconds(ANSWER_TIMEOUT_S));
+            }
+            if !holders.is_empty() {
+                *unanswered_count += usize::from(!std::mem::replace(&mut pending.is_requested, true));
                 let record = Record::KeyRequest { fingerprint, message: id };
                 self.actions.push_back(Action::Send(Outgoing::from_record(
                     RoomId::UNDISCLOSED,

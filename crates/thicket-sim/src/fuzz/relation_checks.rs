@@ -1,5 +1,5 @@
 //! Checks the promises about withdrawals and acknowledgements: withdrawn text is erased wherever the withdrawal is readable
-//! and no other text is, and each acknowledgement reaches its order's origin and is never made up.
+//! and no other text is, a shown text gets its corrections, and each acknowledgement reaches its order's origin and is never made up.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,6 +8,11 @@ use thicket_core::{MemoryStorage, MessageId, MessageKind, Order, RoomId, ServerI
 
 use super::room_checks::{Losses, find_room, is_destroyed, list_servers, list_shown_messages};
 use crate::simulator::Simulator;
+
+pub(super) struct SentCorrection {
+    pub target: MessageId,
+    pub room: RoomId,
+}
 
 pub(super) struct SentWithdrawal {
     pub target: MessageId,
@@ -25,8 +30,7 @@ pub(super) struct SentAcknowledgement {
 
 #[derive(Default)]
 pub(super) struct RelationChecker {
-    /// The target of each correction.
-    pub corrections: BTreeMap<MessageId, MessageId>,
+    pub corrections: BTreeMap<MessageId, SentCorrection>,
     pub withdrawals: BTreeMap<MessageId, SentWithdrawal>,
     pub acknowledgements: BTreeMap<MessageId, SentAcknowledgement>,
 }
@@ -48,7 +52,7 @@ fn may_lack_key(losses: &Losses, id: MessageId, reader: ServerId) -> bool {
 impl RelationChecker {
     /// Returns `target` and its corrections.
     pub fn list_erased_ids(&self, target: MessageId) -> impl Iterator<Item = MessageId> {
-        let corrections = self.corrections.iter().filter(move |(_, other)| **other == target);
+        let corrections = self.corrections.iter().filter(move |(_, other)| other.target == target);
         corrections.map(|(&id, _)| id).chain([target])
     }
 
@@ -93,6 +97,7 @@ impl RelationChecker {
 
     /// Checks what must hold once the faults are over and everything has arrived.
     pub fn check_convergence(&self, simulator: &Simulator, losses: &Losses) -> Result<(), String> {
+        let withdrawn_ids = self.list_withdrawn_ids();
         for origin in list_servers(simulator) {
             let mut disk = simulator.get_disk(origin.0.into()).contents.clone();
             let shown_ids = BTreeSet::from_iter(list_shown_messages(simulator, origin).map(|(id, _)| id));
@@ -111,6 +116,19 @@ impl RelationChecker {
                 {
                     return Err(format!(
                         "{origin:?} is in room {:x} and shows message {target}, despite withdrawal {id}",
+                        room.0
+                    ));
+                }
+            }
+            for (&id, &SentCorrection { target, room }) in &self.corrections {
+                let is_member = |holder| find_room(simulator, holder, room).is_some_and(|room| room.has_server(origin));
+                if shown_ids.contains(&target)
+                    && !shown_ids.contains(&id)
+                    && [origin, id.log.origin].into_iter().all(is_member)
+                    && !(withdrawn_ids.contains(&id) || may_lack_key(losses, id, origin) || is_destroyed(simulator, id))
+                {
+                    return Err(format!(
+                        "{origin:?} shows message {target} of room {:x} without correction {id}",
                         room.0
                     ));
                 }

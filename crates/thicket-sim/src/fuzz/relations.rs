@@ -9,7 +9,7 @@ use thicket_core::{Draft, MessageId, MessageKind, Order, Priority, ServerId};
 
 use super::FuzzFailure;
 use super::random::choose_value;
-use super::relation_checks::{SentAcknowledgement, SentWithdrawal};
+use super::relation_checks::{SentAcknowledgement, SentCorrection, SentWithdrawal};
 use super::room_checks::list_shown_messages;
 use super::rooms::{RoomDriver, USER_NAMES, build_text};
 
@@ -59,8 +59,8 @@ impl RoomDriver<'_, '_> {
             )));
         }
         if kind == MessageKind::CORRECTION {
-            let original = self.relations.corrections.get(&order.id).copied().unwrap_or(order.id);
-            self.relations.corrections.insert(id, original);
+            let target = self.relations.corrections.get(&order.id).map_or(order.id, |correction| correction.target);
+            self.relations.corrections.insert(id, SentCorrection { target, room: order.room });
         } else if kind == MessageKind::WITHDRAWAL {
             let is_public = !room.is_private() && !room.is_signed();
             self.relations.withdrawals.insert(id, SentWithdrawal { target: order.id, room: order.room, is_public });

@@ -214,3 +214,16 @@ fn known_issue_recovered_leave_undoes_later_join_of_invite_only_room() {
         "the older leave has undone the join"
     );
 }
+
+#[test]
+fn server_with_new_key_gets_a_closed_origins_room_key_from_another_member() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["amina@2", "jean@1", "jean@2"]);
+    cluster.change_room("amina@0", room, Change::Remove(get_user("amina@2"))).unwrap();
+    cluster.send_text("amina@0", room, "last report").unwrap();
+    cluster.pass_whole_log(2, 0);
+    cluster.replace_key(1, [99; 32]);
+    cluster.pass_whole_log(1, 0);
+    (0..8).for_each(|_| cluster.synchronize_servers(&[1, 2]));
+    assert_eq!(cluster.list_texts(1), ["last report"]);
+}
