@@ -9,6 +9,10 @@ to a user whose leave the sender had not heard of.
 
 **Fix.** Before an urgent text, a server repeats the whole state as urgent to the servers that have not answered its normal invitations. A preview ends a leave of a direct room.
 
+**Failed attempts.** At first the repeated state had the known log of the latest invitation, which vouched for all of that server's invitations. After a disk loss, a new account thus got an earlier account's
+invitation, as a model that retested the fix found. A whole state now names the user for whom a log counts
+(`repeated_invitation_gives_no_new_account_an_invitation_from_before_the_disk_loss` in `directory/tests/recovery.rs`).
+
 **Cost.** One more whole state for each such invitation. A state of over 4,000 bytes still waits for the backlog, since its parts take effect only in order.
 
 **Tests.** `urgent_private_message_brings_its_readers_membership_past_a_backlog` in the simulator's `relations/history.rs`.

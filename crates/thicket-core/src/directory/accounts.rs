@@ -40,10 +40,22 @@ impl Directory {
         self.refill_logs.iter().flatten().any(|&log| attachments.contains(&Attachment::KnownLog(log)))
     }
 
-    /// Binds the local users whom `state` invites to their present accounts.
-    pub(super) fn bind_invitees(&self, store: &mut Store, room: &mut Room, state: &RoomState) {
+    /// Binds the local users whom `state` invites to their present accounts, if its `attachments` show that it does so after the
+    /// disk loss.
+    pub(super) fn bind_invitees(
+        &self,
+        store: &mut Store,
+        room: &mut Room,
+        state: &RoomState,
+        attachments: &[Attachment],
+    ) {
+        let Some(logs) = &self.refill_logs else { return };
+        let is_new_invitee = |member: &&Member| {
+            let is_named = |&log: &LogId| attachments.contains(&Attachment::InviteeLog(member.user.clone(), log));
+            member.has_invitation_mark() && (self.follows_disk_loss(attachments) || logs.iter().any(is_named))
+        };
         let mut bound_state = room.state.clone();
-        for invitee in state.list_server_members(self.server).filter(|member| member.has_invitation_mark()) {
+        for invitee in state.list_server_members(self.server).filter(is_new_invitee) {
             let member = bound_state.edit_member(&invitee.user);
             if let Some(account) = self.find_account(store, &member.user.name).filter(|_| member.is_unanswered()) {
                 member.bind_account(account.id);

@@ -204,9 +204,7 @@ impl Directory {
             if origin == self.server {
                 self.review_recovered_leave(&mut room, message, &state, &attachments);
             }
-            if self.follows_disk_loss(&attachments) {
-                self.bind_invitees(store, &mut room, &state);
-            }
+            self.bind_invitees(store, &mut room, &state, &attachments);
         }
         // A former member has answered a key request, and knows nothing of what followed its own exit.
         let is_outdated =

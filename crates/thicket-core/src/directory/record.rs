@@ -8,6 +8,7 @@ use std::sync::Arc;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::UserId;
 use super::certificates::Certificate;
 use super::comparison::StateDigest;
 use super::confirmations::WithdrawalIds;
@@ -83,6 +84,8 @@ pub(super) enum Attachment {
     /// The origin's own texts that precede its [`Self::DirectLeave`].
     LastTexts(LastTexts),
     Revocation(Revocation),
+    /// Like [`Self::KnownLog`], for the invitation of one user, in a state that may have earlier invitations too.
+    InviteeLog(UserId, LogId),
 }
 
 impl Record {

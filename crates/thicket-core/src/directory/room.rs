@@ -99,8 +99,8 @@ pub(super) struct RoomExtension {
     pub has_unforwarded_messages: bool,
     /// In a direct room, the last text that each local user has written on this disk.
     pub written_texts: BTreeMap<Arc<str>, WrittenText>,
-    /// The servers whose users this one has invited only at normal priority, each with the known log of that record.
-    pub normal_invitations: BTreeMap<ServerId, Option<LogId>>,
+    /// The users of other servers whom this one has invited only at normal priority, each with the known log of that record.
+    pub normal_invitations: BTreeMap<UserId, Option<LogId>>,
     /// The latest changes of local administrators, oldest first.
     pub own_changes: Vec<OwnChange>,
     /// For each other server, the minute of its last record that needed an administrator.

@@ -21,8 +21,8 @@ use crate::wire::relation::prepend_target;
 
 /// An answer that needs a grant for more servers relies on the grant of the server that drew the key.
 const MAX_ANSWER_GRANT_RECIPIENTS: usize = 8;
-/// This many [`Attachment::KnownLog`] fit in a record.
-const MAX_KNOWN_LOGS: usize = 256;
+/// This many [`Attachment::InviteeLog`] fit in a record.
+const MAX_INVITEE_LOGS: usize = 48;
 
 /// A message that lacks only its ID.
 pub(crate) struct Outgoing {
@@ -160,13 +160,14 @@ impl Directory {
 
     /// Repeats this server's unanswered invitations as urgent, since an urgent text may overtake them.
     fn repeat_invitations(&mut self, room: &mut Room) {
-        let mut invitations = Vec::from_iter(std::mem::take(&mut room.extension.normal_invitations));
-        invitations.retain(|&(server, _)| room.has_unanswered_invitation(server));
-        if !invitations.is_empty() {
-            let (servers, known_logs): (Vec<_>, Vec<_>) = invitations.into_iter().unzip();
-            let attachments =
-                Vec::from_iter(known_logs.into_iter().flatten().take(MAX_KNOWN_LOGS).map(Attachment::KnownLog));
-            self.send_whole_state(room, &servers, &attachments, Priority::Urgent);
+        let mut invitations = std::mem::take(&mut room.extension.normal_invitations);
+        invitations.retain(|user, _| {
+            room.state.find_member(user).is_some_and(|member| member.is_present() && !member.is_bound())
+        });
+        let servers = Vec::from_iter(BTreeSet::from_iter(invitations.keys().map(|user| user.server)));
+        if !servers.is_empty() {
+            let logs = invitations.into_iter().filter_map(|(user, log)| Some(Attachment::InviteeLog(user, log?)));
+            self.send_whole_state(room, &servers, &Vec::from_iter(logs.take(MAX_INVITEE_LOGS)), Priority::Urgent);
         }
     }
 
@@ -211,7 +212,7 @@ impl Directory {
         room.local.unsent.merge(&difference);
         for member in difference.list_users().filter(|member| member.has_invitation_mark()) {
             if priority == Priority::Normal && member.user.server != self.server {
-                room.extension.normal_invitations.insert(member.user.server, known_log);
+                room.extension.normal_invitations.insert(member.user.clone(), known_log);
             }
         }
         let history = if is_new { None } else { self.plan_history(store, &room, &difference) };
@@ -230,6 +231,12 @@ impl Directory {
             self.review_local_members(store, &mut room);
             if is_new {
                 room.local.unsent = RoomState::default();
+            }
+            // The whole state of an existing room may have other invitations of that server's users.
+            let invitee = difference.list_users().find(|member| member.has_invitation_mark()).filter(|_| !is_new);
+            if let Some((invitee, log)) = invitee.zip(known_log) {
+                attachments.retain(|attachment| *attachment != Attachment::KnownLog(log));
+                attachments.push(Attachment::InviteeLog(invitee.user.clone(), log));
             }
             self.send_whole_state(&mut room, &new_servers, &attachments, priority);
         }

@@ -227,3 +227,28 @@ fn server_with_new_key_gets_a_closed_origins_room_key_from_another_member() {
     (0..8).for_each(|_| cluster.synchronize_servers(&[1, 2]));
     assert_eq!(cluster.list_texts(1), ["last report"]);
 }
+
+#[test]
+fn repeated_invitation_gives_no_new_account_an_invitation_from_before_the_disk_loss() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_room("amina@0", Access::InviteOnly, &["amina@1"]);
+    let log = LogId { origin: ServerId(1), incarnation: 0 };
+    cluster.servers[1].store.storage.accounts.values_mut().for_each(|account| account.is_new = true);
+    cluster.call_directory(1, |directory, _, store| {
+        directory.handle_rollback(store);
+        directory.update_refill(store, Some(log));
+    });
+    let result = cluster.commit_plan("amina@0", |directory, store, name| {
+        Ok(Plan {
+            known_log: Some(log),
+            ..directory.plan_change(store, room, name, Change::Invite(get_user("jean@1")))?
+        })
+    });
+    let (kind, priority, first_index) = (MessageKind::Text, Priority::Urgent, cluster.messages.len());
+    let draft = Draft { room: result.unwrap(), kind, priority, user: "amina".into(), payload: Payload::default() };
+    cluster.call_directory(0, |directory, now, store| drop(directory.prepare_draft(now, store, draft)));
+    cluster.deliver_message(1, first_index);
+    cluster.synchronize_all();
+    let get_membership = |user| cluster.get_room(1, room).get_account_membership(&get_user(user), AccountId(1));
+    assert_eq!(["amina@1", "jean@1"].map(get_membership), [None, Some(Membership::Invited)]);
+}
