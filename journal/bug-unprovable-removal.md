@@ -13,6 +13,7 @@ An origin that 3ade0ca has invited or appointed has no certificate. If the autho
 
 **Failed attempts.** At first a carried-over appointment gave no power until its record returned. That took power from administrators whose record was only late, and did nothing for a camp that was once removed.
 Requiring a proof for each administrator left one without power whom a colleague had appointed, as a retest found. Authority belongs to the server.
+With two certificates, a removal from an open room was so long that its origin's next urgent text overtook it, and the removed user got that preview. Another retest found this. The certificates of such a removal now follow it in a record of their own.
 
 **Cost.** About 90 bytes in each invitation and appointment of a signed room. As many for each of up to four certificates in each administrative change and each whole state of a server that did not create the room.
 A former member with modified software that was not removed can make a user leave.

@@ -285,6 +285,11 @@ impl Directory {
         change.add_remaining_administrators(&state);
         let mut attachments = attachments.to_vec();
         room.attach_certificates(self.server, room.needs_authority(self.server, &change), &mut attachments);
+        // No key keeps a removed user of an open room from a later text, which could overtake a long record.
+        let is_open_removal =
+            !room.is_private() && change.members.iter().any(|member| member.marks.has_active(&[MarkKind::REMOVED]));
+        let chain =
+            attachments.pop_if(|attachment| is_open_removal && matches!(attachment, Attachment::Certificates(_)));
         let (is_answer, mut parts) = (self.is_answer(room, &change), split_state(change));
         if !attachments.is_empty() && encode_value(&(parts.last(), &attachments)).len() > MAX_PART_BYTES {
             parts.push(RoomState::default());
@@ -295,6 +300,9 @@ impl Directory {
             part_attachments.extend_from_slice(if index == last_index { &attachments } else { &[] });
             let record = if room.is_private() { Record::Private(part) } else { Record::Public(room.id, part) };
             self.send_record(room, &record, &part_attachments, priority, is_answer);
+        }
+        if let Some(chain) = chain {
+            self.send_record(room, &Record::Public(room.id, RoomState::default()), &[chain], priority, false);
         }
         // The record of a removal that a restore has carried over may be destroyed, and its server is no recipient now.
         for server in unsent.list_known_servers() {

@@ -128,3 +128,16 @@ fn removed_server_gains_nothing_from_an_old_or_foreign_certificate() {
         assert!(cluster.get_room(1, room).has_same_state(&expected));
     }
 }
+
+#[test]
+fn removal_from_an_open_room_is_no_longer_for_its_origins_certificates() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_signed_room(Access::Open, &["jean@1", "jean@2"]);
+    cluster.appoint_administrator("amina@0", room, "jean@1");
+    cluster.pass_whole_log(1, 0);
+    let first_index = cluster.messages.len();
+    cluster.change_room("jean@1", room, Change::Remove(get_user("jean@2"))).unwrap();
+    assert!(cluster.messages[first_index].payload.bytes.len() < crate::message::SIGNATURE_BYTES);
+    cluster.pass_whole_log(2, 1);
+    assert!(cluster.get_room(2, room).is_removed(&get_user("jean@2")));
+}
