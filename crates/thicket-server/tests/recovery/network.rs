@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use thicket_core::directory::RosterServer;
-use thicket_core::{Config, Draft, Event, Instant, LinkId, MessageId, MessageKind, Node, Priority, RoomId};
+use thicket_core::{Config, Draft, Event, Instant, LinkId, MessageId, MessageKind, Node, Priority, RoomId, ServerId};
 use thicket_server::testing::load_node_config;
 use thicket_store::client::messages::{SentMessage, insert_sent_message, mark_forwarded};
 use thicket_store::recovery::{finish_recovery, is_recovering, mark_loss_notice_sent, needs_loss_notice};
@@ -212,11 +212,16 @@ impl Network {
         self.read_timeline(camp).into_iter().filter_map(get_text).collect()
     }
 
-    /// Counts the gaps, and the notices of a disk loss of `FIELD`.
+    /// Counts the gaps and the notices of a disk loss.
     pub fn count_loss_reports(&mut self, camp: usize) -> usize {
+        self.count_loss_reports_of(camp, |_| true)
+    }
+
+    /// Like [`Self::count_loss_reports`], but omits the notices whose origin is not `is_counted`.
+    pub fn count_loss_reports_of(&mut self, camp: usize, is_counted: impl Fn(ServerId) -> bool) -> usize {
         let is_report = |item: &TimelineItem| match item {
             TimelineItem::Message(message, _) => {
-                message.kind == MessageKind::DISK_LOSS && message.id.log.origin == get_identity(FIELD).id
+                message.kind == MessageKind::DISK_LOSS && is_counted(message.id.log.origin)
             }
             item => matches!(item, TimelineItem::Gap(_)),
         };

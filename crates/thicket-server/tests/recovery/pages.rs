@@ -126,6 +126,11 @@ static CONTROL: LazyLock<[Vec<String>; 3]> = LazyLock::new(|| {
     texts
 });
 
+/// Omits the notice that `HQ` sends after [`list_final_texts`] has erased its disk.
+fn count_own_losses(network: &mut Network) -> usize {
+    network.count_loss_reports_of(FIELD, |origin| origin == get_identity(FIELD).id)
+}
+
 /// Repairs `FIELD` after the loss of each set of pages, and compares the outcome with that of an undamaged database.
 fn assert_repairs_lose_nothing(page_sets: &[Vec<usize>], is_cut: bool) {
     let (mut network, mut destroyed, mut reports) = (copy_fixture(), String::new(), Vec::new());
@@ -153,10 +158,10 @@ fn assert_repairs_lose_nothing(page_sets: &[Vec<usize>], is_cut: bool) {
             actual.iter().eq(expected.iter().filter(|text| !is_lost(text))),
             "{context}: timeline {index}: {difference:?}"
         );
-        assert!(lost_count == 0 || network.count_loss_reports(FIELD) > 0, "{context}: a loss is not reported");
+        assert!(lost_count == 0 || count_own_losses(&mut network) > 0, "{context}: a loss is not reported");
     }
     let may_have_lost_messages = destroyed.contains("unsent");
-    assert!(may_have_lost_messages || network.count_loss_reports(FIELD) == 0, "{context}: a false loss is reported");
+    assert!(may_have_lost_messages || count_own_losses(&mut network) == 0, "{context}: a false loss is reported");
     let relations = network.get_node(FIELD).get_storage_mut().list_relations(FIXTURE.corrected).unwrap();
     assert_eq!(relations.len(), 1, "{context}");
     create_backup(&network.get_data_directory(FIELD), &network.directory.path().join("backup.db")).unwrap();

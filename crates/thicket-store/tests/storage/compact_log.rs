@@ -157,7 +157,7 @@ fn log_that_has_lost_its_end_is_reported_and_repaired() {
         |path, _| fs::remove_file(path).unwrap(),
         |path, log| fs::write(path, &log[..log.len() / 2]).unwrap(),
         |path, mut log| {
-            log.iter_mut().rev().take(20).for_each(|byte| *byte ^= 1);
+            *log.last_mut().unwrap() ^= 1;
             fs::write(path, log).unwrap()
         },
     ];
