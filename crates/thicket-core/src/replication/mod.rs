@@ -73,12 +73,12 @@ impl Replicator {
         store: &mut Store,
     ) -> Result<Self, StorageError> {
         let mut replicator = Self { copies: SecondCopies::load(stored, logs, store)?, ..Self::default() };
-        for (peer, mut reassembler) in Reassembler::load_all(stored)? {
-            let links = Vec::from_iter((0..config.links.len()).filter(|&index| config.links[index].peer == peer));
+        for ((peer, index), mut reassembler) in Reassembler::load_all(stored)? {
+            let link = (0..config.links.len()).filter(|&link| config.links[link].peer == peer).nth(index);
             reassembler.end_session();
-            reassembler.remove_partials(|_| links.is_empty());
-            reassembler.save_partials(store, peer);
-            replicator.idle_reassemblers.extend(links.into_iter().map(|index| (LinkId(index), reassembler.clone())));
+            reassembler.remove_partials(|_| link.is_none());
+            reassembler.save_partials(store, || (peer, index));
+            replicator.idle_reassemblers.extend(link.map(|link| (LinkId(link), reassembler)));
         }
         Ok(replicator)
     }
@@ -87,7 +87,10 @@ impl Replicator {
     pub fn save_state(&mut self, config: &Config, store: &mut Store) {
         self.copies.save_entries(store);
         for (link, reassembler) in self.list_reassemblers() {
-            reassembler.save_partials(store, config.links[link.0].peer);
+            let peer = config.links[link.0].peer;
+            reassembler.save_partials(store, || {
+                (peer, config.links[..link.0].iter().filter(|other| other.peer == peer).count())
+            });
         }
     }
 

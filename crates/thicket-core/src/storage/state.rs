@@ -37,7 +37,7 @@ pub(crate) enum StateKey {
     /// The running time since the logs were last aged.
     UnagedTime,
     LedgerNames,
-    /// The fragments that have arrived from a neighbour.
+    /// The fragments that have arrived over the first link to a neighbour.
     PartialMessage(ServerId, MessageId),
     /// Its values are ignored.
     Unused19,
@@ -51,6 +51,8 @@ pub(crate) enum StateKey {
     UndeclaredGaps(LogId),
     /// The wall clock at the last live message of another server.
     TrafficMinute,
+    /// Like `PartialMessage`, for the link with this index among those to the neighbour.
+    ParallelPartialMessage(ServerId, usize, MessageId),
 }
 
 impl StateKey {

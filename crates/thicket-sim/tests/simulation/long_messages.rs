@@ -1,5 +1,6 @@
 //! Messages that are longer than a frame: their share of a link, and their progress across restarts.
 
+use thicket_sim::fuzz::FuzzMode;
 use thicket_sim::scenario::{NodeFault, Priority, Scenario};
 
 use crate::support::*;
@@ -78,4 +79,10 @@ fn order_that_follows_long_order_overtakes_normal_queue_of_its_origin() {
     scenario.add_room_message(send_s, 0, ALL_NODES_ROOM, Priority::Urgent, &"evacuate ".repeat(30));
     scenario.add_room_message(send_s + 5.0, 0, ALL_NODES_ROOM, Priority::Urgent, "correction");
     assert_at_most(run_scenario(&scenario).1.find_held_time_s(1, "correction"), send_s + 120.0);
+}
+
+#[test]
+fn parallel_links_each_resume_their_own_fragments_after_restart() {
+    assert_seeds_pass(574..575, FuzzMode::Faults);
+    assert_seeds_pass(100_000_657..100_000_658, FuzzMode::Rooms);
 }

@@ -27,23 +27,30 @@ pub struct Reassembler {
 }
 
 impl Reassembler {
-    /// Returns the stored fragments by the neighbour that sent them.
-    pub fn load_all(stored: &StoredState) -> Result<BTreeMap<ServerId, Self>, StorageError> {
+    /// Returns the stored fragments by the neighbour that sent them, and the index of their link among those to it.
+    pub fn load_all(stored: &StoredState) -> Result<BTreeMap<(ServerId, usize), Self>, StorageError> {
         let mut reassemblers = BTreeMap::<_, Self>::new();
         for key in stored.list_keys() {
-            if let StateKey::PartialMessage(peer, id) = key {
-                let (encoding, received): (Vec<u8>, Vec<Range<u32>>) = stored.get_value(key)?.unwrap_or_default();
-                let received = RangeSet::from_ranges(&received).get_intersection(&(0..encoding.len() as u32).into());
-                reassemblers.entry(peer).or_default().partials.insert(id, PartialMessage { encoding, received });
-            }
+            let (source, id) = match key {
+                StateKey::PartialMessage(peer, id) => ((peer, 0), id),
+                StateKey::ParallelPartialMessage(peer, index, id) => ((peer, index), id),
+                _ => continue,
+            };
+            let (encoding, received): (Vec<u8>, Vec<Range<u32>>) = stored.get_value(key)?.unwrap_or_default();
+            let received = RangeSet::from_ranges(&received).get_intersection(&(0..encoding.len() as u32).into());
+            reassemblers.entry(source).or_default().partials.insert(id, PartialMessage { encoding, received });
         }
         Ok(reassemblers)
     }
 
-    /// Writes the changes into the open transaction, which is committed before their frames are acknowledged.
-    pub fn save_partials(&mut self, store: &mut Store, peer: ServerId) {
+    /// Writes the changes into the open transaction, which is committed before their frames are acknowledged. `find_source`
+    /// returns the key of [`Self::load_all`].
+    pub fn save_partials(&mut self, store: &mut Store, find_source: impl Fn() -> (ServerId, usize)) {
         for id in std::mem::take(&mut self.unsaved) {
-            let key = StateKey::PartialMessage(peer, id);
+            let key = match find_source() {
+                (peer, 0) => StateKey::PartialMessage(peer, id),
+                (peer, index) => StateKey::ParallelPartialMessage(peer, index, id),
+            };
             match self.partials.get(&id) {
                 Some(partial) => store.put_value(key, &(&partial.encoding, Vec::from_iter(partial.received.iter()))),
                 None => store.delete_value(key),
