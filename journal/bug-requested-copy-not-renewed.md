@@ -18,8 +18,12 @@ audience, so its size does not depend on the number of messages. The exact messa
 **A hole in the first version.** A new session checked the holder for a rollback only if a recipient was already unreachable. The fuzzer's new check of only copies found that (seed 100770027), and the latest
 audiences are now always checked (`rollback_of_holder_is_noticed_although_recipient_seemed_reachable`).
 
-**Limits.** No record tells an origin of a delivery. It takes a message as delivered when a recipient has been reachable for 30 minutes, and does not know of a member that has
-switched to urgent messages at run time. A camp that is cut off cannot tell its parent's death from the cut, so it counts only the messages whose recipients were already
+**Two more.** A model that retested the fix on real processes lost a message in three ways. One reachable member ended the renewal, although it followed only urgent messages, or was the holder itself. And a
+recipient was reachable for over an hour with a longer backlog. An audience with an unreachable server now needs three reachable ones, and a message is tracked for a day of reachability
+(`reachable_member_does_not_end_renewal_for_unreachable_one`, `copy_is_renewed_for_recipient_that_was_reachable_but_behind`).
+
+**Limits.** No record tells an origin of a delivery, so a recipient that is reachable and more than a day behind defeats this, as do three reachable members that have switched to urgent messages at run time.
+A camp that is cut off cannot tell its parent's death from the cut, so it counts only the messages whose recipients were already
 unreachable. Messages from before the upgrade are not tracked.
 
 **Cost.** One small state value is written with each confirmation. When a holder is gone, the messages of rooms without another reachable server cross one more link,

@@ -54,7 +54,8 @@ impl Engine {
                     .is_some_and(|rooms| rooms.contains_urgent(*room) && !rooms.contains(*room))
             };
             let members = members.into_iter().filter(|&server| !is_urgent_only(server));
-            members.chain(recipients.iter().copied()).map(get_server_presence).max().unwrap_or(Presence::Nonexistent)
+            let members = members.filter(|server| recipients.binary_search(server).is_err());
+            Presence::combine_servers(members.chain(recipients.iter().copied()).map(get_server_presence))
         };
         let (get_server_presence, get_audience_presence) = (&get_server_presence, &get_audience_presence);
         let review = CopyReview { now, is_connected, get_server_presence, get_audience_presence };

@@ -325,10 +325,9 @@ impl Replicator {
     pub fn handle_expiry(&mut self, config: &Config, logs: &Logs, link: LinkId, log: LogIndex, end: u32) {
         let (holder, id) = (config.links[link.0].peer, logs[log].id);
         // The `Fetch` that follows is then declined.
-        if let Some((_, sequence)) = self.copies.find_probe(holder).filter(|probe| probe.0 == id && probe.1 < end)
-            && let Some(peer) = self.peers.get_mut(&link)
-        {
-            peer.subscriptions.get_channel(log).peer_holds.insert(sequence..sequence + 1);
+        if let Some(peer) = self.peers.get_mut(&link) {
+            let expired = self.copies.list_probes(holder).filter(|probe| probe.0 == id && probe.1 < end);
+            peer.subscriptions.get_channel(log).peer_holds.union_with(&expired.map(|(_, sequence)| sequence).collect());
         }
         self.copies.record_expiry(holder, id, end);
     }

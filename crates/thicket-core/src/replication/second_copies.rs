@@ -3,7 +3,7 @@
 //! Until a recipient has a message, its holder may have the only copy beyond this server. If the holder loses its disk or is gone,
 //! the message therefore counts as unsent again. A reachable recipient requests it, and otherwise it is offered to another neighbour.
 //!
-//! An origin is not told of deliveries, so it tracks a message until its recipients have been reachable for [`DELIVERY_TIMEOUT_S`].
+//! An origin is not told of deliveries, so it tracks a message until its recipients have been reachable for [`TRACKING_TIMEOUT_S`].
 //! The state has one range for each holder, log and audience, whatever the number of messages.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,7 +32,7 @@ impl Audience {
     }
 }
 
-/// The state of one other server, or the best state among those of an audience.
+/// The state of one other server, or of an audience; see [`Presence::combine_servers`].
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Presence {
     /// The server is retired, or the audience has no other server.
@@ -40,6 +40,48 @@ pub enum Presence {
     Unreachable,
     #[default]
     Reachable,
+}
+
+impl Presence {
+    /// An audience with an unreachable server is reachable only if several others are. One of those may follow only urgent
+    /// messages, which the origin is not told, and one may be the holder.
+    pub fn combine_servers(servers: impl Iterator<Item = Self>) -> Self {
+        let mut counts = [0; 3];
+        servers.for_each(|presence| counts[presence as usize] += 1);
+        match counts {
+            [_, 0, 0] => Self::Nonexistent,
+            [_, unreachable, reachable] if unreachable > 0 && reachable < MIN_REACHABLE_RECIPIENTS => Self::Unreachable,
+            _ => Self::Reachable,
+        }
+    }
+}
+
+/// Finds the messages whose audience has been reachable for a given time.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct ReachabilityTimer {
+    /// The time has passed for the messages below this.
+    passed_end: u32,
+    /// It has been running for `elapsed_s` for those below this.
+    timed_end: u32,
+    elapsed_s: f64,
+}
+
+impl ReachabilityTimer {
+    fn advance_time(&mut self, elapsed_s: f64, timeout_s: f64, span: &Range<u32>) {
+        if self.timed_end <= self.passed_end.max(span.start) {
+            (self.timed_end, self.elapsed_s) = (span.end, 0.0);
+        } else {
+            self.elapsed_s += elapsed_s;
+        }
+        if self.elapsed_s >= timeout_s {
+            self.passed_end = self.timed_end;
+        }
+    }
+
+    /// Starts the time again for the messages from `start` on.
+    fn restart_from(self, start: u32) -> Self {
+        Self { passed_end: self.passed_end.min(start), timed_end: self.timed_end.min(start), ..self }
+    }
 }
 
 /// The messages of one audience within `span`. If several neighbours take turns to confirm them, the spans overlap.
@@ -52,9 +94,8 @@ struct Entry {
     revision: u64,
     /// That of the audience, when this server was last connected.
     presence: Presence,
-    /// For how long the audience has been reachable since `span` ended at `timed_end`.
-    reachable_s: f64,
-    timed_end: u32,
+    /// For [`DELIVERY_TIMEOUT_S`] and [`TRACKING_TIMEOUT_S`].
+    timers: [ReachabilityTimer; 2],
     /// For how long the holder has been unreachable.
     absent_s: f64,
     #[serde(skip)]
@@ -87,14 +128,10 @@ impl Entry {
     }
 
     fn add_reachable_time(&mut self, elapsed_s: f64) {
-        if self.timed_end <= self.span.start {
-            (self.reachable_s, self.timed_end) = (0.0, self.span.end);
-        } else {
-            self.reachable_s += elapsed_s;
-        }
-        if self.reachable_s >= DELIVERY_TIMEOUT_S {
-            self.remove_below(self.timed_end);
-        }
+        let [delivery, tracking] = &mut self.timers;
+        delivery.advance_time(elapsed_s, DELIVERY_TIMEOUT_S, &self.span);
+        tracking.advance_time(elapsed_s, TRACKING_TIMEOUT_S, &self.span);
+        self.remove_below(self.timers[1].passed_end);
     }
 
     /// Reads up to `read_limit` messages to find those of the audience, and subtracts their number from it.
@@ -203,13 +240,10 @@ impl SecondCopies {
         let entries = self.groups.entry(key).or_default();
         let previous = entries.extract_if(.., |entry| entry.audience == audience).next();
         let (last_sequence, revision) = (span.end - 1, self.revision);
-        let (reachable_s, timed_end, absent_s, unconfirmed) = Default::default();
-        let mut entry =
-            Entry { audience, span, last_sequence, revision, presence, reachable_s, timed_end, absent_s, unconfirmed };
+        let (timers, absent_s, unconfirmed) = Default::default();
+        let mut entry = Entry { audience, span, last_sequence, revision, presence, timers, absent_s, unconfirmed };
         if let Some(previous) = previous {
-            if entry.span.start >= previous.timed_end {
-                (entry.reachable_s, entry.timed_end) = (previous.reachable_s, previous.timed_end);
-            }
+            entry.timers = previous.timers.map(|timer| timer.restart_from(entry.span.start));
             entry.span = entry.span.start.min(previous.span.start)..entry.span.end.max(previous.span.end);
             entry.presence = presence.min(previous.presence);
         }
@@ -323,7 +357,7 @@ impl SecondCopies {
             for entry in entries.iter_mut() {
                 let describe_entry =
                     |entry: &Entry| (entry.span.clone(), entry.presence, entry.absent_s >= HOLDER_TIMEOUT_S);
-                let (description, durations) = (describe_entry(entry), (entry.reachable_s, entry.absent_s));
+                let (description, durations) = (describe_entry(entry), (entry.timers, entry.absent_s));
                 entry.remove_below(logs.find_log(id).map_or(0, |log| logs[log].state.expired_end));
                 entry.update_absence(holder_presence, is_informed, elapsed_s);
                 let presence = has_reports.then(|| (review.get_audience_presence)(&entry.audience));
@@ -338,13 +372,19 @@ impl SecondCopies {
                 let mut is_requested = false;
                 if let Some(Unconfirmed { sequences, scanned_end }) = &entry.unconfirmed {
                     if needs_copy {
-                        unsent.entry(id).or_default().union_with(sequences);
-                        let log = (self.renewals.len() < MAX_RENEWED_ENTRIES).then(|| logs.find_or_load_log(store, id));
+                        // A short absence of the holder is no reason to doubt a delivery that had time.
+                        let is_overdue = holder.is_none() || entry.absent_s >= METERED_HOLDER_TIMEOUT_S;
+                        let start =
+                            if holder.is_none() || is_overdue && is_informed { 0 } else { entry.timers[0].passed_end };
+                        let sequences = sequences.get_difference(&(0..start).into());
+                        unsent.entry(id).or_default().union_with(&sequences);
+                        let log = (self.renewals.len() < MAX_RENEWED_ENTRIES && !sequences.is_empty())
+                            .then(|| logs.find_or_load_log(store, id));
                         self.renewals.extend(log.flatten().map(|log| Renewal {
                             log,
                             sequences: sequences.get_intersection(&(0..*scanned_end).into()),
                             is_required: holder.is_none() && entry.presence == Presence::Unreachable,
-                            is_overdue: holder.is_none() || entry.absent_s >= METERED_HOLDER_TIMEOUT_S,
+                            is_overdue,
                         }));
                     } else if let Some(log) = logs.find_log(id) {
                         let requested = sequences.get_intersection(&find_requested(logs, store, log, &entry.audience));
@@ -356,7 +396,7 @@ impl SecondCopies {
                     entry.add_reachable_time(elapsed_s);
                 }
                 self.unsaved.extend((describe_entry(entry) != description).then_some(key));
-                self.aged.extend(((entry.reachable_s, entry.absent_s) != durations).then_some(key));
+                self.aged.extend(((entry.timers, entry.absent_s) != durations).then_some(key));
             }
             entries.retain(|entry| !entry.span.is_empty());
         }

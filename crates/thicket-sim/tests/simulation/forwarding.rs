@@ -206,19 +206,48 @@ fn requested_copy_is_renewed_after_death_of_root() {
 }
 
 #[test]
+fn reachable_member_does_not_end_renewal_for_unreachable_one() {
+    let mut scenario = build_requested_copy();
+    scenario.rooms[2].nodes.insert(0, 0);
+    scenario.add_node_fault(SEND_S + 4500.0, None, 0, NodeFault::Kill);
+    assert_origin_can_close(&scenario, SEND_S + 6000.0);
+}
+
+#[test]
+fn copy_is_renewed_for_recipient_that_was_reachable_but_behind() {
+    // Node 2 has only a slow link to the root, and one to node 3 that is cut at first.
+    let mut scenario = build_network(1200, [(0, 1), (0, 2), (0, 3), (0, 4), (1, 3), (3, 4), (2, 3)]);
+    [1, 4, 5, 6].into_iter().for_each(|link| scenario.links[link].bps = 100);
+    scenario.rooms.push(Room::new("pair".to_owned(), vec![1, 2]));
+    scenario.add_cut(0.0, START_S + 12_000.0, 6);
+    scenario.add_node_fault(START_S, Some(3000.0), 2, NodeFault::Kill);
+    (0..60).for_each(|index| scenario.add_message(SEND_S + 20.0 * f64::from(index), 1, &format!("{index:01000}")));
+    scenario.add_room_message(SEND_S + 1300.0, 1, 2, Priority::Normal, "order");
+    scenario.add_node_fault(START_S + 7000.0, None, 0, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, START_S + 11_900.0);
+    assert_eq!((events.find_held_time_s(2, "order"), events.find_shown_time_s(2, "order")), (None, None));
+    assert_eq!(get_unsent_count(&simulator, 1), 0);
+    simulator.stop_node(1);
+    run_until_second(&mut simulator, START_S + 30_000.0);
+    assert!(events.find_shown_time_s(2, "order").is_some(), "the message is lost");
+}
+
+#[test]
 fn requested_copy_is_renewed_over_metered_link_after_an_hour() {
     let mut scenario = build_requested_copy();
     scenario.links[4].budget = Some(Budget { bytes: 200_000, window_s: 86_400.0 });
     scenario.add_node_fault(SEND_S + 120.0, None, 0, NodeFault::Kill);
     let mut simulator = start_simulator(&scenario);
     run_until_second(&mut simulator, SEND_S + 1800.0);
-    assert_eq!(get_unsent_count(&simulator, 1), 1);
+    assert_eq!(get_unsent_count(&simulator, 1), 2);
     assert_origin_can_close(&scenario, SEND_S + 5400.0);
 }
 
 #[test]
 fn cut_off_origin_counts_only_copies_whose_recipients_were_unreachable() {
-    let mut scenario = build_network(1200, (1..4).map(|leaf| (0, leaf)));
+    let mut scenario = build_network(1200, (1..5).map(|leaf| (0, leaf)));
     scenario.rooms.extend([vec![1, 2], vec![1]].map(|nodes| Room::new(format!("room{}", nodes.len()), nodes)));
     scenario.add_node_fault(START_S, None, 2, NodeFault::Kill);
     for (index, room) in [ALL_NODES_ROOM, 2, 3].repeat(5).into_iter().enumerate() {
