@@ -141,3 +141,16 @@ fn only_a_rolled_back_disk_is_reported() {
         assert_eq!(is_reported, [false, fault != NodeFault::Kill], "{fault:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the first message waits for the announcement of its log")]
+fn known_issue_first_message_after_restart_takes_another_round_trip() {
+    let mut scenario = build_chain(2, 1200);
+    scenario.links[0].jitter = 0.0;
+    scenario.add_node_fault(START_S, Some(5.0), 0, NodeFault::Kill);
+    let sends = [(START_S + 900.0, "first"), (START_S + 1000.0, "later")];
+    sends.iter().for_each(|&(at_s, body)| scenario.add_message(at_s, 0, body));
+    let (_, events) = run_scenario(&scenario);
+    let [first_s, later_s] = sends.map(|(at_s, body)| events.find_shown_time_s(1, body).unwrap() - at_s);
+    assert!(first_s < later_s + 1.0, "the first message waits for the announcement of its log: first_s={first_s}");
+}
