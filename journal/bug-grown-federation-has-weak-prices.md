@@ -1,8 +1,8 @@
 # A federation that had grown accepted messages that arrived very late
 
-**Found by** a model that read the admission code independently. A test in the simulator then showed it.
+**Found by** a model that read the admission code independently.
 
-**How it showed.** Six camps that were added to a founding room lay behind its bottleneck. The room was never busy, however long their queue grew.
+**How it showed.** From reading only: a room is never busy for a queue in front of the camps that were added to it.
 
 **Cause.** A founding room's price counted only its founding members, and the general price only the founding servers. A federation with under 30 founders never noticed a surge.
 
