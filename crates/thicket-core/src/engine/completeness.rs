@@ -28,6 +28,8 @@ pub struct Completeness {
     /// Set from a cut until the suppliers have had time to report: when they were last cut off, or had a request to read.
     requested_at: Option<Instant>,
     had_empty_disk: bool,
+    /// When an empty disk last knew no log of some server, after the recovery from its start had ended.
+    origin_unknown_at: Option<Instant>,
 }
 
 fn is_awaited(logs: &Logs, log: LogIndex, end: u32) -> bool {
@@ -41,6 +43,7 @@ impl Completeness {
             audited_logs: BTreeSet::new(),
             requested_at: None,
             had_empty_disk: logs.list_own_logs().len() <= 1,
+            origin_unknown_at: None,
         }
     }
 }
@@ -66,6 +69,9 @@ impl Engine {
             Some(_) if self.replicator.has_unacknowledged_requests(&self.links) => Some(now),
             requested_at => requested_at.filter(is_waiting),
         };
+        if self.completeness.had_empty_disk && self.start_recovery.is_finished() && self.has_unknown_origin() {
+            self.completeness.origin_unknown_at = Some(now);
+        }
     }
 
     /// Asks once for each awaited end, so that numbers for other rooms do not become overdue.
@@ -124,11 +130,17 @@ impl Engine {
         self.completeness.requested_at.is_some() && !self.is_cut_off(now)
     }
 
-    fn awaits_unknown_origin(&self, now: Instant) -> bool {
+    fn has_unknown_origin(&self) -> bool {
         let is_unknown = |server| self.logs.list_origin_logs(server).is_empty() && !self.logs.is_server_retired(server);
+        (0..self.get_server_index_end()).map(|index| ServerId(index as u16)).any(is_unknown)
+    }
+
+    /// A log's name arrives before its messages, which then need [`OVERDUE_DELAY_S`] to count as missing.
+    fn awaits_unknown_origin(&self, now: Instant) -> bool {
+        let is_recent = |at| now.get_seconds_since(at) < OVERDUE_DELAY_S + REPORT_TIMEOUT_S;
         self.completeness.had_empty_disk
             && self.config.links.len() + self.config.nets.len() > 0
             && now.get_seconds_since(self.start_recovery.started_at) < UNKNOWN_ORIGIN_TIMEOUT_S
-            && (0..self.get_server_index_end()).map(|index| ServerId(index as u16)).any(is_unknown)
+            && (self.has_unknown_origin() || self.completeness.origin_unknown_at.is_some_and(is_recent))
     }
 }
