@@ -8,6 +8,7 @@
 
 **Fix.** After two missed heartbeats the parent asks for a report once a minute, and drops the child after eight such requests and 3.5 heartbeats. The request is a repeated acceptance, which 3ade0ca answers too.
 
-**Cost.** Eight short frames for each dead station. A parent with a budget does not ask, and still waits for eight heartbeats.
+**Cost.** Eight short frames for each dead station. A parent with a budget does not ask, and still waits for eight heartbeats
+(`known_issue_dead_station_on_large_idle_net_with_budget_is_reported_late`). The seed above has a budget, and still fails.
 
 **Test.** `dead_station_on_large_idle_net_is_reported`.
