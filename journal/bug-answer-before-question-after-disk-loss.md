@@ -11,6 +11,8 @@ That alone failed for a question from before a neighbour had revealed the loss, 
 The origin fills it for all its rooms when it shows its notice of the loss. Any other server fills it for a room in which it has raised a message, or in which one precedes that notice in its log,
 and so makes the jump with its answer. A model that retested this answered while the notice was behind a backlog. So a message that is marked `recovered`, or whose log's header follows another disk, counts too.
 
+**Failed attempt.** Counting any header that names a log and continues none. A new camp's header names its empty first log, so clocks jumped without a loss, and the original script failed again.
+
 **Limits.** The answer can still sort first if the lost messages are over 65,536 ahead of all that its server has, or if that server runs an older release. So it can if none of those signs has arrived: the origin
 runs on an old image or wrote an empty header, and the answering server has none of its older messages in that room. Nothing then tells the question from one after an ordinary restart or a first start, and a jump after each of those would use up the clock.
 `known_issue_answer_precedes_a_question_if_its_server_has_no_sign_of_the_disk_loss` shows that.

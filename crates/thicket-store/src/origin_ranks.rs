@@ -168,14 +168,9 @@ impl OriginRanks {
     }
 
     /// Handles the messages that the origin of the disk loss `notice` has written since that loss, before it knew of it.
-    /// If it was cut off, they were shown as recovered, since no record had put them in order.
-    pub fn apply_disk_loss(
-        &mut self,
-        connection: &Connection,
-        notice: &Message,
-        delivery: Delivery,
-        notice_position: u64,
-    ) -> Result<()> {
+    /// If it was cut off, they were shown as recovered, since no record had put them in order. The notice itself may precede that
+    /// record too.
+    pub fn apply_disk_loss(&mut self, connection: &Connection, notice: &Message, notice_position: u64) -> Result<()> {
         let mut statement = connection.prepare(&format!(
             "SELECT {MESSAGE_COLUMNS}, rank, position, delivery FROM messages CROSS JOIN timeline ON position = timeline_position
              WHERE log = ? AND sequence < ? AND room_clock > 0 AND message = messages.id ORDER BY sequence"
@@ -189,14 +184,10 @@ impl OriginRanks {
         for &log in &logs {
             let end = if log == notice.id.log { notice.id.sequence } else { u32::MAX };
             for row in statement.query_map(params![encode_log(log), end], decode_row)? {
-                let (message, key, own_delivery) = row?;
+                let (message, key, delivery) = row?;
                 if message.kind.is_chat() {
                     rooms.insert(message.room);
-                    // A notice that is in order proves that these logs are the origin's newest.
-                    rows.extend(
-                        ((delivery, own_delivery) == (Delivery::InOrder, Delivery::Recovered))
-                            .then_some((message, key)),
-                    );
+                    rows.extend((delivery == Delivery::Recovered).then_some((message, key)));
                 }
             }
         }

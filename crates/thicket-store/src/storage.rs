@@ -329,7 +329,7 @@ fn append_to_timeline(
     set_position(position)?;
     record_epoch(connection, position, epoch_tag)?;
     if message.kind == MessageKind::DISK_LOSS {
-        origin_ranks.apply_disk_loss(connection, message, delivery, position as u64)?;
+        origin_ranks.apply_disk_loss(connection, message, position as u64)?;
     }
     Ok(true)
 }

@@ -264,6 +264,20 @@ async fn known_issue_answer_precedes_a_question_if_its_server_has_no_sign_of_the
     assert_eq!(list_history(&amina, "operations").await, ["lost", "question", "answer"], "the answer is out of order");
 }
 
+#[tokio::test]
+async fn clock_does_not_jump_for_a_new_camp_whose_first_log_stayed_empty() {
+    let deployment = Deployment::new(&build_chain(""));
+    deployment.start_server("hq").await.stop().await.unwrap();
+    let [_hq, relay, _field] = start_chain(&deployment).await;
+    let omar = Client::add_user(&relay, "omar");
+    wait_for_message_count(&omar, "operations", 1).await;
+    let id: MessageId = omar.send_text("operations", "second").await.parse().unwrap();
+    let node = &relay.get_context().node;
+    let messages =
+        node.call(move |node, _| node.get_storage_mut().read_messages(id.log, id.sequence..id.sequence + 1, 1));
+    assert_eq!(messages.await.unwrap().unwrap()[0].room_clock, 1);
+}
+
 #[derive(PartialEq)]
 enum QuestionTime {
     BeforeContact,
