@@ -21,6 +21,8 @@ const DAMPING_PERIOD_S: f64 = 7200.0;
 const START_DELAY_S: f64 = 120.0;
 /// The least time between two reports to one peer.
 const REPORT_INTERVAL_S: f64 = 30.0;
+/// A peer that has restarted repeats its report within this time.
+const REPETITION_TIMEOUT_S: f64 = START_DELAY_S + REPORT_INTERVAL_S;
 
 /// Where a server lies, as seen from this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,10 +102,10 @@ impl Reachability {
             let delay_s = self.damped_delays.get(&server).map_or(SUSPICION_DELAY_S, |&(delay_s, _)| delay_s);
             let new_deadline = now.add_seconds(delay_s).max(self.started_at.add_seconds(START_DELAY_S));
             let previous_report = previous_reports.get(&server).and_then(|&(source, expires_at)| match route {
+                _ if expires_at.is_some_and(|expires_at| now >= expires_at) => None,
                 Route::Silent | Route::Broken => Some((source, expires_at)),
                 Route::Beyond(peer) if peer == source => {
-                    let expires_at = expires_at.unwrap_or(now.add_seconds(START_DELAY_S + REPORT_INTERVAL_S));
-                    (now < expires_at).then_some((source, Some(expires_at)))
+                    Some((source, expires_at.or(Some(now.add_seconds(REPETITION_TIMEOUT_S)))))
                 }
                 Route::Beyond(_) | Route::Direct => None,
             });
@@ -141,6 +143,9 @@ impl Reachability {
 
     /// Returns the report that is due for `peer`, a working neighbour in the tree.
     pub fn poll_report(&mut self, now: Instant, peer: ReportPeer) -> Option<Vec<ServerId>> {
+        for (_, expires_at) in self.previous_reports.values_mut().filter(|(source, _)| *source == peer) {
+            expires_at.get_or_insert(now.add_seconds(REPETITION_TIMEOUT_S));
+        }
         let own_side = self.unreachable.iter().filter(|(_, source)| *source != Some(peer));
         let (servers, reports) =
             (Vec::from_iter(own_side.map(|&(server, _)| server)), self.peers.entry(peer).or_default());
@@ -216,6 +221,17 @@ mod tests {
             assert_eq!(update_route(&mut reachability, time_s, Route::Beyond(PARENT)), [None, expected]);
         }
         assert!(!reachability.has_suspects());
+    }
+
+    #[test]
+    fn report_of_an_earlier_session_also_ends_while_its_server_has_no_route() {
+        let mut reachability = Reachability::new(Instant::default());
+        reachability.handle_report(CHILD, vec![SERVER]);
+        reachability.end_session(CHILD);
+        for (time_s, route) in [(1000.0, Route::Broken), (1400.0, Route::Broken), (1410.0, Route::Beyond(CHILD))] {
+            update_route(&mut reachability, time_s, route);
+        }
+        assert_eq!(reachability.list_unreachable_servers(), []);
     }
 
     #[test]
