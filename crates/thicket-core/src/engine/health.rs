@@ -15,6 +15,8 @@ use crate::wire::net_frame::Direction;
 pub(super) const TREE: usize = 0;
 /// A link with overdue answers is shown as unresponsive after this much silence, long before the trees give it up.
 const SILENCE_TIMEOUT_S: f64 = 40.0;
+/// An idle link outside the tree may not be probed for an hour, so it shows that its peer is alive only for this long.
+const MAX_HEARD_AGE_S: f64 = 600.0;
 
 impl Engine {
     pub(super) fn handle_health_record(
@@ -158,7 +160,11 @@ impl Engine {
         let is_whole =
             self.forest.get_parent(TREE).is_some() && tree_links.iter().all(|link| heard_links.contains(link));
         if !is_whole || self.reachability.has_suspects() {
-            let is_heard = |server| heard_links.iter().any(|link| self.config.links[link.0].peer == server);
+            let is_recent = |&&link: &&LinkId| {
+                self.links[link].heard_at.is_some_and(|time| now.get_seconds_since(time) < MAX_HEARD_AGE_S)
+            };
+            let is_heard =
+                |server| heard_links.iter().filter(is_recent).any(|link| self.config.links[link.0].peer == server);
             let stations = self.nets.list_reachable_servers(now);
             // A parent without a path to most servers has a report to send, which may not have arrived yet.
             let has_majority = self.nets.get_route().is_some_and(|(_, path)| path.has_majority);

@@ -1,6 +1,8 @@
 //! Roster updates lose no message and hide no gap, also at a camp that gets them late.
 
-use serde_json::json;
+use std::collections::BTreeSet;
+
+use serde_json::{Value, json};
 use thicket_core::MessageId;
 use thicket_server::Server;
 use thicket_server::config::LoadedFiles;
@@ -152,7 +154,11 @@ async fn camp_that_learns_late_of_its_removal_shows_no_later_message_until_it_is
     apply_updates(&deployment, &hq).await;
     amina.wait_for_reply("/v1/rooms/security", |room| room["server_count"] == 2).await;
     amina.send_text("security", "welcome back").await;
-    jean.wait_for_bodies("security", &["the road is open", "welcome back"]).await;
+    let path = "/v1/rooms/security/messages";
+    jean.wait_for_reply(path, |page| list_strings(&page["messages"], "/body").contains(&"welcome back")).await;
     trust_key(coalition_key, &field_files, &field).await;
-    jean.wait_for_bodies("security", &["the road is open", "welcome back", "the convoy leaves at six"]).await;
+    // A server that is in the room again may fetch the withheld message before or after the next one arrives.
+    let expected = BTreeSet::from(["the road is open", "the convoy leaves at six", "welcome back"]);
+    let is_complete = |page: &Value| BTreeSet::from_iter(list_strings(&page["messages"], "/body")) == expected;
+    assert_eq!(list_strings(&jean.wait_for_reply(path, is_complete).await["messages"], "/body").len(), 3);
 }

@@ -222,3 +222,14 @@ fn fixed_fuzz_seeds_with_roster_changes_pass() {
         assert_seeds_pass(seed..seed + 1, FuzzMode::Faults);
     }
 }
+
+#[test]
+fn dead_server_is_reported_before_its_idle_metered_link_is_probed() {
+    let mut scenario = build_network(1200, [(0, 1), (1, 2), (1, 2)]);
+    scenario.links[2].budget = Some(Budget { bytes: 20_000, window_s: 86_400.0 });
+    (scenario.links[2].bps, scenario.links[2].frame_overhead_bytes) = (100, 28);
+    scenario.add_node_fault(7200.0, None, 2, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, 7200.0 + 900.0);
+    (0..2).for_each(|node| assert_eq!(simulator.get_status(node).unwrap().unreachable_servers, [ServerId(2)]));
+}
