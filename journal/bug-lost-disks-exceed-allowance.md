@@ -1,6 +1,6 @@
 # Repeated disk losses can exceed an allowance
 
-**Found by** a model that listed the promises: one page said that a budget is never exceeded, and another that disk losses can exceed it.
+**Found by** a model that compared the pages of the manual: one page said that a budget is never exceeded, and another that disk losses can exceed it.
 
 **Why no fix is possible.** A server with an empty disk cannot tell these histories apart before a neighbour answers:
 

@@ -5,7 +5,7 @@
 **How it showed.** A bot read "Take the south ford" in a sync response and reacted before its next sync. The server recorded an acknowledgement of "Take the north bridge".
 
 **Cause.** A reaction names the original, and the server took a device to have only what its last sync token covered. It also guessed where it did not know: after its own
-restart, for a service token, and when a correction had been withdrawn. A third tester found it wrong for a held correction too, which an initial sync bundles.
+restart, for a service token, and when a correction had been withdrawn. Another model found it wrong for a held correction too, which an initial sync bundles.
 
 **Fix.** A reaction acknowledges the current text or nothing. The device has that text if its sync token covers the last correction or withdrawal, or if its TCP has
 acknowledged every byte of a response with it and has not reset the connection. Otherwise the reaction gets 409, which says what to do.

@@ -1,6 +1,6 @@
 # A repair of the timeline changed the times of arrival
 
-**Found by** a model that compared the manual with the list of promises.
+**Found by** a model that compared the manual with that of the release.
 
 **How it showed.** After a damaged page of the timeline, its messages had `shown_at_ms` at the start of the minute in which they were sent, also in exports. The manual had promised that nothing is lost.
 
