@@ -207,10 +207,16 @@ async fn camp_that_joins_an_open_room_reports_earlier_messages_and_fetches_them_
 
 #[tokio::test]
 async fn answer_follows_a_question_whose_notice_of_the_disk_loss_is_behind_a_backlog() {
-    let deployment = Deployment::new(&build_chain(""));
+    let deployment = Deployment::new(&build_chain("").replace("'operations' }", "'operations' }, { name = 'other' }"));
     let [hq, relay, field] = start_chain(&deployment).await;
     let [amina, omar, jean] =
         [(&hq, "amina"), (&relay, "omar"), (&field, "jean")].map(|(server, name)| Client::add_user(server, name));
+    // Unless `field` has a message of the lost log, nothing but the notice tells it of the loss.
+    for client in [&omar, &jean] {
+        client.call_api("POST /v1/rooms/other/join", json!({})).await;
+    }
+    omar.send_text("other", "before the loss").await;
+    wait_for_message_count(&jean, "other", 1).await;
     field.stop().await.unwrap();
     for (index, client) in [&amina, &omar].repeat(3).into_iter().enumerate() {
         client.send_text("operations", "only at hq").await;
