@@ -21,6 +21,9 @@ use crate::rows::{
 };
 use crate::timeline::{clamp_integer, find_position};
 
+/// Bounds the search of a log for the signs of a disk loss.
+const MAX_SEQUENCE_BEFORE_NOTICE: u32 = 4096;
+
 struct RankedRow {
     key: OrderKey,
     id: MessageId,
@@ -78,11 +81,23 @@ fn find_header(connection: &Connection, log: LogId) -> Result<Option<Message>> {
     connection.prepare_cached(&sql)?.query_row([encode_log(log)], decode_message).optional()
 }
 
-/// Returns whether the message `id` is in the first log of a new disk, before the notice of the loss. That notice may be far behind.
+/// Returns whether the message `id` is in the first log of a new disk, before the notice of the loss. That notice may be far behind,
+/// whereas lineage records overtake a backlog.
 fn precedes_loss_notice(connection: &Connection, id: MessageId) -> Result<bool> {
-    let mut notice = connection.prepare_cached("SELECT 1 FROM messages WHERE log = ? AND sequence < ? AND kind = ?")?;
-    Ok(find_header(connection, id.log)?.is_some_and(|header| header.follows_other_disk())
-        && !notice.exists(params![encode_log(id.log), id.sequence, encode_kind(MessageKind::DISK_LOSS)])?)
+    if id.sequence >= MAX_SEQUENCE_BEFORE_NOTICE
+        || find_header(connection, id.log)?.is_none_or(|header| header.get_continued_log().is_some())
+    {
+        return Ok(false);
+    }
+    let mut statement = connection.prepare_cached(&format!(
+        "SELECT {MESSAGE_COLUMNS} FROM messages WHERE log = ? AND sequence < ? AND kind IN (?, ?)"
+    ))?;
+    let [lineage, notice] = [MessageKind::Lineage, MessageKind::DISK_LOSS].map(encode_kind);
+    let parameters = params![encode_log(id.log), MAX_SEQUENCE_BEFORE_NOTICE, lineage, notice];
+    let messages: Vec<_> = statement.query_map(parameters, decode_message)?.collect::<Result<_>>()?;
+    let (records, notices): (Vec<_>, Vec<_>) =
+        messages.iter().partition(|message| message.kind == MessageKind::Lineage);
+    Ok(records.iter().any(|record| record.names_written_log()) && notices.iter().all(|notice| notice.id > id))
 }
 
 /// Returns `log`, and the logs before it on its disk, as far as the timeline has put none of their messages in order.

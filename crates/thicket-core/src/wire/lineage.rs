@@ -33,11 +33,10 @@ pub struct LineageRecord {
 }
 
 impl Message {
-    /// Returns whether this header names an earlier log with messages and continues none, as the first one after a disk loss does.
-    pub fn follows_other_disk(&self) -> bool {
+    /// Returns whether this lineage record names an earlier log that has messages.
+    pub fn names_written_log(&self) -> bool {
         let has_messages = |entry: &LineageEntry| matches!(entry, LineageEntry::Predecessor { end: 1.., .. });
-        decode_lineage(&self.payload)
-            .is_ok_and(|record| !record.continues_first_entry && record.entries.iter().any(has_messages))
+        decode_lineage(&self.payload).is_ok_and(|record| record.entries.iter().any(has_messages))
     }
 
     /// Returns the log that was written before that of this header, on the same disk.
