@@ -12,5 +12,4 @@
 
 **Tests.** `gateway_with_cut_link_stores_second_copy_on_net` in `nets/replication.rs`.
 
-**Still open.** If the station that stored the copy loses its disk, the gateway sends no other. The record of second copies covers only links, and no fix was tried
-(`known_issue_second_copy_on_net_is_not_renewed_after_its_holder_has_lost_its_disk`).
+The renewal of that copy is [another bug](bug-second-copy-on-net-not-renewed.md).
