@@ -252,3 +252,19 @@ fn repeated_invitation_gives_no_new_account_an_invitation_from_before_the_disk_l
     let get_membership = |user| cluster.get_room(1, room).get_account_membership(&get_user(user), AccountId(1));
     assert_eq!(["amina@1", "jean@1"].map(get_membership), [None, Some(Membership::Invited)]);
 }
+
+#[test]
+#[should_panic(expected = "the server still lists the room")]
+fn known_issue_server_whose_leave_is_destroyed_stays_in_a_room_that_all_others_have_left() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1"]);
+    cluster.change_room("jean@1", room, Change::Leave).unwrap();
+    let leave_index = cluster.messages.len() - 1;
+    cluster.synchronize_all();
+    cluster.change_room("amina@0", room, Change::Leave).unwrap();
+    cluster.wipe_server(1);
+    cluster.servers[1].skipped.insert(leave_index);
+    (0..8).for_each(|_| cluster.synchronize_all());
+    assert_eq!(cluster.get_membership(0, room, "jean@1"), Some(Membership::Left));
+    assert!(!cluster.get_room(1, room).has_server(ServerId(1)), "the server still lists the room");
+}
