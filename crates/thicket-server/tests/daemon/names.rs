@@ -93,6 +93,8 @@ async fn removal_from_an_open_room_needs_an_existing_user() {
             .any(|member| member["user"] == user && member["unverified"] == true)
     };
     assert!(change_user("remove", "jea@field").await == refusal || is_unverified("jea").await);
+    // An answer that is still on its way would predate the accounts below.
+    amina.wait_for_reply("/v1/servers/field/users", |list| list["state"] == "complete").await;
 
     Client::add_user(&hq, "omar");
     // The user of a service token has no account, and in a restricted room needs the role before the first message.
