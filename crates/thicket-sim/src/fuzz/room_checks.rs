@@ -66,8 +66,8 @@ pub(super) struct RoomChecker {
     entered_servers: BTreeSet<(RoomId, ServerId)>,
     exited_servers: BTreeSet<(RoomId, ServerId)>,
     exited_users: BTreeSet<(RoomId, UserId)>,
-    /// Each user who was removed or demoted, with the author of that change. What such a user does before it arrives is undone.
-    revocations: BTreeSet<(RoomId, UserId, UserId)>,
+    /// Each user who was removed or demoted, with the author and the record of that change. What the user does before it arrives is undone.
+    revocations: BTreeSet<(RoomId, UserId, UserId, MessageId)>,
 }
 
 pub(super) fn find_room<'a>(simulator: &'a Simulator, server: ServerId, room: RoomId) -> Option<&'a Arc<Room>> {
@@ -139,27 +139,44 @@ impl RoomChecker {
     }
 
     /// `record` is the last message that the change stored. `room` is the author's view before it.
-    pub fn record_change(&mut self, room: &Room, author: UserId, change: Change, record: Option<MessageId>) {
+    pub fn record_change(
+        &mut self,
+        simulator: &Simulator,
+        room: &Room,
+        author: UserId,
+        change: Change,
+        record: Option<MessageId>,
+    ) {
         let (id, actor) = (room.get_id(), author.clone());
         let author = if room.is_private() { author } else { UserId { name: Arc::default(), ..author } };
-        let revocations = self.revocations.iter().filter(|(other, user, _)| (*other, user) == (id, &actor));
-        let revokers = Vec::from_iter(revocations.map(|(.., revoker)| revoker.clone()));
+        let revocations = self.revocations.iter().filter(|(other, user, _, record)| {
+            let mut entries = simulator.get_disk(actor.server.0.into()).contents.get_timeline().iter();
+            (*other, user) == (id, &actor)
+                && !entries.any(|entry| matches!(entry, TimelineEntry::Message(shown_id, _) if shown_id == record))
+        });
+        let revokers = Vec::from_iter(revocations.map(|(.., revoker, record)| (revoker.clone(), *record)));
         if let Change::Remove(user) | Change::SetRole { user, role: Role::Administrator, is_granted: false } = &change {
-            self.revocations.extend(record.filter(|_| user.server != actor.server).map(|_| (id, user.clone(), actor)));
+            self.revocations
+                .extend(record.filter(|_| user.server != actor.server).map(|record| (id, user.clone(), actor, record)));
         }
         let (exited_user, record) = match change {
             Change::Invite(user) if revokers.is_empty() => return self.record_entry(id, &user),
             Change::Invite(user) => {
                 self.record_entry(id, &user);
-                self.revocations.extend(revokers.into_iter().map(|revoker| (id, user.clone(), revoker)));
+                self.revocations
+                    .extend(revokers.into_iter().map(|(revoker, record)| (id, user.clone(), revoker, record)));
                 (user, None)
             }
             // In a private room a join cannot undo an exit, even one that the author's server has not heard of.
             Change::Join if !room.is_private() => return self.record_entry(id, &author),
             Change::SetRole { user, role: Role::Administrator, is_granted: true } => {
-                return self.revocations.extend(revokers.into_iter().map(|revoker| (id, user.clone(), revoker)));
+                return self
+                    .revocations
+                    .extend(revokers.into_iter().map(|(revoker, record)| (id, user.clone(), revoker, record)));
             }
-            Change::Remove(user) => (user.clone(), record.filter(|_| !revokers.contains(&user))),
+            Change::Remove(user) => {
+                (user.clone(), record.filter(|_| revokers.iter().all(|(revoker, _)| *revoker != user)))
+            }
             Change::Leave => (author, record),
             _ => return,
         };
@@ -258,7 +275,7 @@ impl RoomChecker {
     }
 
     /// `room` is the view of the author's server before it has sent `text`.
-    pub fn record_direct_text(&mut self, room: &Room, author: &UserId, text: &Message) {
+    pub fn record_direct_text(&mut self, simulator: &Simulator, room: &Room, author: &UserId, text: &Message) {
         let Some(peer) = room.find_peer(author.server, Some(&author.name)) else { return };
         if room.get_membership(peer) == Some(Membership::Left) {
             self.record_entry(room.get_id(), peer);
@@ -266,7 +283,9 @@ impl RoomChecker {
             exit.crossing_ids.extend((text.get_rank() > exit.leave_rank).then_some(text.id));
         }
         // The author's own leave is on a lost disk.
-        if let Some(exit) = self.final_exits.get_mut(&(room.get_id(), author.clone())) {
+        if has_lost_disk(simulator, author.server)
+            && let Some(exit) = self.final_exits.get_mut(&(room.get_id(), author.clone()))
+        {
             exit.crossing_ids.extend((room.get_membership(author) == Some(Membership::Joined)).then_some(text.id));
         }
     }

@@ -187,7 +187,7 @@ impl RoomDriver<'_, '_> {
             }
             let is_direct_leave =
                 room.get_access() == Some(Access::Direct) && change == Change::Leave && record.is_some();
-            self.checker.record_change(&room, author.clone(), change, record);
+            self.checker.record_change(self.simulator, &room, author.clone(), change, record);
             if is_direct_leave {
                 self.checker.record_crossing_texts(self.simulator, id, &author);
             }
@@ -269,7 +269,7 @@ impl RoomDriver<'_, '_> {
         let is_text = message.as_ref().is_none_or(|message| message.kind != MessageKind::WITHDRAWAL);
         if let Some((view, message)) = self.find_room(author.server.0.into(), room).zip(message) {
             if is_text {
-                self.checker.record_direct_text(previous, &author, &message);
+                self.checker.record_direct_text(self.simulator, previous, &author, &message);
             }
             self.checker.record_message(&view, &message, needs_authority);
         }

@@ -100,3 +100,15 @@ fn forwarded_message_reaches_absent_recipient_after_death_of_origin() {
         assert!(events.find_shown_time_s(recipient, "12 injured").is_some(), "origin={origin} recipient={recipient}");
     }
 }
+
+#[test]
+fn single_message_survives_the_disk_losses_of_its_holder_and_then_its_gateway() {
+    let mut scenario = build_office_net(&build_direwolf_1200(), 2, &[]);
+    scenario.rooms[EVEN_NODES_ROOM].nodes = vec![OFFICE, GATEWAY];
+    scenario.add_cut(START_S, 3600.0, 0);
+    scenario.add_room_message(SENT_S, GATEWAY, EVEN_NODES_ROOM, Priority::Normal, "12 injured");
+    scenario.add_node_fault(START_S + 1200.0, Some(5.0), HOLDER, NodeFault::Wipe);
+    scenario.add_node_fault(START_S + 3300.0, Some(300.0), GATEWAY, NodeFault::Wipe);
+    let (_, events) = run_scenario(&scenario);
+    assert!(events.find_shown_time_s(OFFICE, "12 injured").is_some(), "the message is lost");
+}
