@@ -122,7 +122,7 @@ impl Engine {
             (Record::Optional { kind: EXPIRY_KIND, body }, _) => {
                 let (log, end) = decode_expiry(&body)?;
                 match self.logs.find_log(log).filter(|&log| self.logs[log].is_own) {
-                    Some(log) => self.replicator.handle_expiry(&self.config, &self.logs, link, log, end),
+                    Some(log) => self.replicator.handle_expiry(&build_view!(self, now, store), link, log, end),
                     None => self.logs.record_remote_expiry(log, end),
                 }
             }

@@ -322,11 +322,15 @@ impl Replicator {
     }
 
     /// Records that the text of this server's `log` below `end` has expired at the peer on `link`.
-    pub fn handle_expiry(&mut self, config: &Config, logs: &Logs, link: LinkId, log: LogIndex, end: u32) {
-        let (holder, id) = (config.links[link.0].peer, logs[log].id);
+    pub fn handle_expiry(&mut self, view: &View, link: LinkId, log: LogIndex, end: u32) {
+        let (holder, id) = (view.config.links[link.0].peer, view.logs[log].id);
+        // A record never expires, so a peer that lacks one has lost it.
+        let is_text =
+            |sequence| view.read_messages(log, sequence..sequence + 1, 1).iter().all(|message| message.kind.expires());
         // The `Fetch` that follows is then declined.
         if let Some(peer) = self.peers.get_mut(&link) {
-            let expired = self.copies.list_probes(holder).filter(|probe| probe.0 == id && probe.1 < end);
+            let expired =
+                self.copies.list_probes(holder).filter(|probe| probe.0 == id && probe.1 < end && is_text(probe.1));
             peer.subscriptions.get_channel(log).peer_holds.union_with(&expired.map(|(_, sequence)| sequence).collect());
         }
         self.copies.record_expiry(holder, id, end);
