@@ -13,6 +13,10 @@ to a user whose leave the sender had not heard of.
 invitation, as a model that retested the fix found. A whole state now names the user for whom a log counts
 (`repeated_invitation_gives_no_new_account_an_invitation_from_before_the_disk_loss` in `directory/tests/recovery.rs`).
 
-**Cost.** One more whole state for each such invitation. A state of over 4,000 bytes still waits for the backlog, since its parts take effect only in order.
+The repeated state also lacked the invitation's frontier, as the same model found. In a room of over 12 servers, the invitee subscribed ahead of its backlog, and showed all 160 earlier messages
+in that backlog instead of the last 100. The inviter now stores a server's first invitation, and attaches it to a repetition for that server alone
+(`repeated_invitation_to_large_room_gives_no_texts_from_before_the_history` in `directory/tests/invitations.rs`).
+
+**Cost.** One more whole state for each such invitation, with the frontier if it is a server's first invitation to an existing room. A state of over 4,000 bytes still waits for the backlog, since its parts take effect only in order.
 
 **Tests.** `urgent_private_message_brings_its_readers_membership_past_a_backlog` in the simulator's `relations/history.rs`.

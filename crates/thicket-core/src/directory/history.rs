@@ -102,6 +102,16 @@ impl Room {
         !self.extension.unserved_invitees.is_empty() || self.extension.has_unforwarded_messages
     }
 
+    /// Keeps a server's first invitation among `attachments` for its repetition, and drops those of servers that have answered.
+    pub(super) fn record_first_invitation(&mut self, attachments: &[Attachment]) {
+        let invitations = &mut self.extension.first_invitations;
+        invitations.retain(|&server, _| !self.state.list_server_members(server).any(|member| member.is_bound()));
+        invitations.extend(attachments.iter().filter_map(|attachment| match attachment {
+            Attachment::Invitation(invitation) if invitation.is_first => Some((invitation.server, invitation.clone())),
+            _ => None,
+        }));
+    }
+
     /// Records the subscriptions that `difference`, from a record of `minute`, declares.
     pub(super) fn record_subscriptions(&mut self, difference: &RoomState, minute: u32) {
         let subscribers = difference.members.iter().filter(|member| member.marks.has_active(&[MarkKind::SUBSCRIBED]));

@@ -53,7 +53,7 @@ pub(super) enum Record {
 }
 
 /// What an inviter tells the room's servers, so that the invitee gets every message from then on.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Invitation {
     pub server: ServerId,
     /// The number of exits of `server` if the inviter took it for absent, and otherwise 0.

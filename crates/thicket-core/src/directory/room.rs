@@ -12,6 +12,7 @@ use super::frontier::Frontier;
 use super::history::UnservedInvitee;
 use super::keys::RoomKey;
 use super::marks::{Mark, MarkKind};
+use super::record::Invitation;
 use super::revocations::OwnChange;
 use super::state::{Member, RoomState};
 use super::{Access, AccountId, Description, Membership, Role, RoomSeed, UserId};
@@ -105,6 +106,8 @@ pub(super) struct RoomExtension {
     pub own_changes: Vec<OwnChange>,
     /// For each other server, the minute of its last record that needed an administrator.
     pub change_minutes: BTreeMap<ServerId, u32>,
+    /// For each server that may not have answered yet, its first invitation if this server has sent that.
+    pub first_invitations: BTreeMap<ServerId, Invitation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -164,10 +164,27 @@ impl Directory {
         invitations.retain(|user, _| {
             room.state.find_member(user).is_some_and(|member| member.is_present() && !member.is_bound())
         });
-        let servers = Vec::from_iter(BTreeSet::from_iter(invitations.keys().map(|user| user.server)));
-        if !servers.is_empty() {
-            let logs = invitations.into_iter().filter_map(|(user, log)| Some(Attachment::InviteeLog(user, log?)));
-            self.send_whole_state(room, &servers, &Vec::from_iter(logs.take(MAX_INVITEE_LOGS)), Priority::Urgent);
+        let list_logs = |servers: &[ServerId]| {
+            let invitations = invitations.iter().filter(|(user, _)| servers.contains(&user.server));
+            let logs = invitations.filter_map(|(user, &log)| Some(Attachment::InviteeLog(user.clone(), log?)));
+            Vec::from_iter(logs.take(MAX_INVITEE_LOGS))
+        };
+        let mut other_servers = Vec::new();
+        for server in BTreeSet::from_iter(invitations.keys().map(|user| user.server)) {
+            let Some(invitation) = room.extension.first_invitations.get(&server) else {
+                other_servers.push(server);
+                continue;
+            };
+            // Without the frontier, the invitee would show the earlier messages that its subscription brings.
+            let mut attachments = [vec![Attachment::Invitation(invitation.clone())], list_logs(&[server])].concat();
+            // Like the original record, this one has space for the frontier and at least one log.
+            while attachments.len() > 2 && encode_value(&attachments).len() > MAX_PART_BYTES {
+                attachments.pop();
+            }
+            self.send_whole_state(room, &[server], &attachments, Priority::Urgent);
+        }
+        if !other_servers.is_empty() {
+            self.send_whole_state(room, &other_servers, &list_logs(&other_servers), Priority::Urgent);
         }
     }
 
@@ -217,6 +234,7 @@ impl Directory {
         }
         let history = if is_new { None } else { self.plan_history(store, &room, &difference) };
         attachments.extend(history.iter().flat_map(|history| history.build_attachment()));
+        room.record_first_invitation(&attachments);
         attachments.extend(self.issue_certificate(&room, &state));
         let is_answer = !is_new && self.is_answer(&room, &room.local.unsent);
         if !is_new {

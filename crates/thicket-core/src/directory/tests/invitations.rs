@@ -287,6 +287,35 @@ fn known_issue_invitee_of_an_earlier_release_gets_whole_history_after_a_disk_los
 }
 
 #[test]
+fn repeated_invitation_to_large_room_gives_no_texts_from_before_the_history() {
+    let mut cluster = Cluster::new();
+    let members = Vec::from_iter((1..14).map(|index| format!("jean@{index}")));
+    let room = cluster.create_joined_room(&Vec::from_iter(members.iter().map(String::as_str)));
+    let texts = Vec::from_iter((0..110).map(|index| index.to_string()));
+    for text in &texts {
+        cluster.send_text("amina@0", room, text).unwrap();
+        cluster.pass_whole_log(0, 0);
+    }
+    cluster.invite_user("amina@0", room, "jean@14");
+    cluster.invite_user("amina@0", room, "jean@15");
+    cluster.invite_user("amina@0", room, "amina@15");
+    cluster.restart_server(0);
+    let (kind, priority, first_index) = (MessageKind::Text, Priority::Urgent, cluster.messages.len());
+    let draft = Draft { room, kind, priority, user: "amina".into(), payload: Payload::default() };
+    cluster.call_directory(0, |directory, now, store| drop(directory.prepare_draft(now, store, draft)));
+    let urgent_records = cluster.messages[first_index..].to_vec();
+    for index in [14, 15] {
+        for record in urgent_records.iter().filter(|record| record.addressing.recipients.contains(&ServerId(index))) {
+            cluster
+                .call_directory(index.into(), |directory, now, store| directory.apply_held_message(now, store, record));
+        }
+        assert!(cluster.servers[usize::from(index)].subscriptions.contains(&room), "index={index}");
+        cluster.pass_whole_log(index.into(), 0);
+        assert_eq!(cluster.list_texts(index.into()), texts[10..], "index={index}");
+    }
+}
+
+#[test]
 fn joiner_of_open_room_fetches_text_that_it_passed_ahead_of_its_origins_join() {
     let mut cluster = Cluster::new();
     let room = cluster.create_room("amina@0", Access::Open, &[]);
@@ -299,4 +328,26 @@ fn joiner_of_open_room_fetches_text_that_it_passed_ahead_of_its_origins_join() {
     cluster.servers[2].skipped.insert(cluster.messages.len() - 1);
     (0..2).for_each(|_| cluster.synchronize_all());
     assert_eq!(cluster.list_texts(2), ["offer"]);
+}
+
+#[test]
+#[should_panic(expected = "the inviter encloses a text that the subscription has delivered")]
+fn known_issue_new_invitee_of_large_room_is_sent_each_text_twice() {
+    let mut cluster = Cluster::new();
+    let members = Vec::from_iter((1..14).map(|index| format!("jean@{index}")));
+    let room = cluster.create_joined_room(&Vec::from_iter(members.iter().map(String::as_str)));
+    cluster.invite_user("amina@0", room, "jean@15");
+    cluster.synchronize_all();
+    cluster.change_room("jean@15", room, Change::Join).unwrap();
+    cluster.synchronize_all();
+    cluster.unix_time_s += 300;
+    let first_index = cluster.messages.len();
+    cluster.send_text("jean@1", room, "report").unwrap();
+    cluster.pass_whole_log(15, 1);
+    assert_eq!(cluster.list_texts(15), ["report"]);
+    cluster.synchronize_all();
+    let has_enclosure = cluster.messages[first_index..].iter().any(|message| {
+        message.kind == MessageKind::ROOM_HISTORY && message.addressing.recipients.contains(&ServerId(15))
+    });
+    assert!(!has_enclosure, "the inviter encloses a text that the subscription has delivered");
 }
