@@ -22,9 +22,7 @@ audiences are now always checked (`rollback_of_holder_is_noticed_although_recipi
 recipient was reachable for over an hour with a longer backlog. An audience with an unreachable server now needs three reachable ones, and a message is tracked for a day of reachability
 (`reachable_member_does_not_end_renewal_for_unreachable_one`, `copy_is_renewed_for_recipient_that_was_reachable_but_behind`).
 
-**Limits.** No record tells an origin of a delivery, so a recipient that is reachable and more than a day behind defeats this, as do three reachable members that have switched to urgent messages at run time.
-A camp that is cut off cannot tell its parent's death from the cut, so it counts only the messages whose recipients were already
-unreachable. Messages from before the upgrade are not tracked.
+**Limits.** [Three more ways to lose a copy](bug-origin-guesses-delivery.md) remained after this fix.
 
 **Cost.** One small state value is written with each confirmation. When a holder is gone, the messages of rooms without another reachable server cross one more link,
 among them the retained history of rooms that only this server has.

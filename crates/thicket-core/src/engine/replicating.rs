@@ -171,6 +171,8 @@ impl Engine {
         }
         if message.kind == MessageKind::DISK_LOSS {
             self.replicator.copies.mark_lost(message.id.log.origin);
+        } else if message.kind == MessageKind::URGENT_ONLY {
+            self.replicator.urgent_only_servers.apply_record(store, message);
         }
         self.show_or_hold(now, store, log, message);
         let tree = self.call_replicator(now, store, |replicator, view| {

@@ -4,11 +4,16 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use super::Engine;
+use crate::federation::Federation;
 use crate::log::LogIndex;
 use crate::message::{MessageId, RoomId, ServerId};
-use crate::replication::{Audience, CopyReview, Presence, View};
+use crate::replication::{Audience, CopyReview, Presence, UrgentOnlyServers, View};
 use crate::storage::Store;
 use crate::time::Instant;
+
+fn is_configured_urgent_only(federation: &Federation, server: ServerId, room: RoomId) -> bool {
+    federation.get_configured_rooms(server).is_some_and(|rooms| rooms.contains_urgent(room) && !rooms.contains(room))
+}
 
 impl Engine {
     /// Records that `holder` has stored `sequences` of this server's `log`.
@@ -31,7 +36,23 @@ impl Engine {
         }
     }
 
+    /// Tells the other servers of each room that they can no longer rely on this one for its normal messages.
+    fn announce_urgent_only_rooms(&mut self, now: Instant, store: &mut Store) {
+        let (server, own_rooms) = (self.config.server, self.logs.get_own_rooms().clone());
+        for index in own_rooms.iter().filter_map(RoomId::get_urgent_index) {
+            if !self.replicator.urgent_only_servers.contains_server(server, index)
+                && !is_configured_urgent_only(&self.config.federation, server, RoomId::from_configured_index(index))
+            {
+                self.logs.append_message(store, UrgentOnlyServers::build_record(index as u16), self.minute);
+                self.publish_written(now, store);
+            }
+        }
+    }
+
     pub(super) fn review_second_copies(&mut self, now: Instant, store: &mut Store) {
+        if self.start_recovery.has_reports {
+            self.announce_urgent_only_rooms(now, store);
+        }
         let unreachable = self.reachability.list_unreachable_servers();
         let (index_end, is_connected) = (self.get_server_index_end(), self.is_connected(now));
         let servers = (0..index_end).map(|index| ServerId(index as u16));
@@ -48,12 +69,15 @@ impl Engine {
                 (Some(room), _) => Vec::from_iter(room.list_servers()),
                 (None, index) => index.and_then(|index| federation.get_rooms().get(index)).cloned().unwrap_or_default(),
             };
-            let is_urgent_only = |server| {
-                federation
-                    .get_configured_rooms(server)
-                    .is_some_and(|rooms| rooms.contains_urgent(*room) && !rooms.contains(*room))
+            // A server that has switched may have switched back, so it still counts while it is unreachable.
+            let has_switched = |server| {
+                room.get_seed_index()
+                    .is_some_and(|index| self.replicator.urgent_only_servers.contains_server(server, index))
+                    && get_server_presence(server) == Presence::Reachable
             };
-            let members = members.into_iter().filter(|&server| !is_urgent_only(server));
+            let members = members
+                .into_iter()
+                .filter(|&server| !is_configured_urgent_only(federation, server, *room) && !has_switched(server));
             let members = members.filter(|server| recipients.binary_search(server).is_err());
             Presence::combine_servers(members.chain(recipients.iter().copied()).map(get_server_presence))
         };

@@ -2,7 +2,8 @@
 //!
 //! A start does not load an *archived* log. It is loaded when a record names it, as the request of a wiped neighbour does.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use rustc_hash::FxHashSet;
 
@@ -57,6 +58,15 @@ impl Logs {
                 self.restore_archived_log(store, id, archived);
             }
         }
+    }
+
+    /// Returns the forwarded sequence numbers that have not expired in each of this server's logs. It loads no log.
+    pub fn list_forwarded_ranges(&self, store: &mut Store) -> BTreeMap<LogId, Range<u32>> {
+        let archived = read_origin_logs(store, self.server);
+        let loaded = self.list_own_logs().iter().map(|&index| (self[index].id, &self[index].state));
+        let states = archived.iter().map(|(id, (state, _))| (*id, state)).chain(loaded);
+        let ranges = states.map(|(id, state)| (id, state.expired_end..state.forwarded_end));
+        ranges.filter(|(_, sequences)| !sequences.is_empty()).collect()
     }
 
     pub(super) fn load_archived_logs(&mut self, store: &mut Store) {

@@ -36,7 +36,7 @@ pub use scheduler::FrameContents;
 use scheduler::FrameFiller;
 use search::Searches;
 use second_copies::SecondCopies;
-pub use second_copies::{Audience, CopyReview, Presence, RenewalScope};
+pub use second_copies::{Audience, CopyReview, Presence, RenewalScope, UrgentOnlyServers};
 use session::StreamTarget;
 pub use session::{ReceivedAnswer, Session, build_header, resolve_room};
 use subscriptions::SubscriptionKey;
@@ -62,6 +62,7 @@ pub struct Replicator {
     pub searches: Searches,
     offers: Offers,
     pub copies: SecondCopies,
+    pub urgent_only_servers: UrgentOnlyServers,
     pauses: Pauses,
 }
 
@@ -72,7 +73,11 @@ impl Replicator {
         logs: &mut Logs,
         store: &mut Store,
     ) -> Result<Self, StorageError> {
-        let mut replicator = Self { copies: SecondCopies::load(stored, logs, store)?, ..Self::default() };
+        let mut replicator = Self {
+            copies: SecondCopies::load(stored, logs, store)?,
+            urgent_only_servers: UrgentOnlyServers::load(stored)?,
+            ..Self::default()
+        };
         for ((peer, index), mut reassembler) in Reassembler::load_all(stored)? {
             let link = (0..config.links.len()).filter(|&link| config.links[link].peer == peer).nth(index);
             reassembler.end_session();

@@ -126,14 +126,14 @@ pub const METERED_HOLDER_TIMEOUT_S: f64 = 3600.0;
 /// Such copies are made while less than this share of the allowance is spent, and this many at a time.
 pub const MAX_RENEWAL_BUDGET_SHARE: f64 = 0.4;
 pub const MAX_METERED_RENEWALS: usize = 16;
-/// A message has probably arrived when its audience has been reachable for the first time in total. Until the second, it still
-/// gets a new copy if its holder is lost or long absent, since a reachable server may have a backlog.
+/// A message has probably arrived when its audience has been reachable for the first time in total. It then gets a new copy
+/// only if its holder is lost or long absent. After the second, few backlogs can still hold it, and that copy spares an allowance.
 pub const DELIVERY_TIMEOUT_S: f64 = 1800.0;
-pub const TRACKING_TIMEOUT_S: f64 = 86_400.0;
+pub const BACKLOG_TIMEOUT_S: f64 = 86_400.0;
 /// An audience with an unreachable server is reachable if this many others are.
 pub const MIN_REACHABLE_RECIPIENTS: usize = 3;
 /// Beyond this many pairs of a holder and a log whose recipients are all reachable, the oldest is taken to be delivered.
-pub const MAX_TIMED_GROUPS: usize = 512;
+pub const MAX_REACHABLE_GROUPS: usize = 512;
 /// After a server has connected, the reports of unreachable servers are outdated for this long.
 pub const REPORT_DELAY_S: f64 = 45.0;
 /// After its start, a server may not yet have noticed an unreachable one for this long.

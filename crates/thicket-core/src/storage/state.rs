@@ -53,6 +53,12 @@ pub(crate) enum StateKey {
     TrafficMinute,
     /// Like `PartialMessage`, for the link with this index among those to the neighbour.
     ParallelPartialMessage(ServerId, usize, MessageId),
+    /// The messages of this server that an earlier release has forwarded, and that are not in `HeldCopies` yet.
+    UntrackedMessages,
+    /// The servers that have announced a switch to a room's urgent messages.
+    UrgentOnlyServers,
+    /// For how long this server has searched for the messages of retired origins.
+    RetiredWaits,
 }
 
 impl StateKey {

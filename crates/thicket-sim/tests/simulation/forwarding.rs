@@ -1,7 +1,7 @@
 //! Every message gets a copy beyond its origin, and the origin knows which ones have one.
 
 use thicket_core::directory::{Access, Description, UserId};
-use thicket_core::{Draft, Event, MessageId, MessageKind, ServerId};
+use thicket_core::{Draft, Event, MessageId, MessageKind, RoomId, ServerId, Storage};
 use thicket_sim::fuzz::{FIRST_ROSTER_SEED, FuzzMode};
 use thicket_sim::scenario::{Budget, FaultKind, NodeFault, Priority, Room, Scenario};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
@@ -232,6 +232,73 @@ fn copy_is_renewed_for_recipient_that_was_reachable_but_behind() {
     simulator.stop_node(1);
     run_until_second(&mut simulator, START_S + 30_000.0);
     assert!(events.find_shown_time_s(2, "order").is_some(), "the message is lost");
+}
+
+/// Like [`assert_origin_can_close`] for a run in progress, in which node 2 lacks "order" at `time_s` and returns within 10,000 s.
+fn assert_running_origin_can_close(mut simulator: Simulator, time_s: f64) {
+    run_until_second(&mut simulator, time_s);
+    assert_eq!(get_unsent_count(&simulator, 1), 0);
+    simulator.stop_node(1);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, time_s + 20_000.0);
+    assert!(events.find_shown_time_s(2, "order").is_some(), "the message is lost");
+}
+
+#[test]
+fn copy_is_renewed_for_recipient_that_was_behind_for_days() {
+    // Link 1 carries 86 kB a day, and link 6 is cut until the origin has closed.
+    let mut scenario = build_network(1200, [(0, 1), (0, 2), (0, 3), (0, 4), (1, 3), (3, 4), (2, 3)]);
+    [4, 5].into_iter().for_each(|link| scenario.links[link].bps = 300);
+    scenario.links[1].budget = Some(Budget { bytes: 600, window_s: 600.0 });
+    scenario.rooms.push(Room::new("pair".to_owned(), vec![1, 2]));
+    let death_s = 2.2 * 86_400.0;
+    scenario.add_cut(0.0, death_s + 5000.0, 6);
+    scenario.add_node_fault(START_S, Some(9000.0), 2, NodeFault::Kill);
+    (0..40).for_each(|index| scenario.add_message(SEND_S + 200.0 * f64::from(index), 1, &format!("{index:06000}")));
+    scenario.add_room_message(SEND_S + 8100.0, 1, 2, Priority::Normal, "order");
+    scenario.add_node_fault(death_s, None, 0, NodeFault::Kill);
+    assert_running_origin_can_close(start_simulator(&scenario), death_s + 4900.0);
+}
+
+#[test]
+fn members_that_switched_to_urgent_messages_do_not_end_renewal() {
+    // Nodes 4 to 6 have only a link to the origin, so they stay reachable when the root dies.
+    let root_links = [1, 2, 3, 7, 8].map(|node| (0, node));
+    let mut scenario = build_network(1200, root_links.into_iter().chain([(1, 3), (3, 2), (1, 4), (1, 5), (1, 6)]));
+    scenario.links[5..].iter_mut().enumerate().for_each(|(index, link)| link.bps = if index < 2 { 200 } else { 100 });
+    scenario.rooms.push(Room::new("supply".to_owned(), vec![1, 2, 4, 5, 6]));
+    scenario.add_node_fault(START_S, Some(7200.0), 2, NodeFault::Kill);
+    scenario.add_room_message(SEND_S, 1, 2, Priority::Normal, "order");
+    // A new root fetches the last 128 messages while it is in a minority.
+    scenario.add_load(SEND_S + 1.0..SEND_S + 701.0, 5.0, 1..2);
+    scenario.add_node_fault(SEND_S + 800.0, Some(10.0), 1, NodeFault::Kill);
+    scenario.add_node_fault(SEND_S + 1200.0, None, 0, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 300.0);
+    for node in 4..7 {
+        let outcome =
+            simulator.call_node(node, |core, now| core.set_urgent_only(now, RoomId::from_configured_index(2), true));
+        outcome.unwrap().unwrap().unwrap();
+    }
+    assert_running_origin_can_close(simulator, SEND_S + 2700.0);
+}
+
+#[test]
+fn copy_from_before_upgrade_is_renewed() {
+    /// State version 4 has no key with this or a higher first byte.
+    const FIRST_NEW_KEY: u8 = 20;
+    let mut scenario = build_requested_copy();
+    scenario.add_node_fault(SEND_S + 120.0, Some(10.0), 1, NodeFault::Kill);
+    scenario.add_node_fault(SEND_S + 120.0, None, 0, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, SEND_S + 119.99);
+    let remove_new_keys = |disk: &mut dyn Storage| {
+        let keys = disk.load_state().unwrap().into_iter().map(|(key, _)| key);
+        keys.filter(|key| key[0] >= FIRST_NEW_KEY).for_each(|key| disk.delete_state(&key).unwrap());
+        disk.commit().unwrap();
+    };
+    simulator.call_node(1, |core, _| remove_new_keys(core.get_storage_mut())).unwrap();
+    assert_running_origin_can_close(simulator, SEND_S + 1800.0);
 }
 
 #[test]

@@ -3,13 +3,18 @@
 //! Until a recipient has a message, its holder may have the only copy beyond this server. If the holder loses its disk or is gone,
 //! the message therefore counts as unsent again. A reachable recipient requests it, and otherwise it is offered to another neighbour.
 //!
-//! An origin is not told of deliveries, so it tracks a message until its recipients have been reachable for [`TRACKING_TIMEOUT_S`].
-//! The state has one range for each holder, log and audience, whatever the number of messages.
+//! An origin is not told of deliveries, so it tracks a message until that expires. The state has one range for each holder, log and
+//! audience, whatever the number of messages.
+
+mod untracked;
+mod urgent_only;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use untracked::UntrackedMessages;
+pub use urgent_only::UrgentOnlyServers;
 
 use super::tuning::*;
 use super::view::View;
@@ -27,6 +32,10 @@ pub struct Audience {
 }
 
 impl Audience {
+    fn from_message(message: &Message) -> Self {
+        Self { room: message.room, recipients: message.addressing.recipients.clone() }
+    }
+
     fn matches(&self, message: &Message) -> bool {
         self.room == message.room && self.recipients == message.addressing.recipients
     }
@@ -43,8 +52,8 @@ pub enum Presence {
 }
 
 impl Presence {
-    /// An audience with an unreachable server is reachable only if several others are. One of those may follow only urgent
-    /// messages, which the origin is not told, and one may be the holder.
+    /// A reachable server has each message of its audience, or requests it. An audience with an unreachable server is reachable
+    /// only if several others are, since one may have joined later, or run a release that announces no switch to urgent messages.
     pub fn combine_servers(servers: impl Iterator<Item = Self>) -> Self {
         let mut counts = [0; 3];
         servers.for_each(|presence| counts[presence as usize] += 1);
@@ -78,9 +87,21 @@ impl ReachabilityTimer {
         }
     }
 
-    /// Starts the time again for the messages from `start` on.
-    fn restart_from(self, start: u32) -> Self {
-        Self { passed_end: self.passed_end.min(start), timed_end: self.timed_end.min(start), ..self }
+    fn from_passed_end(passed_end: u32) -> Self {
+        Self { passed_end, ..Self::default() }
+    }
+
+    /// Returns the first number of `span` for which the time has not passed.
+    fn find_pending_start(&self, span: &Range<u32>) -> Option<u32> {
+        (self.passed_end < span.end).then_some(self.passed_end.max(span.start))
+    }
+
+    /// Extends this timer of `span` to `added_span`, whose timer is `added`. The time starts again for what is pending there.
+    fn merge_timer(self, span: &Range<u32>, added: Self, added_span: &Range<u32>) -> Self {
+        let added_start = added.find_pending_start(added_span);
+        let first_start = self.find_pending_start(span).into_iter().chain(added_start).min();
+        let timed_end = self.timed_end.min(added_start.unwrap_or(OPEN_END));
+        Self { passed_end: first_start.unwrap_or(span.end.max(added_span.end)), timed_end, ..self }
     }
 }
 
@@ -94,7 +115,7 @@ struct Entry {
     revision: u64,
     /// That of the audience, when this server was last connected.
     presence: Presence,
-    /// For [`DELIVERY_TIMEOUT_S`] and [`TRACKING_TIMEOUT_S`].
+    /// For [`DELIVERY_TIMEOUT_S`] and [`BACKLOG_TIMEOUT_S`].
     timers: [ReachabilityTimer; 2],
     /// For how long the holder has been unreachable.
     absent_s: f64,
@@ -110,6 +131,17 @@ struct Unconfirmed {
 }
 
 impl Entry {
+    fn new(audience: Audience, span: Range<u32>) -> Self {
+        let (revision, presence, timers, absent_s, unconfirmed) = Default::default();
+        Self { audience, last_sequence: span.end - 1, span, revision, presence, timers, absent_s, unconfirmed }
+    }
+
+    /// Returns the entry of another holder of `span`, which is not empty. The age of those messages is kept.
+    fn copy_span(&self, span: Range<u32>) -> Self {
+        let timers = self.timers.map(|timer| ReachabilityTimer::from_passed_end(timer.passed_end.min(span.end)));
+        Self { presence: self.presence, timers, ..Self::new(self.audience.clone(), span) }
+    }
+
     fn remove_below(&mut self, end: u32) {
         self.span.start = self.span.start.max(end);
         self.unconfirmed.iter_mut().for_each(|unconfirmed| unconfirmed.sequences.remove(0..end));
@@ -128,10 +160,9 @@ impl Entry {
     }
 
     fn add_reachable_time(&mut self, elapsed_s: f64) {
-        let [delivery, tracking] = &mut self.timers;
+        let [delivery, backlog] = &mut self.timers;
         delivery.advance_time(elapsed_s, DELIVERY_TIMEOUT_S, &self.span);
-        tracking.advance_time(elapsed_s, TRACKING_TIMEOUT_S, &self.span);
-        self.remove_below(self.timers[1].passed_end);
+        backlog.advance_time(elapsed_s, BACKLOG_TIMEOUT_S, &self.span);
     }
 
     /// Reads up to `read_limit` messages to find those of the audience, and subtracts their number from it.
@@ -152,7 +183,7 @@ impl Entry {
     }
 }
 
-/// The holder, or `None` if it has lost the messages or is retired, and their log.
+/// The holder, or `None` if it has lost the messages, is retired or is unknown, and their log.
 type GroupKey = (Option<ServerId>, LogId);
 
 /// What the rest of the node knows, for [`SecondCopies::review_entries`].
@@ -167,8 +198,8 @@ pub struct CopyReview<'a> {
 struct Renewal {
     log: LogIndex,
     sequences: RangeSet,
-    /// Whether their holder has lost them and other servers wait for them, which justifies any airtime.
-    is_required: bool,
+    /// From here on, their holder has lost them and other servers are likely to wait for them, which justifies any airtime.
+    required_start: u32,
     /// Whether their holder is unlikely to return soon.
     is_overdue: bool,
 }
@@ -184,6 +215,7 @@ pub enum RenewalScope {
 #[derive(Default)]
 pub struct SecondCopies {
     groups: BTreeMap<GroupKey, Vec<Entry>>,
+    untracked: UntrackedMessages,
     unsaved: BTreeSet<GroupKey>,
     /// The groups in which only durations have changed. They are saved less often.
     aged: BTreeSet<GroupKey>,
@@ -199,7 +231,7 @@ pub struct SecondCopies {
 
 impl SecondCopies {
     pub fn load(stored: &StoredState, logs: &mut Logs, store: &mut Store) -> Result<Self, StorageError> {
-        let mut copies = Self::default();
+        let mut copies = Self { untracked: UntrackedMessages::load(stored, logs, store)?, ..Self::default() };
         for key in stored.list_keys() {
             if let StateKey::HeldCopies(holder, log) = key {
                 copies.groups.insert((holder, log), stored.get_value(key)?.unwrap_or_default());
@@ -229,23 +261,34 @@ impl SecondCopies {
 
     /// Records that `holder` has stored `message`, of which no other copy is known.
     pub fn add_message(&mut self, holder: ServerId, message: &Message) {
-        let audience = Audience { room: message.room, recipients: message.addressing.recipients.clone() };
-        let sequence = message.id.sequence;
-        self.extend_entry((Some(holder), message.id.log), audience, sequence..sequence + 1, Presence::Reachable);
+        let entry = Entry::new(Audience::from_message(message), message.id.sequence..message.id.sequence + 1);
+        self.add_entry((Some(holder), message.id.log), entry);
     }
 
-    fn extend_entry(&mut self, key: GroupKey, audience: Audience, span: Range<u32>, presence: Presence) {
+    /// The holder of a message from before the upgrade is unknown, so it counts as gone.
+    fn add_untracked_messages(&mut self, store: &mut Store) {
+        for message in self.untracked.take_messages(store, MAX_COPY_SCAN_LENGTH) {
+            let span = message.id.sequence..message.id.sequence + 1;
+            let timers = [ReachabilityTimer::from_passed_end(span.end); 2];
+            self.add_entry(
+                (None, message.id.log),
+                Entry { timers, ..Entry::new(Audience::from_message(&message), span) },
+            );
+        }
+    }
+
+    /// Merges `entry` with the one of its audience under `key`, if there is any.
+    fn add_entry(&mut self, key: GroupKey, mut entry: Entry) {
         self.revision += 1;
         self.unsaved.insert(key);
         let entries = self.groups.entry(key).or_default();
-        let previous = entries.extract_if(.., |entry| entry.audience == audience).next();
-        let (last_sequence, revision) = (span.end - 1, self.revision);
-        let (timers, absent_s, unconfirmed) = Default::default();
-        let mut entry = Entry { audience, span, last_sequence, revision, presence, timers, absent_s, unconfirmed };
+        let previous = entries.extract_if(.., |other| other.audience == entry.audience).next();
+        entry.revision = self.revision;
         if let Some(previous) = previous {
-            entry.timers = previous.timers.map(|timer| timer.restart_from(entry.span.start));
+            entry.timers = [0, 1]
+                .map(|index| previous.timers[index].merge_timer(&previous.span, entry.timers[index], &entry.span));
             entry.span = entry.span.start.min(previous.span.start)..entry.span.end.max(previous.span.end);
-            entry.presence = presence.min(previous.presence);
+            entry.presence = entry.presence.min(previous.presence);
         }
         if key.0.is_none() {
             entry.mark_unconfirmed();
@@ -265,13 +308,11 @@ impl SecondCopies {
                     self.unsaved.insert(key);
                 } else if !common.is_empty() {
                     unconfirmed.sequences.subtract(&common);
-                    renewed.push((entry.audience.clone(), common.get_span(), entry.presence));
+                    renewed.push(entry.copy_span(common.get_span()));
                 }
             }
         }
-        for (audience, span, presence) in renewed {
-            self.extend_entry((Some(holder), log), audience, span, presence);
-        }
+        renewed.into_iter().for_each(|entry| self.add_entry((Some(holder), log), entry));
     }
 
     /// Returns the message that `holder` confirmed last, of those that no recipient requests. A disk loses its latest writes
@@ -317,7 +358,7 @@ impl SecondCopies {
         for (key, entries) in Vec::from_iter(self.groups.extract_if(.., |key, _| key.0 == Some(holder))) {
             self.unsaved.insert(key);
             for entry in entries.into_iter().filter(|entry| !entry.span.is_empty()) {
-                self.extend_entry((None, key.1), entry.audience, entry.span, entry.presence);
+                self.add_entry((None, key.1), entry.copy_span(entry.span.clone()));
             }
         }
     }
@@ -330,7 +371,7 @@ impl SecondCopies {
         }
     }
 
-    /// Forgets the delivered and the expired messages, and finds those that are unsent or need a new copy. `find_requested` returns
+    /// Forgets the expired messages, and finds those that are unsent or need a new copy. `find_requested` returns
     /// the sequence numbers of a log at which a neighbour waits for the messages of an audience.
     pub fn review_entries(
         &mut self,
@@ -344,6 +385,7 @@ impl SecondCopies {
         self.running_s += elapsed_s;
         let has_reports = self.connected_s >= REPORT_DELAY_S;
         let is_informed = has_reports && self.running_s >= FIRST_REPORT_DELAY_S;
+        self.add_untracked_messages(store);
         let holders = BTreeSet::from_iter(self.groups.keys().filter_map(|&(holder, _)| holder));
         for holder in
             holders.into_iter().filter(|&holder| (review.get_server_presence)(holder) == Presence::Nonexistent)
@@ -366,8 +408,16 @@ impl SecondCopies {
                 // A server that is cut off cannot tell that from the end of its holder, and reports only what others wait for.
                 let needs_copy = entry.presence == Presence::Unreachable
                     || entry.presence == Presence::Nonexistent && (holder.is_none() || is_informed);
+                let mut requested = RangeSet::default();
                 if (holder.is_none() || entry.absent_s >= HOLDER_TIMEOUT_S) && (needs_copy || review.is_connected) {
-                    entry.scan_messages(store, id, &mut read_limit);
+                    entry.mark_unconfirmed();
+                    if let Some(log) = logs.find_log(id).filter(|_| !needs_copy) {
+                        requested = find_requested(logs, store, log, &entry.audience);
+                    }
+                    // The exact numbers take memory, and most entries never need them.
+                    if needs_copy || !requested.get_intersection(&entry.span.clone().into()).is_empty() {
+                        entry.scan_messages(store, id, &mut read_limit);
+                    }
                 }
                 let mut is_requested = false;
                 if let Some(Unconfirmed { sequences, scanned_end }) = &entry.unconfirmed {
@@ -383,11 +433,14 @@ impl SecondCopies {
                         self.renewals.extend(log.flatten().map(|log| Renewal {
                             log,
                             sequences: sequences.get_intersection(&(0..*scanned_end).into()),
-                            is_required: holder.is_none() && entry.presence == Presence::Unreachable,
+                            required_start: match (holder, entry.presence) {
+                                (None, Presence::Unreachable) => entry.timers[1].passed_end,
+                                _ => OPEN_END,
+                            },
                             is_overdue,
                         }));
-                    } else if let Some(log) = logs.find_log(id) {
-                        let requested = sequences.get_intersection(&find_requested(logs, store, log, &entry.audience));
+                    } else {
+                        let requested = sequences.get_intersection(&requested);
                         is_requested = !requested.is_empty();
                         unsent.entry(id).or_default().union_with(&requested);
                     }
@@ -405,12 +458,12 @@ impl SecondCopies {
         self.unsent_count = unsent.values().map(|sequences| u64::from(sequences.count_below(OPEN_END))).sum();
     }
 
-    /// A server whose runs are too short to time a delivery starts a log in each. The number of those runs then stands for the time.
+    /// Bounds the state of a server in a crash loop, which starts a log in each run.
     fn remove_oldest_group(&mut self) {
-        let is_reachable = |entry: &Entry| entry.presence == Presence::Reachable && entry.unconfirmed.is_none();
+        let is_reachable = |entry: &Entry| entry.presence == Presence::Reachable;
         let groups = self.groups.iter().filter(|(_, entries)| entries.iter().all(is_reachable));
         let oldest = groups.clone().min_by_key(|(_, entries)| entries.iter().map(|entry| entry.revision).max());
-        if let Some((&key, _)) = oldest.filter(|_| groups.count() > MAX_TIMED_GROUPS) {
+        if let Some((&key, _)) = oldest.filter(|_| groups.count() > MAX_REACHABLE_GROUPS) {
             self.groups.remove(&key);
             self.unsaved.insert(key);
         }
@@ -431,14 +484,19 @@ impl SecondCopies {
 
     /// Returns the messages that needed a new copy at the last review.
     fn list_renewals(&self, scope: RenewalScope) -> BTreeMap<LogIndex, RangeSet> {
-        let is_included = |renewal: &&Renewal| match scope {
-            RenewalScope::Required => renewal.is_required,
-            RenewalScope::Overdue => renewal.is_overdue,
-            RenewalScope::All => true,
-        };
         let mut renewals = BTreeMap::<_, RangeSet>::new();
-        for renewal in self.renewals.iter().filter(is_included) {
-            renewals.entry(renewal.log).or_default().union_with(&renewal.sequences);
+        for renewal in &self.renewals {
+            let start = match scope {
+                RenewalScope::Required => renewal.required_start,
+                RenewalScope::Overdue if !renewal.is_overdue => OPEN_END,
+                RenewalScope::Overdue | RenewalScope::All => 0,
+            };
+            if start < OPEN_END {
+                renewals
+                    .entry(renewal.log)
+                    .or_default()
+                    .union_with(&renewal.sequences.get_difference(&(0..start).into()));
+            }
         }
         renewals
     }
