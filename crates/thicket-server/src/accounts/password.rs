@@ -1,6 +1,7 @@
 //! Password hashing with Argon2id.
 
 use std::ops::RangeInclusive;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{OnceLock, mpsc};
 
 use anyhow::{Result, anyhow, ensure};
@@ -66,15 +67,28 @@ type Job = Box<dyn FnOnce() + Send>;
 pub(crate) struct PasswordWorker(OnceLock<mpsc::SyncSender<Job>>);
 
 impl PasswordWorker {
-    /// Returns the result of `job`, or `None` if the queue is full.
+    /// Returns the result of `job`, or `None` if the queue is full or `job` panics.
     pub async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> Option<T> {
         let queue = self.0.get_or_init(|| {
             let (sender, receiver) = mpsc::sync_channel::<Job>(MAX_QUEUED_JOBS);
-            std::thread::spawn(move || receiver.into_iter().for_each(|job| job()));
+            // A job that panics drops its reply, and must not end the thread for the later ones.
+            std::thread::spawn(move || receiver.into_iter().for_each(|job| drop(catch_unwind(AssertUnwindSafe(job)))));
             sender
         });
         let (reply, result) = oneshot::channel();
         queue.try_send(Box::new(move || drop(reply.send(job())))).ok()?;
         result.await.ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn worker_runs_later_jobs_after_a_panic() {
+        let worker = PasswordWorker::default();
+        assert_eq!(worker.run_job::<()>(|| panic!("injected failure")).await, None);
+        assert_eq!(worker.run_job(|| 7).await, Some(7));
     }
 }
