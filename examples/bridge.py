@@ -41,14 +41,20 @@ def wait_before_retry(error: Exception) -> None:
         raise error
 
 
-def send_message(room_id: str, user: str, body: str, idempotency_key: str) -> str:
-    """Return the message's ID once it is saved. `idempotency_key` makes every retry safe."""
+def send_message(room_id: str, user: str, body: str, idempotency_key: str, is_new_key: bool = False) -> str:
+    """Return the message's ID once it is saved. `idempotency_key` makes every retry safe.
+
+    With `is_new_key`, a server that has lost its disk does not take the first attempt for the retry of an equal text.
+    """
     path = f"rooms/{quote(room_id, safe='')}/messages?user={quote(user)}"
     while True:
+        headers = {"Idempotency-Key": idempotency_key, **({"Idempotency-Mode": "new"} if is_new_key else {})}
         try:
-            with open_request(path, {"Idempotency-Key": idempotency_key}, json.dumps({"body": body}).encode()) as reply:
+            with open_request(path, headers, json.dumps({"body": body}).encode()) as reply:
                 return json.load(reply)["message_id"]
         except (OSError, HTTPException) as error:
+            is_unsaved = getattr(error, "code", None) == 429 or isinstance(getattr(error, "reason", None), ConnectionRefusedError)
+            is_new_key = is_new_key and is_unsaved
             wait_before_retry(error)
 
 
@@ -74,7 +80,7 @@ def send_input_lines(room_id: str) -> None:
     for line in sys.stdin:
         user, _, body = line.strip().partition(": ")
         try:
-            send_message(room_id, user, body, str(uuid.uuid4()))
+            send_message(room_id, user, body, str(uuid.uuid4()), is_new_key=True)
         except HTTPError as error:
             print(f"not sent: {json.load(error)['message']}", file=sys.stderr)
 

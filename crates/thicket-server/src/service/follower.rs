@@ -132,6 +132,7 @@ impl Follower {
     async fn run_tick(&mut self) -> Result<()> {
         self.service.hints.expire_hints();
         let is_catching_up = self.service.status.fetch_status().await?.catching_up;
+        self.service.sender.update_retry_period().await?;
         if self.service.database.read(is_recovering).await?
             && self.service.context.node.inspect(|node, _| node.has_own_messages()).await?
         {

@@ -1,6 +1,6 @@
 //! Saves messages, once for each idempotency key.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures_util::future::OptionFuture;
@@ -18,6 +18,8 @@ use crate::driver::SqliteNode;
 const MAX_KEY_BYTES: usize = 255;
 /// A send that may be a retry waits this long for messages that a lost disk had.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
+/// Sends wait only in this first part of the fetching of those messages, which can take hours. Retries come at its start.
+const RETRY_PERIOD: Duration = Duration::from_secs(300);
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What a client knows about the earlier attempts with its idempotency key.
@@ -98,6 +100,8 @@ pub struct Sender {
     feed: Arc<Feed>,
     coder: Arc<Coder>,
     started_at: Instant,
+    /// When the server began to fetch lost messages of its own.
+    fetch_started_at: OnceLock<Instant>,
 }
 
 impl Sender {
@@ -108,7 +112,7 @@ impl Sender {
         feed: Arc<Feed>,
         coder: Arc<Coder>,
     ) -> Self {
-        Self { context, database, rooms, feed, coder, started_at: Instant::now() }
+        Self { context, database, rooms, feed, coder, started_at: Instant::now(), fetch_started_at: OnceLock::new() }
     }
 
     /// Returns the message that the user sent with the idempotency key `key`, and its room if that is still known.
@@ -172,6 +176,13 @@ impl Sender {
         result.map_err(|error| Error::from_send_error(error, self.context.node.get_clock()))
     }
 
+    /// Starts [`RETRY_PERIOD`] once the server is fetching lost messages of its own. Returns whether it is, and that period lasts.
+    pub(super) async fn update_retry_period(&self) -> Result<bool> {
+        let period = self.context.node.get_clock().convert_to_real(RETRY_PERIOD);
+        let is_fetching = self.context.node.inspect(|node, now| node.is_fetching_own_messages(now)).await?;
+        Ok(is_fetching && self.fetch_started_at.get_or_init(Instant::now).elapsed() < period)
+    }
+
     /// Keys do not cross the links, so after a disk loss only the text of a message that has come back reveals its retry. This
     /// waits for those messages. A cut-off server must accept sends, and any server urgent ones.
     async fn wait_for_lost_messages(&self, priority: Priority) -> Result<()> {
@@ -180,17 +191,15 @@ impl Sender {
         while self.database.read(messages::may_lack_keys).await? {
             // Until its neighbours have answered, a server cannot tell a lost disk from its first start.
             let is_starting = self.started_at.elapsed() < timeout;
-            let inspection = self
-                .context
-                .node
-                .inspect(|node, now| (node.is_fetching_own_messages(now), node.has_neighbor_reports()));
-            let (is_fetching, has_reports) = inspection.await?;
+            // The reports come first, since they can start the fetching.
+            let has_reports = self.context.node.inspect(|node, _| node.has_neighbor_reports()).await?;
+            let is_fetching = self.update_retry_period().await?;
             let is_late = Instant::now() >= deadline;
             if !is_fetching && (has_reports || !is_starting) || is_late && priority == Priority::Urgent {
                 break;
             } else if is_late {
-                let message = "this server has lost its idempotency keys, and is still fetching their messages; retry later, or \
-                               send a new message with `Idempotency-Mode: new`";
+                let message = "this server has lost its idempotency keys, and is still fetching their messages; retry for up to 5 \
+                               minutes, or send a new message with `Idempotency-Mode: new`";
                 return Err(Error::Unavailable(message.to_owned()).with_reason("recovering"));
             }
             tokio::time::sleep(RECOVERY_POLL_INTERVAL).await;

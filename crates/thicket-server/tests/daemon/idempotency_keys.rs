@@ -194,9 +194,8 @@ async fn retry_right_after_a_disk_loss_waits_for_its_message() {
     assert_contains(&reply.1["message"], &[&id]);
 }
 
-#[tokio::test]
-async fn server_that_is_fetching_its_lost_messages_accepts_only_urgent_and_new_ones() {
-    let deployment = Deployment::new(&build_chain(""));
+/// Returns `hq` while it fetches its lost messages, of which the last is an order, and then `relay`.
+async fn start_long_recovery(deployment: &Deployment) -> [Server; 2] {
     let [hq, relay] = [deployment.start_server("hq").await, deployment.start_server("relay").await];
     // The link needs many minutes for these.
     let (room, kind, priority) = (RoomId::from_configured_index(0), MessageKind::Extension(100), Priority::Normal);
@@ -204,7 +203,7 @@ async fn server_that_is_fetching_its_lost_messages_accepts_only_urgent_and_new_o
     let send_messages = hq
         .get_context()
         .node
-        .call(move |node, now| (0..8).try_for_each(|_| node.send_message(now, draft.clone()).map(drop)));
+        .call(move |node, now| (0..13).try_for_each(|_| node.send_message(now, draft.clone()).map(drop)));
     send_messages.await.unwrap().unwrap();
     send_order(&Client::add_user(&hq, "amina"), "first", None).await;
     let omar = Client::add_user(&relay, "omar");
@@ -212,9 +211,17 @@ async fn server_that_is_fetching_its_lost_messages_accepts_only_urgent_and_new_o
     wipe_server(hq).await;
 
     let hq = deployment.start_server("hq").await;
-    let (amina, node) = (Client::add_user(&hq, "amina"), &hq.get_context().node);
+    let node = &hq.get_context().node;
     wait_until("the fetching", async || node.inspect(|node, now| node.is_fetching_own_messages(now)).await.unwrap())
         .await;
+    [hq, relay]
+}
+
+#[tokio::test]
+async fn server_that_is_fetching_its_lost_messages_first_accepts_only_urgent_and_new_ones() {
+    let deployment = Deployment::new(&build_chain(""));
+    let [hq, _relay] = start_long_recovery(&deployment).await;
+    let amina = Client::add_user(&hq, "amina");
     let urgent_message = json!({"body": "evacuate", "priority": "urgent"});
     let replies = tokio::join!(
         send_order(&amina, "first", None),
@@ -223,6 +230,30 @@ async fn server_that_is_fetching_its_lost_messages_accepts_only_urgent_and_new_o
     );
     assert_refusal(&replies.0, 503, "recovering");
     assert_eq!([replies.1.0, replies.2.0], [201, 201]);
+
+    assert_eq!(send_until_answered(&amina, "fourth", "send 20 blankets").await, 201);
+    let is_fetching = hq.get_context().node.inspect(|node, now| node.is_fetching_own_messages(now)).await.unwrap();
+    assert!(is_fetching, "the send was refused until the end of the recovery");
+}
+
+/// Returns the first status other than 503.
+async fn send_until_answered(client: &Client, key: &str, body: &str) -> u16 {
+    let mut status = 503;
+    wait_until("a status other than 503", async || {
+        status = post_with_key(client, MESSAGES_PATH, key, json!({"body": body})).await.0;
+        status != 503
+    })
+    .await;
+    status
+}
+
+#[tokio::test]
+#[should_panic(expected = "the retry saved a second message")]
+async fn known_issue_retry_in_a_long_recovery_duplicates_its_message() {
+    let deployment = Deployment::new(&build_chain(""));
+    let [hq, _relay] = start_long_recovery(&deployment).await;
+    let status = send_until_answered(&Client::add_user(&hq, "amina"), "first", "send 40 tents").await;
+    assert!(status != 201, "the retry saved a second message");
 }
 
 #[tokio::test]

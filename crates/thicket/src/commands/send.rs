@@ -3,8 +3,10 @@
 use std::io::Read;
 
 use anyhow::{Context, Result, ensure};
-use serde_json::json;
+use serde_json::{Value, json};
 use thicket_codec::MAX_TEXT_BYTES;
+use ureq::Body;
+use ureq::http::StatusCode;
 
 use super::api_client::{ApiArguments, format_field};
 use crate::output::print_line;
@@ -37,16 +39,30 @@ impl Command {
         let path =
             [&["rooms", &room, "messages"][..], &correct.as_deref().map_or(Vec::new(), |id| vec![id, "corrections"])]
                 .concat();
-        let mut request = api.authorize_request(api.create_agent()?.post(api.build_url(&path)));
-        if let Some(key) = idempotency_key {
-            request = request.header("Idempotency-Key", key);
-        }
         let body = body.map_or_else(read_standard_input, Ok)?;
         let message = match correct {
             Some(_) => json!({"body": body}),
             None => json!({"body": body, "priority": if urgent { "urgent" } else { "normal" }, "reply_to": reply_to}),
         };
-        let reply = api.read_json(request.content_type("application/json").send(message.to_string()))?;
+        let agent = api.create_agent()?;
+        let response = loop {
+            let mut request = api.authorize_request(agent.post(api.build_url(&path))).content_type("application/json");
+            if let Some(key) = &idempotency_key {
+                request = request.header("Idempotency-Key", key);
+            }
+            match request.send(message.to_string()) {
+                // The server makes each such request wait, and stops giving this reason within minutes.
+                Ok(mut response) if response.status() == StatusCode::SERVICE_UNAVAILABLE => {
+                    let text = response.body_mut().read_to_string()?;
+                    if text.parse::<Value>().unwrap_or_default()["reason"] != "recovering" {
+                        break Ok(response.map(|_| Body::builder().data(text)));
+                    }
+                    eprintln!("waiting: the server has lost its idempotency keys, and is fetching their messages");
+                }
+                result => break result,
+            }
+        };
+        let reply = api.read_json(response)?;
         print_line!("{}", format_field(&reply, "message_id"))?;
         Ok(())
     }
