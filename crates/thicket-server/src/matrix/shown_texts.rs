@@ -11,7 +11,7 @@ use axum::http::{Version, header};
 use thicket_core::RoomId;
 
 use crate::http::connections::ConnectionHandle;
-use crate::service::{Content, Entry, Error, Item, MessageView, Result, Service, Session};
+use crate::service::{Content, Entry, Error, Item, MessageView, Result, Revision, Service, Session};
 
 /// The connection of a request, unless it is that of a proxy, whose TCP says nothing about the client.
 pub struct DirectConnection(Option<ConnectionHandle>);
@@ -27,31 +27,34 @@ impl<S: Sync> FromRequestParts<S> for DirectConnection {
     }
 }
 
+/// Returns the revisions that the events of `entries` have or bundle.
+pub fn list_revisions(entries: &[Arc<Entry>]) -> Vec<Revision> {
+    let find_revision = |entry: &Arc<Entry>| {
+        let build_revision = |id: &String| Revision { message_id: id.clone(), position: Some(entry.cursor.position) };
+        match &entry.item {
+            Item::Message(message) if message.corrects.is_some() => Some(build_revision(&message.message_id)),
+            Item::Message(message) => message.last_revision.clone(),
+            Item::Withdrawal(withdrawal) => Some(build_revision(&withdrawal.message_id)),
+            _ => None,
+        }
+    };
+    entries.iter().filter_map(find_revision).collect()
+}
+
 impl DirectConnection {
     /// Records that the response has the events of `entries`.
     pub fn record_entries(&self, service: &Service, session: &Session, entries: &[Arc<Entry>]) {
-        let revision_ids = entries.iter().filter_map(|entry| match &entry.item {
-            Item::Message(message) if message.corrects.is_some() => Some(&message.message_id),
-            Item::Message(message) => message.last_revision.as_ref().map(|revision| &revision.message_id),
-            Item::Withdrawal(withdrawal) => Some(&withdrawal.message_id),
-            _ => None,
-        });
-        self.record_revisions(service, session, revision_ids.cloned().collect());
+        self.record_revisions(service, session, list_revisions(entries));
     }
 
     /// Records that the response has the current text of `message`.
     pub fn record_message(&self, service: &Service, session: &Session, message: &MessageView) {
-        let revision_id = message.last_revision.as_ref().map(|revision| revision.message_id.clone());
-        self.record_revisions(service, session, revision_id.into_iter().collect());
+        self.record_revisions(service, session, Vec::from_iter(message.last_revision.clone()));
     }
 
-    fn record_revisions(&self, service: &Service, session: &Session, revision_ids: Vec<String>) {
-        if !revision_ids.is_empty() {
-            service.devices.record_revisions(
-                session,
-                revision_ids,
-                self.0.as_ref().map(ConnectionHandle::track_response),
-            );
+    fn record_revisions(&self, service: &Service, session: &Session, revisions: Vec<Revision>) {
+        if !revisions.is_empty() {
+            service.devices.record_revisions(session, revisions, self.0.as_ref().map(ConnectionHandle::track_response));
         }
     }
 }
@@ -71,10 +74,10 @@ pub(super) async fn select_acknowledged_text(
     };
     let Some(revision) = &message.last_revision else { return Ok(content) };
     let current_id = message.corrections.last().map_or(&message.message_id, |correction| &correction.message_id);
-    if !service.devices.has_revision(session, room, revision).await {
+    if !service.devices.has_revision(session, revision).await {
         return Err(Error::Conflict(format!(
             "the text of ${target} has changed, and this device may still show an earlier one; nothing was acknowledged. Sync, \
-             read it and react again{}",
+             or reload the room if that shows no change, read the text and react again{}",
             message.corrections.last().map_or_else(String::new, |_| format!(", or react to the edit ${current_id}"))
         )));
     }

@@ -2,29 +2,40 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
-use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use lru::LruCache;
 use serde::Serialize;
-use thicket_core::RoomId;
 use thicket_store::client::accounts;
 use utoipa::ToSchema;
 
-use super::{Database, Error, Result, Revision, Session, lock_mutex};
+use super::{Database, Error, OmittedPositions, Result, Revision, Session, lock_mutex};
 use crate::accounts::{TokenHash, normalize_label};
 use crate::driver::NodeHandle;
 use crate::http::receipts::ResponseReceipt;
 
 const SYNCED_DEVICE_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
-const SENT_REVISION_COUNT: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
-const SKIPPED_RANGE_COUNT: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
+const SENT_REVISION_COUNT: NonZeroUsize = NonZeroUsize::new(32_768).unwrap();
 
 /// A device, or a service token with one of its users.
 type ClientId = (TokenHash, Option<Arc<str>>);
 
 fn get_client_id(session: &Session) -> ClientId {
     (session.token_hash, session.user.clone())
+}
+
+/// A [`Revision`] keeps its ID when it stops being held. A sync token has space only for its position.
+#[derive(PartialEq, Eq, Hash)]
+enum RevisionKey {
+    Id(String),
+    Position(u64),
+}
+
+fn list_revision_keys(session: &Session, revisions: Vec<Revision>) -> impl Iterator<Item = (ClientId, RevisionKey)> {
+    let list_keys = |Revision { message_id, position }| {
+        position.map(RevisionKey::Position).into_iter().chain([RevisionKey::Id(message_id)])
+    };
+    revisions.into_iter().flat_map(list_keys).map(|key| (get_client_id(session), key))
 }
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
@@ -46,12 +57,10 @@ pub struct Devices {
     database: Arc<Database>,
     /// The time of the last request by user and device, where it is not yet stored.
     unsaved_uses: Mutex<BTreeMap<(Arc<str>, String), i64>>,
-    /// The timeline position from which each Matrix client last asked to continue.
-    synced_positions: Mutex<LruCache<ClientId, u64>>,
-    /// For a Matrix client and the ID of a [`Revision`], the receipt of a response that had it.
-    sent_revisions: Mutex<LruCache<(ClientId, String), Option<ResponseReceipt>>>,
-    /// For a Matrix client and a room, a range with every position that its syncs have skipped.
-    skipped_positions: Mutex<LruCache<(ClientId, RoomId), Range<u64>>>,
+    /// The timeline position from which each Matrix client last asked to continue, and the revisions before it that it lacked.
+    synced_positions: Mutex<LruCache<ClientId, (u64, OmittedPositions)>>,
+    /// For a Matrix client and a [`Revision`], the receipt of a response that had it.
+    sent_revisions: Mutex<LruCache<(ClientId, RevisionKey), Option<ResponseReceipt>>>,
 }
 
 /// Returns the name to store for `text`, or `None` if that is blank.
@@ -72,41 +81,61 @@ impl Devices {
             unsaved_uses: Mutex::default(),
             synced_positions: Mutex::new(LruCache::new(SYNCED_DEVICE_COUNT)),
             sent_revisions: Mutex::new(LruCache::new(SENT_REVISION_COUNT)),
-            skipped_positions: Mutex::new(LruCache::new(SKIPPED_RANGE_COUNT)),
         }
     }
 
-    pub fn set_synced_position(&self, session: &Session, position: u64) {
-        lock_mutex(&self.synced_positions).put(get_client_id(session), position);
-    }
-
-    /// Records that a limited sync has omitted the entries of `room` at `positions`.
-    pub fn record_skipped_positions(&self, session: &Session, room: RoomId, positions: Range<u64>) {
-        let mut skipped_positions = lock_mutex(&self.skipped_positions);
-        let range = skipped_positions.get_or_insert_mut((get_client_id(session), room), || positions.clone());
-        *range = range.start.min(positions.start)..range.end.max(positions.end);
+    pub fn set_synced_position(&self, session: &Session, position: u64, omitted_revisions: OmittedPositions) {
+        lock_mutex(&self.synced_positions).put(get_client_id(session), (position, omitted_revisions));
     }
 
     /// `receipt` is `None` if the response goes to a proxy.
-    pub fn record_revisions(&self, session: &Session, revision_ids: Vec<String>, receipt: Option<ResponseReceipt>) {
+    pub fn record_revisions(&self, session: &Session, revisions: Vec<Revision>, receipt: Option<ResponseReceipt>) {
         let mut sent_revisions = lock_mutex(&self.sent_revisions);
-        for key in revision_ids.into_iter().map(|id| (get_client_id(session), id)) {
+        for key in list_revision_keys(session, revisions) {
             if !sent_revisions.get(&key).and_then(Option::as_ref).is_some_and(ResponseReceipt::is_confirmed) {
                 sent_revisions.put(key, receipt.clone());
             }
         }
     }
 
-    /// Returns whether, since the server's start, the client has received a response with `revision` of `room`, or has synced
-    /// past it. If a sync may have skipped it, another response must have had it.
-    pub async fn has_revision(&self, session: &Session, room: RoomId, revision: &Revision) -> bool {
+    /// Returns the revisions that the client may lack after a sync has omitted `revisions`, newest first, in addition to `previous`.
+    pub fn update_omitted_revisions(
+        &self,
+        session: &Session,
+        previous: &OmittedPositions,
+        revisions: Vec<Revision>,
+    ) -> OmittedPositions {
+        let mut positions = Vec::from_iter(revisions.iter().filter_map(|revision| revision.position));
+        // A longer list is incomplete before its last element.
+        let end = positions.get(OmittedPositions::MAX_POSITION_COUNT).copied().unwrap_or(previous.end);
+        let mut sent_revisions = lock_mutex(&self.sent_revisions);
+        // This sync may replace one that had them, and that a proxy could not deliver.
+        for key in list_revision_keys(session, revisions) {
+            if matches!(sent_revisions.peek(&key), Some(None)) {
+                sent_revisions.pop(&key);
+            }
+        }
+        positions.extend(&previous.positions);
+        positions.retain(|&position| {
+            let response = sent_revisions.peek(&(get_client_id(session), RevisionKey::Position(position)));
+            position > end
+                && !response.is_some_and(|receipt| receipt.as_ref().is_none_or(ResponseReceipt::is_confirmed))
+        });
+        positions.sort_unstable();
+        positions.dedup();
+        OmittedPositions::new(end, positions)
+    }
+
+    /// Returns whether, since the server's start, the client has received a response with `revision`, or has synced past it. If
+    /// a sync may have omitted it, another response must have had it.
+    pub async fn has_revision(&self, session: &Session, revision: &Revision) -> bool {
         let client = get_client_id(session);
-        let synced_position = lock_mutex(&self.synced_positions).get(&client).copied();
-        let skipped_positions = lock_mutex(&self.skipped_positions).get(&(client.clone(), room)).cloned();
-        let response = lock_mutex(&self.sent_revisions).get(&(client, revision.message_id.clone())).cloned();
-        let is_synced = revision.position.is_some() && revision.position <= synced_position;
-        let may_be_skipped =
-            skipped_positions.zip(revision.position).is_some_and(|(range, position)| range.contains(&position));
+        let (synced_position, omitted_revisions) =
+            lock_mutex(&self.synced_positions).get(&client).cloned().unwrap_or_default();
+        let response =
+            lock_mutex(&self.sent_revisions).get(&(client, RevisionKey::Id(revision.message_id.clone()))).cloned();
+        let is_synced = revision.position.is_some_and(|position| position <= synced_position);
+        let may_be_skipped = revision.position.is_some_and(|position| omitted_revisions.contains(position));
         match response {
             _ if is_synced && !may_be_skipped => true,
             Some(Some(receipt)) => receipt.wait_for_result().await,

@@ -7,14 +7,16 @@ use std::time::Duration;
 use thicket_core::directory::{Membership, UserId};
 use thicket_core::{MessageId, Priority, RoomId};
 use thicket_store::client::previews::{OpenPreview, list_open_previews};
-use thicket_store::client::{accounts, messages};
+use thicket_store::client::{accounts, messages, revisions};
 use thicket_store::rusqlite::{self, Connection};
 use thicket_store::timeline::{self, Cursor, GAP_ROOM, TimelineQuery, TimelineRow};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::view_cache::ViewQuery;
-use super::{Coder, Database, Entry, Error, Item, MessageView, Result, Rooms, Session, ViewCache};
+use super::{
+    Coder, Database, Entry, Error, Item, MessageView, OmittedPositions, Result, Revision, Rooms, Session, ViewCache,
+};
 use crate::ServerContext;
 
 /// A page ends early once its bodies exceed this size, which bounds a request's memory and decoding time.
@@ -234,6 +236,22 @@ impl History {
     pub async fn list_urgent_previews(self: &Arc<Self>, positions: Range<u64>) -> Result<Vec<OpenPreview>> {
         let previews = self.database.run_lookup(self, |_, connection| list_open_previews(connection, positions));
         Ok(previews.await?.into_iter().filter(|preview| preview.is_urgent).collect())
+    }
+
+    /// Returns the last revisions within `positions` for whose room and position `is_listed` is true, newest first. There is at
+    /// most one more than an [`OmittedPositions`] holds.
+    pub async fn list_revisions(
+        &self,
+        positions: Range<u64>,
+        is_listed: impl Fn(RoomId, u64) -> bool + Send + 'static,
+    ) -> Result<Vec<Revision>> {
+        let limit = OmittedPositions::MAX_POSITION_COUNT + 1;
+        let rows = self
+            .database
+            .read(move |connection| revisions::list_last_revisions(connection, positions, limit, is_listed));
+        let build_revision =
+            |(position, id): (u64, MessageId)| Revision { message_id: id.to_string(), position: Some(position) };
+        Ok(rows.await?.into_iter().map(build_revision).collect())
     }
 
     /// Returns the shown message `message_id` of `room`.

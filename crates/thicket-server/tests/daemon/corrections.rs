@@ -181,6 +181,97 @@ async fn reaction_is_refused_until_the_client_fetches_an_edit_that_its_sync_has_
     assert_eq!(list_acknowledging_users(&amina, &order).await, json!([null, ["jean"]]));
 }
 
+/// Continues after `response` with a timeline limit of 1.
+async fn sync_last_event(client: &Client, response: &mut Value) {
+    let (since, filter) = (get_string(response, "next_batch"), json!({"room": {"timeline": {"limit": 1}}}));
+    *response = client.fetch_json(&format!("/sync?since={since}&filter={filter}")).await;
+}
+
+#[tokio::test]
+async fn reaction_after_a_restart_counts_only_for_an_edit_that_the_client_has_received() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let amina = Client::add_user(&server, "amina");
+    let mut clients = ["jean", "kofi", "lucia", "omar"].map(|name| (add_matrix_user(&server, name), Value::Null));
+    let order = amina.send_urgent_text("give 50 mg").await;
+    for (client, response) in &mut clients {
+        *response = client.fetch_json("/sync").await;
+    }
+    correct_message(&amina, &order, "give 5 mg").await;
+    amina.send_text("operations", "stock").await;
+    crate::remote_messages::wait_for_feed(&amina).await;
+    // The syncs of jean and kofi omit the edit, which only kofi then fetches. So does an initial sync of lucia.
+    let [jean, kofi, lucia, omar] = &mut clients;
+    sync_last_event(&jean.0, &mut jean.1).await;
+    sync_last_event(&kofi.0, &mut kofi.1).await;
+    kofi.0.fetch_json(&format!("/rooms/{OPERATIONS}/messages?dir=b")).await;
+    lucia.1["next_batch"] = json!("");
+    sync_last_event(&lucia.0, &mut lucia.1).await;
+    omar.1 = omar.0.fetch_json("/sync").await;
+    for (client, response) in &mut clients {
+        sync_last_event(client, response).await;
+    }
+    server.stop().await.unwrap();
+
+    let server = deployment.start_server("hq").await;
+    let mut statuses = Vec::new();
+    for (client, response) in &mut clients {
+        let client = Client { base_url: Client::new(&server, "").base_url + "/_matrix/client/v3", ..client.clone() };
+        sync_last_event(&client, response).await;
+        statuses.push(react_to_message(&client, &order, 1).await);
+    }
+    assert_eq!(statuses, [409, 200, 409, 200]);
+}
+
+#[tokio::test]
+async fn reaction_is_refused_after_a_sync_has_skipped_more_edits_than_its_token_lists() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let (amina, jean) = (Client::add_user(&server, "amina"), add_matrix_user(&server, "jean"));
+    let [order, stock] = [amina.send_urgent_text("give 50 mg").await, amina.send_text("operations", "0").await];
+    let mut response = jean.fetch_json("/sync").await;
+    correct_message(&amina, &order, "give 5 mg").await;
+    for index in 1..=40 {
+        correct_message(&amina, &stock, &index.to_string()).await;
+    }
+    crate::remote_messages::wait_for_feed(&amina).await;
+    sync_last_event(&jean, &mut response).await;
+    sync_last_event(&jean, &mut response).await;
+    assert_eq!([react_to_message(&jean, &order, 1).await, react_to_message(&jean, &stock, 2).await], [409, 200]);
+}
+
+#[tokio::test]
+async fn reaction_is_refused_if_a_limited_sync_has_replaced_one_that_a_proxy_dropped() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let (amina, jean) = (Client::add_user(&server, "amina"), add_matrix_user(&server, "jean"));
+    let order = amina.send_urgent_text("give 50 mg").await;
+    let mut response = jean.fetch_json("/sync").await;
+    correct_message(&amina, &order, "give 5 mg").await;
+    let request = jean.build_request(&format!("GET /sync?since={}", get_string(&response, "next_batch")));
+    assert_contains(&read_reply(request.header("X-Forwarded-For", "10.0.0.7")).await.1, &["give 5 mg"]);
+    amina.send_text("operations", "stock").await;
+    crate::remote_messages::wait_for_feed(&amina).await;
+    sync_last_event(&jean, &mut response).await;
+    sync_last_event(&jean, &mut response).await;
+    assert_eq!(react_to_message(&jean, &order, 1).await, 409);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the queued reaction acknowledged the edit")]
+async fn known_issue_reaction_that_was_queued_before_an_edit_acknowledges_that_edit() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let (amina, jean) = (Client::add_user(&server, "amina"), add_matrix_user(&server, "jean"));
+    let order = amina.send_urgent_text("give 50 mg").await;
+    let mut response = jean.fetch_json("/sync").await;
+    let queued_reaction = react_to_message(&jean, &order, 1);
+    correct_message(&amina, &order, "give 5 mg").await;
+    sync_until(&jean, &mut response, &format!("/rooms/join/{OPERATIONS}/timeline/events/0")).await;
+    queued_reaction.await;
+    assert!(list_acknowledging_users(&amina, &order).await[1].is_null(), "the queued reaction acknowledged the edit");
+}
+
 #[tokio::test]
 async fn withdrawal_of_a_correction_restores_the_reactions_until_the_next_correction() {
     let deployment = Deployment::new(SINGLE_CAMP);

@@ -26,7 +26,7 @@ use crate::matrix::events::compute_hash;
 use crate::matrix::responses::SyncResponse;
 use crate::matrix::shown_texts::DirectConnection;
 use crate::matrix::{Client, Routes, ServiceState};
-use crate::service::{Error, FeedPosition, Notice, Result, Service, Session, Updates, lock_mutex};
+use crate::service::{Error, FeedPosition, Notice, OmittedPositions, Result, Service, Session, Updates, lock_mutex};
 
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
 const PRESENCE_BATCHING_TIME: Duration = Duration::from_secs(1);
@@ -84,7 +84,7 @@ async fn synchronize_client(
         let mut since = SyncToken::parse(&parameters.since)?;
         known_rooms =
             since.rooms.take().or_else(|| lock_mutex(&state.snapshots).get(&since.snapshot_hash).map(list_known_rooms));
-        service.devices.set_synced_position(&session, since.position.cursor.position);
+        service.devices.set_synced_position(&session, since.position.cursor.position, since.omitted_revisions.clone());
         let is_same_process = since.process_tag == state.process_tag;
         let is_current = is_same_process && since.version_hash == compute_hash(session.access_version);
         let mut position =
@@ -94,7 +94,7 @@ async fn synchronize_client(
         let updates = collect_updates(&service, &mut session, &mut position, timeout.min(MAX_TIMEOUT)).await;
         // After a lost disk the client gets an initial sync, whose `limited` timelines replace those that it has.
         if matches!(updates, Err(Error::StaleCursor(_))) {
-            service.devices.set_synced_position(&session, 0);
+            service.devices.set_synced_position(&session, 0, OmittedPositions::default());
         } else {
             increment = Some((Some(since), position, updates?));
         }

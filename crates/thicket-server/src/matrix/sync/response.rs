@@ -9,7 +9,7 @@ use thicket_core::RoomId;
 use thicket_core::directory::{Access, Membership};
 use thicket_store::client::previews::OpenPreview;
 
-use super::token::{KnownRooms, MAX_TOKEN_ROOM_COUNT, OmittedPreviews, SyncToken};
+use super::token::{KnownRooms, MAX_TOKEN_ROOM_COUNT, SyncToken};
 use super::{Snapshot, SyncState};
 use crate::matrix::events::{self, compute_hash};
 use crate::matrix::ids::{format_address, format_room_id, parse_address};
@@ -17,10 +17,11 @@ use crate::matrix::messages::DEFAULT_PAGE_LIMIT;
 use crate::matrix::responses::{
     EphemeralEvent, Event, EventList, JoinedRoom, KEY_COUNTS, Rooms, SyncResponse, Timeline, UnreadCounts,
 };
-use crate::matrix::shown_texts::DirectConnection;
+use crate::matrix::shown_texts::{DirectConnection, list_revisions};
 use crate::matrix::timeline::{SyncTimeline, read_covering_timeline, read_incremental_timeline, read_initial_timeline};
 use crate::service::{
-    Entry, FeedPosition, MemberView, Notice, PresenceView, Result, RoomView, Service, Session, Updates, lock_mutex,
+    Entry, FeedPosition, MemberView, Notice, OmittedPositions, PresenceView, Result, RoomView, Service, Session,
+    Updates, lock_mutex,
 };
 
 /// In an open room with more local users, a user appears in a sync only after writing. `/members` lists all.
@@ -71,7 +72,8 @@ impl ResponseBuilder {
             _ => (state.response_permits.acquire().await.ok(), self.find_room_changes(state, is_full_state).await?),
         };
         let mut token = SyncToken {
-            omitted_previews: OmittedPreviews::default(),
+            omitted_previews: OmittedPositions::default(),
+            omitted_revisions: OmittedPositions::default(),
             private_cursor: self.session.are_private_rooms_closed().then(|| {
                 self.since
                     .as_ref()
@@ -83,7 +85,7 @@ impl ResponseBuilder {
             snapshot_hash: changes.snapshot_hash,
             rooms: changes.known_rooms.take().filter(|rooms| rooms.len() <= MAX_TOKEN_ROOM_COUNT),
         };
-        let (mut rooms, mut sent_entries) = (Rooms::default(), Vec::new());
+        let (mut rooms, mut sent_entries, mut gap_starts) = (Rooms::default(), Vec::new(), BTreeMap::new());
         for &id in
             self.session.list_rooms().iter().filter(|id| changes.members.contains_key(id) || self.has_updates(**id))
         {
@@ -95,12 +97,17 @@ impl ResponseBuilder {
                 let timeline = self.read_timeline(id, is_new).await?;
                 let joined_room = self.format_joined_room(&room, state_events, &timeline, is_new).await?;
                 rooms.join.insert(format_room_id(id), joined_room);
+                if timeline.is_limited {
+                    let since = self.since.as_ref().filter(|_| !is_new);
+                    gap_starts.insert(id, since.map_or(0, |since| since.position.cursor.position));
+                }
                 sent_entries.extend(timeline.entries);
             } else if !state_events.is_empty() {
                 rooms.invite.insert(format_room_id(id), json!({"invite_state": {"events": state_events}}));
             }
         }
         token.omitted_previews = self.find_omitted_previews(&sent_entries, &changes.newly_joined).await?;
+        token.omitted_revisions = self.find_omitted_revisions(&sent_entries, gap_starts).await?;
         for &id in &changes.left {
             let address = self.service.rooms.get_own_address(&self.session)?;
             let mut event = events::format_member(id, &address, None, Membership::Left);
@@ -125,7 +132,7 @@ impl ResponseBuilder {
         &self,
         sent_entries: &[Arc<Entry>],
         new_rooms: &BTreeSet<RoomId>,
-    ) -> Result<OmittedPreviews> {
+    ) -> Result<OmittedPositions> {
         let previous = self.since.as_ref().map(|since| since.omitted_previews.clone()).unwrap_or_default();
         if new_rooms.is_empty()
             && self.since.as_ref().is_some_and(|since| since.position.cursor == self.position.cursor)
@@ -140,7 +147,28 @@ impl ResponseBuilder {
                 && sent_entries.iter().all(|entry| entry.cursor.position != preview.preview_position)
         };
         let positions = previews.iter().filter(is_omitted).map(|preview| preview.preview_position);
-        Ok(OmittedPreviews::new(previous.end, positions.collect()))
+        Ok(OmittedPositions::new(previous.end, positions.collect()))
+    }
+
+    /// Returns [`SyncToken::omitted_revisions`] after a response with `sent_entries`. `gap_starts` has each room with a limited
+    /// timeline, and the position up to which earlier syncs have covered it.
+    async fn find_omitted_revisions(
+        &self,
+        sent_entries: &[Arc<Entry>],
+        gap_starts: BTreeMap<RoomId, u64>,
+    ) -> Result<OmittedPositions> {
+        let previous = self.since.as_ref().map(|since| since.omitted_revisions.clone()).unwrap_or_default();
+        let mut revisions = Vec::new();
+        if let Some(&start) = gap_starts.values().min() {
+            let positions = start.max(previous.end).saturating_add(1)..self.position.cursor.position + 1;
+            let sent_positions =
+                BTreeSet::from_iter(list_revisions(sent_entries).into_iter().filter_map(|revision| revision.position));
+            let is_omitted = move |room, position| {
+                gap_starts.get(&room).is_some_and(|&start| position > start) && !sent_positions.contains(&position)
+            };
+            revisions = self.service.history.list_revisions(positions, is_omitted).await?;
+        }
+        Ok(self.service.devices.update_omitted_revisions(&self.session, &previous, revisions))
     }
 
     /// Returns whether an earlier sync has sent the urgent preview at `position`.
@@ -155,13 +183,7 @@ impl ResponseBuilder {
         let (Self { service, session, updates, .. }, end) = (self, self.position.cursor);
         match (&self.since, self.timeline_limit) {
             (Some(since), limit) if !is_new => {
-                let start = since.position.cursor;
-                let timeline = read_incremental_timeline(service, session, room, updates, (start, end), limit).await?;
-                if timeline.is_limited {
-                    let positions = start.position + 1..timeline.previous.cursor.arrival.position + 1;
-                    service.devices.record_skipped_positions(session, room, positions);
-                }
-                Ok(timeline)
+                read_incremental_timeline(service, session, room, updates, (since.position.cursor, end), limit).await
             }
             // A direct room, or one that was closed, appears without the user's doing, and with any number of messages.
             (Some(since), None) if session.is_private_room(room) => {

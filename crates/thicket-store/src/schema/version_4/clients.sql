@@ -74,3 +74,6 @@ CREATE TABLE loss_ranks (
     rank INTEGER NOT NULL,
     PRIMARY KEY (room, log)
 ) STRICT, WITHOUT ROWID;
+
+-- Corrections and withdrawals, for `list_last_revisions`.
+CREATE INDEX revisions_by_position ON messages (timeline_position) WHERE kind IN (7, 9);
