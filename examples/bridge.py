@@ -53,8 +53,8 @@ def send_message(room_id: str, user: str, body: str, idempotency_key: str, is_ne
             with open_request(path, headers, json.dumps({"body": body}).encode()) as reply:
                 return json.load(reply)["message_id"]
         except (OSError, HTTPException) as error:
-            is_unsaved = getattr(error, "code", None) == 429 or isinstance(getattr(error, "reason", None), ConnectionRefusedError)
-            is_new_key = is_new_key and is_unsaved
+            is_refused = isinstance(getattr(error, "reason", None), ConnectionRefusedError)
+            is_new_key = is_new_key and (is_refused or getattr(error, "code", None) == 429)
             wait_before_retry(error)
 
 
