@@ -120,7 +120,11 @@ impl Admission {
             let [general_price_s, urgent_interval_s] = self.signal.price_levels.map(decode_price_s);
             self.prices.server_count = count_servers(view);
             self.prices.set_general_prices(self.signal.outbound_delay_s, general_price_s);
-            self.prices.attached_servers = nets.attached_delays.iter().map(|&(server, ..)| server).collect();
+            let is_station = |server: &ServerId| {
+                view.config.nets.iter().flat_map(|net| &net.stations).any(|station| station.server == *server)
+            };
+            self.prices.attached_stations =
+                nets.attached_delays.iter().map(|&(server, ..)| server).filter(is_station).collect();
             self.limiter.urgent_interval_s = urgent_interval_s;
             let (federation, delayed_servers) =
                 (&view.config.federation, Vec::from_iter(self.signal.list_delayed_servers()));

@@ -38,9 +38,11 @@ pub struct Prices {
     congested_rooms: BTreeMap<RoomId, CongestedRoom>,
     /// The highest price in `congested_rooms`.
     highest_room_price_s: f64,
+    /// The highest of those that the children on nets pay too.
+    attached_room_price_s: f64,
     outbound_price_s: f64,
-    /// The servers that this one feeds over nets.
-    pub attached_servers: BTreeSet<ServerId>,
+    /// The stations of this server's nets that it feeds.
+    pub attached_stations: BTreeSet<ServerId>,
     general_price_s: f64,
     tail_delays: TailDelays,
     updated_at: Instant,
@@ -89,6 +91,7 @@ impl Prices {
         get_room_bps: impl Fn(RoomId) -> f64,
     ) {
         self.server_sets.retain(|_, (_, expires_at)| now < *expires_at);
+        self.attached_room_price_s = 0.0;
         self.tail_delays.start_update(self.has_general_price(), delayed_servers);
         if self.congested_rooms.is_empty()
             && !self.has_general_price()
@@ -106,6 +109,9 @@ impl Prices {
         );
         self.congested_rooms.retain(|room, state| now < state.expires_at && rooms.contains(room));
         let mut delays = Vec::with_capacity(delayed_servers.len());
+        let mut undelayed_stations = self.attached_stations.clone();
+        undelayed_stations.retain(|station| delayed_servers.iter().all(|(server, _)| server != station));
+        let is_net_delayed = 2 * undelayed_stations.len() < self.attached_stations.len();
         for room in rooms {
             let members = self.find_members(federation, room);
             let is_member = |server| match room.get_configured_index().filter(|_| !self.grown_rooms.contains_key(&room))
@@ -116,6 +122,9 @@ impl Prices {
             let delayed_members =
                 Vec::from_iter(delayed_servers.iter().copied().filter(|(server, _)| is_member(*server)));
             let member_count = self.count_members(federation, room);
+            // A child pays one price in all its rooms, so one slow camp or a room of other camps must not set it.
+            let is_shared =
+                is_net_delayed || delayed_members.len() > 1 && undelayed_stations.iter().copied().any(is_member);
             if self.has_general_price() {
                 self.tail_delays.update_room(room, member_count, &delayed_members);
             }
@@ -130,11 +139,14 @@ impl Prices {
                 self.congested_rooms.entry(room).or_default().expires_at = now.add_seconds(CONGESTION_TIMEOUT_S);
             }
             let is_behind_on_net = |(server, delay_s): &&(ServerId, f64)| {
-                *delay_s >= BEHIND_DELAY_S && self.attached_servers.contains(server)
+                *delay_s >= BEHIND_DELAY_S && self.attached_stations.contains(server)
             };
             let is_net_behind = 2 * delayed_members.iter().filter(is_behind_on_net).count() >= member_count;
             let max_price_s = if is_net_behind { MAX_NET_PRICE_S } else { MAX_PRICE_S };
             self.update_room_price(now, room, member_count, &delays, max_price_s);
+            if let Some(state) = self.congested_rooms.get(&room).filter(|_| is_shared) {
+                self.attached_room_price_s = self.attached_room_price_s.max(state.price_s);
+            }
         }
         self.highest_room_price_s = self.congested_rooms.values().map(|state| state.price_s).fold(0.0, f64::max);
         self.updated_at = now;
@@ -209,7 +221,7 @@ impl Prices {
         let room = self.tail_delays.find_median_room(|room| self.count_members(federation, room) >= WIDE_ROOM_SIZE);
         let factor =
             room.map_or(1.0, |room| self.get_tail_factor(room).powf(NET_TAIL_EXPONENT).min(MAX_ROOM_PRICE_FACTOR));
-        (factor * self.general_price_s).max(self.highest_room_price_s)
+        (factor * self.general_price_s).max(self.attached_room_price_s)
     }
 
     pub fn has_general_price(&self) -> bool {

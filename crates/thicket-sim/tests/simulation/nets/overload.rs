@@ -1,6 +1,6 @@
 //! An overload is explicit wherever on a net its queue builds.
 
-use thicket_sim::scenario::{Link, Priority, Scenario};
+use thicket_sim::scenario::{Budget, Link, Priority, Scenario};
 
 use super::fixtures::*;
 use crate::support::*;
@@ -44,6 +44,28 @@ fn queue_on_link_of_gateway_limits_its_stations() {
     }
     add_even_load(&mut scenario, 2..=3, 0.7);
     assert_at_most(find_max_latency_s(&scenario), 1800.0);
+}
+
+#[test]
+fn room_with_one_slow_camp_causes_no_refusal_at_other_stations() {
+    for island_peer in [GATEWAY, 4] {
+        let mut scenario = build_office_net(&build_direwolf_1200(), 4, &[]);
+        // The office's side is the majority of the links, and node 9 is the slow camp.
+        for node in 5..10 {
+            scenario.nodes.push(thicket_sim::scenario::Node::new(format!("n{node}")));
+            scenario.links.push(Link { name: format!("extra{node}"), b: node, ..scenario.links[0].clone() });
+        }
+        let link = scenario.links.last_mut().unwrap();
+        (link.a, link.budget) = (island_peer, Some(Budget { bytes: 300, window_s: 300.0 }));
+        (scenario.rooms[ALL_NODES_ROOM].nodes, scenario.rooms[EVEN_NODES_ROOM].nodes) = (vec![1, 2, 3], vec![1, 9]);
+        add_messages(&mut scenario, 6000.0..7800.0, 2.0, (GATEWAY, EVEN_NODES_ROOM), Priority::Normal);
+        add_messages(&mut scenario, 6000.0..9000.0, 30.0, (2, ALL_NODES_ROOM), Priority::Normal);
+        let mut simulator = start_simulator(&scenario);
+        run_until_second(&mut simulator, 9000.0);
+        let count_refusals = |node| simulator.get_status(node).unwrap().counters.refused_sends;
+        let [at_gateway, at_station] = [GATEWAY, 2].map(count_refusals);
+        assert!(at_gateway > 0 && at_station == 0, "island_peer={island_peer} {at_gateway} and {at_station} refusals");
+    }
 }
 
 /// The stations form a binary tree below the gateway. Each relay transmits all traffic again, so one message in 12 s is above the capacity.
