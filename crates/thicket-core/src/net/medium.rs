@@ -140,6 +140,22 @@ impl Medium {
         HEARTBEAT_TIMEOUT_COUNT * self.get_heartbeat_interval_s().max(self.get_budget_interval_s())
     }
 
+    /// Returns the silence after which a station has missed a heartbeat, if a cycle takes `cycle_s`.
+    pub fn get_overdue_silence_s(&self, cycle_s: f64) -> f64 {
+        let heartbeat_s = self.get_presence_timeout_s() / HEARTBEAT_TIMEOUT_COUNT + cycle_s;
+        heartbeat_s + heartbeat_s.min(MAX_HEARTBEAT_DELAY_S + cycle_s)
+    }
+
+    /// Returns the interval at which a parent asks an overdue child for a report.
+    pub fn get_poll_interval_s(&self, cycle_s: f64) -> f64 {
+        REPORT_INTERVAL_S.max(self.get_budget_interval_s()) + cycle_s
+    }
+
+    /// Returns the silence after which a child has left all those requests unanswered.
+    pub fn get_absence_timeout_s(&self, cycle_s: f64) -> f64 {
+        self.get_overdue_silence_s(cycle_s) + CHILD_TIMEOUT_COUNT * self.get_poll_interval_s(cycle_s)
+    }
+
     /// Returns the longest silence of another station that passes plans on or has children. A net may have many of those.
     pub fn get_relay_interval_s(&self) -> f64 {
         RELAY_INTERVAL_COUNT * self.get_beacon_interval_s()

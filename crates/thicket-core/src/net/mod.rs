@@ -226,8 +226,13 @@ impl Nets {
         let mut servers = Vec::new();
         for own in self.stations.iter().filter(|own| own.is_connected(now)) {
             let present = own.neighbors.list_present(now, &own.medium);
-            let reachable = present
-                .filter(|&(station, neighbor)| own.election.term == Some(neighbor.term) && own.is_heard(now, station));
+            // On a large net a station is still present long after its parent has found it to be gone.
+            let timeout_s = own.medium.get_absence_timeout_s(own.election.get_cycle_s());
+            let reachable = present.filter(|&(station, neighbor)| {
+                own.election.term == Some(neighbor.term)
+                    && own.is_heard(now, station)
+                    && now.get_seconds_since(neighbor.heard_at) < timeout_s
+            });
             servers.extend(reachable.map(|(station, _)| own.medium.config.stations[station].server));
         }
         servers

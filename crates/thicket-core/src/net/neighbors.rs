@@ -16,6 +16,8 @@ pub struct Neighbor {
     time: u16,
     pub term: Term,
     pub path: Path,
+    /// Since when the station has advertised `path` in `term`.
+    pub path_since: Instant,
     pub is_feeding: bool,
     /// The station's parent on this net.
     pub parent: Option<usize>,
@@ -91,11 +93,14 @@ impl Neighbors {
         if is_overtaken {
             return false;
         }
+        let is_same_path = |neighbor: &&Neighbor| (neighbor.term, neighbor.path) == (term, frame.path);
+        let path_since = self.get(frame.sender).filter(is_same_path).map_or(now, |neighbor| neighbor.path_since);
         self.neighbors[frame.sender] = Some(Neighbor {
             heard_at: now,
             time: frame.time,
             term,
             path: frame.path,
+            path_since,
             is_feeding: frame.is_feeding,
             parent: frame.session.map(|(parent, _)| parent),
             report: frame.report.clone(),

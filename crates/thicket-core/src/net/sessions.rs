@@ -347,16 +347,16 @@ impl ChildSessions {
             // On an idle net, eight heartbeats can take hours.
             let silence_s = now.get_seconds_since(child.heard_at);
             let heartbeat_s = medium.get_presence_timeout_s() / HEARTBEAT_TIMEOUT_COUNT + cycle_s;
-            if silence_s > CHILD_POLL_HEARTBEATS * heartbeat_s
-                && medium.config.budget.is_none()
-                && now.get_seconds_since(missed.polled_at) >= REPORT_INTERVAL_S + cycle_s
+            // The previous request may still wait for a turn or for the budget.
+            if silence_s > medium.get_overdue_silence_s(cycle_s)
+                && child.reply_count < REPLY_REPEAT_COUNT
+                && now.get_seconds_since(missed.polled_at) >= medium.get_poll_interval_s(cycle_s)
             {
                 (missed.poll_count, missed.polled_at) = (missed.poll_count + 1, now);
                 child.reply_count = REPLY_REPEAT_COUNT;
             }
             if f64::from(missed.count) > CHILD_TIMEOUT_COUNT
                 || f64::from(missed.poll_count) > CHILD_TIMEOUT_COUNT
-                    && silence_s > HEARTBEAT_TIMEOUT_COUNT * heartbeat_s
                 || silence_s > CHILD_TIMEOUT_COUNT * heartbeat_s
                 || outstanding - least_outstanding > MAX_WINDOW_SYMBOLS * 3 / 4
             {

@@ -78,6 +78,8 @@ pub const REPLACED_COORDINATOR_TIMEOUT_COUNT: f64 = 0.8;
 /// A station keeps a coordinator that only the others hear as its parent for this many timeouts. That is probably a fade, and a
 /// second parent would transmit all traffic again.
 pub const FADE_TIMEOUT_COUNT: f64 = 6.0;
+/// The frames of a station with a worse path are answered for this many cycles and beacon intervals, unless that path changes.
+pub const PATH_ANSWER_INTERVALS: f64 = 16.0;
 /// A better parent replaces a working one after it has been better for this long.
 pub const PARENT_CHANGE_DELAY_S: f64 = 60.0;
 /// A relay with an equal path also has to be better for this many cycles.
@@ -96,8 +98,8 @@ pub const OVERLAP_SHARE: f64 = 0.55;
 pub const OVERLAP_LIMIT_S: f64 = 550.0;
 /// A parent drops a child that has missed this many of its reports or heartbeats. Joining again costs minutes.
 pub const CHILD_TIMEOUT_COUNT: f64 = 8.0;
-/// A parent asks a child for a report once it has been silent for this many heartbeat intervals.
-pub const CHILD_POLL_HEARTBEATS: f64 = 2.0;
+/// A parent asks a child for a report once its heartbeat is late by one more interval, or by this time if that is less.
+pub const MAX_HEARTBEAT_DELAY_S: f64 = 120.0;
 /// On a slow net the longest burst has this many frames.
 pub const MAX_BURST_FRAMES: f64 = 7.0;
 /// The first slot starts only after this many frames of the burst can have arrived, and this time more.

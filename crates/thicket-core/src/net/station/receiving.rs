@@ -9,6 +9,7 @@ use crate::net::NetEvent;
 use crate::net::keys::{Opened, Term};
 use crate::net::neighbors::Neighbor;
 use crate::net::outbound::Outbound;
+use crate::net::tuning::PATH_ANSWER_INTERVALS;
 use crate::time::Instant;
 use crate::wire::bits::BitReader;
 use crate::wire::net_frame::{NetFrame, Path};
@@ -66,7 +67,7 @@ impl NetStation {
         if is_newest {
             self.handle_access(now, term, &frame, has_plans, was_orphan);
             self.forget_excluded_stations(events);
-            if own_path.add_hop().is_some_and(|path| path.get_rank() > frame.path.get_rank()) {
+            if self.is_path_answer_due(now, own_path, frame.sender) {
                 self.request_report();
             }
         } else {
@@ -74,6 +75,16 @@ impl NetStation {
         }
         self.handle_sessions(now, &frame, is_newest, datagram.len(), rng, events);
         true
+    }
+
+    /// Returns whether `station` may be unaware that `own_path` is better than its own. One that hears this station and keeps its
+    /// path has a reason, such as a link to the parent of this one, and answering its every frame would keep the net busy.
+    fn is_path_answer_due(&self, now: Instant, own_path: Path, station: usize) -> bool {
+        let timeout_s = PATH_ANSWER_INTERVALS * (self.election.get_cycle_s() + self.medium.get_beacon_interval_s());
+        self.neighbors.get(station).is_some_and(|neighbor| {
+            own_path.add_hop().is_some_and(|path| path.get_rank() > neighbor.path.get_rank())
+                && (now.get_seconds_since(neighbor.path_since) < timeout_s || !neighbor.may_hear(self.neighbors.own))
+        })
     }
 
     pub fn handle_access(&mut self, now: Instant, term: Term, frame: &NetFrame, has_plans: bool, was_orphan: bool) {

@@ -94,25 +94,18 @@ fn parent_is_disconnected_soon_after_send_while_its_radio_is_dead() {
     }
 }
 
-/// Returns the servers that the office lists as unreachable 65 minutes after the death of station 7.
-fn list_unreachable_after_death(budget: Option<Budget>) -> Vec<ServerId> {
-    let mut scenario = build_office_net(&Link { budget, ..build_direwolf_300() }, 24, &[]);
-    scenario.add_node_fault(6000.0, None, 7, NodeFault::Kill);
-    let mut simulator = start_simulator(&scenario);
-    run_until_second(&mut simulator, 5999.0);
-    assert_eq!(simulator.get_status(OFFICE).unwrap().unreachable_servers, []);
-    run_until_second(&mut simulator, 6000.0 + 3900.0);
-    simulator.get_status(OFFICE).unwrap().unreachable_servers
-}
-
 #[test]
-fn dead_station_on_large_idle_net_is_reported() {
-    assert_eq!(list_unreachable_after_death(None), [ServerId(7)]);
-}
-
-#[test]
-#[should_panic(expected = "the dead station is not reported")]
-fn known_issue_dead_station_on_large_idle_net_with_budget_is_reported_late() {
-    let servers = list_unreachable_after_death(Some(Budget { bytes: 2000, window_s: 60.0 }));
-    assert!(!servers.is_empty(), "the dead station is not reported");
+fn dead_station_on_large_idle_net_is_reported_by_all_servers_with_or_without_budget() {
+    for budget in [None, Some(Budget { bytes: 2000, window_s: 60.0 })] {
+        let mut scenario = build_office_net(&Link { budget, ..build_direwolf_300() }, 24, &[]);
+        scenario.add_node_fault(6000.0, None, 7, NodeFault::Kill);
+        let mut simulator = start_simulator(&scenario);
+        for (time_s, expected) in [(5999.0, vec![]), (6000.0 + 2400.0, vec![ServerId(7)])] {
+            run_until_second(&mut simulator, time_s);
+            for node in (0..=24).filter(|&node| node != 7) {
+                let servers = simulator.get_status(node).unwrap().unreachable_servers;
+                assert_eq!(servers, expected, "node={node} time_s={time_s} budget={budget:?}");
+            }
+        }
+    }
 }
