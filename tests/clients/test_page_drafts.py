@@ -82,6 +82,8 @@ async def test_retry_at_a_cut_off_server_with_a_lost_disk_warns_before_it_sends_
     assert amina.call_api("status")["unsent_count"] == 0
     await click_button(page, "Send")
     await expect(page.locator("#draft")).to_have_value("")
+    federation.start_server("field")
+    wait_until(lambda: amina.list_bodies("operations") == jean.list_bodies("operations") == ["OK", "OK"])
 
 
 async def test_text_that_was_refused_for_a_revoked_token_is_sent_without_a_warning(page, colleagues):

@@ -63,8 +63,12 @@ pub struct MemoryStorage {
 
 impl MemoryStorage {
     pub fn has_message(&self, id: MessageId) -> bool {
-        let rows = self.logs.get(&id.log).map_or(&[][..], Vec::as_slice);
-        rows.get(find_first_row(rows, id.sequence)).is_some_and(|row| row.sequence == id.sequence)
+        self.get_message(id).is_some()
+    }
+
+    pub fn get_message(&self, id: MessageId) -> Option<&Message> {
+        let rows = self.logs.get(&id.log)?;
+        rows.get(find_first_row(rows, id.sequence)).filter(|row| row.sequence == id.sequence).map(|row| &*row.message)
     }
 
     /// Returns the message that the open transaction inserted last.

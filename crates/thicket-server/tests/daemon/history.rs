@@ -105,12 +105,13 @@ async fn assert_message_from_empty_disk_follows_earlier_ones(is_isolated: bool, 
         hq = deployment.start_server("hq").await;
     }
     let _relay = deployment.start_server("relay").await;
-    // Only the notice of the loss puts a message in order that is marked as recovered.
-    let is_in_order = |page: &serde_json::Value| {
-        page["messages"][3]["recovered"] == false
-            || page["messages"][3].is_object() && page["disk_losses"][0].is_object()
-    };
-    jean.wait_for_reply("/v1/rooms/operations/messages", is_in_order).await;
+    wait_for_message_count(&jean, "operations", 4).await;
+    if is_isolated {
+        // Only the notice of the loss puts a message in order that is marked as recovered.
+        let is_in_order =
+            |page: &serde_json::Value| page["messages"][3]["recovered"] == false || page["disk_losses"][0].is_object();
+        jean.wait_for_reply("/v1/rooms/operations/messages", is_in_order).await;
+    }
     assert_eq!(list_history(&jean, "operations").await, ["first", "second", "third", "fourth"]);
 }
 

@@ -26,6 +26,7 @@ const MAX_IDLE_NET_UTILIZATION: f64 = 0.2;
 /// When a node last showed anything.
 pub(super) struct Progress {
     last_progress_us: u64,
+    last_check_us: u64,
     shown_count: usize,
 }
 
@@ -34,7 +35,7 @@ impl Progress {
         let scenario = simulator.get_scenario();
         // An earlier phase has its own timeout, and may have taken longer than `PROGRESS_TIMEOUT_US` in total.
         let last_progress_us = get_faults_end_us(scenario).max(scenario.get_duration_us()).max(simulator.get_time_us());
-        Self { last_progress_us, shown_count: 0 }
+        Self { last_progress_us, last_check_us: simulator.get_time_us(), shown_count: 0 }
     }
 
     /// Returns whether the run's deadline has passed, or [`PROGRESS_TIMEOUT_US`] without progress.
@@ -42,8 +43,9 @@ impl Progress {
         let (scenario, now_us) = (simulator.get_scenario(), simulator.get_time_us());
         let timelines = (0..scenario.nodes.len()).map(|node| simulator.get_disk(node).contents.get_timeline());
         if std::mem::replace(&mut self.shown_count, timelines.map(<[_]>::len).sum()) != self.shown_count {
-            self.last_progress_us = self.last_progress_us.max(now_us);
+            self.last_progress_us = self.last_progress_us.max(self.last_check_us);
         }
+        self.last_check_us = now_us;
         now_us >= scenario.get_deadline_us().min(self.last_progress_us + PROGRESS_TIMEOUT_US)
     }
 }
@@ -237,7 +239,11 @@ fn check_gaps(simulator: &Simulator) -> Result<(), FuzzFailure> {
             let id = MessageId { log: gap.log, sequence: gap.start };
             simulator.get_roster(index).servers[index].version > 1
                 && gap.end == gap.start + 1
-                && simulator.get_disk(index).contents.has_message(id)
+                && simulator
+                    .get_disk(index)
+                    .contents
+                    .get_message(id)
+                    .is_some_and(|message| message.addressing.is_encrypted())
         };
         for entry in simulator.get_disk(index).contents.get_timeline() {
             if let TimelineEntry::Gap(gap) = entry
