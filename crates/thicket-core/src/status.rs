@@ -219,7 +219,7 @@ pub struct LinkStatus {
     pub last_heard_s: Option<f64>,
     /// For how long the peer has not been heard, if answers are overdue or there is no session. Otherwise 0.
     pub silence_s: f64,
-    /// For how long there has been no session. The peer is heard meanwhile if only this node's transmitter is dead.
+    /// For how long there has been no responsive session. The peer is heard meanwhile if only this node's transmitter is dead.
     #[serde(default)]
     pub disconnected_s: f64,
     /// The recent fraction of the time without an outage, the number of recent outages and their mean length.

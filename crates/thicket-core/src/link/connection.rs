@@ -57,7 +57,7 @@ pub struct Link {
     pub(super) has_resend: bool,
     handshaker: Handshaker,
     created_at: Instant,
-    /// When the last session ended, or `created_at`.
+    /// When the last session stopped working, or `created_at`.
     session_ended_at: Instant,
     session_started_at: Instant,
     /// See [`Self::expedite_records`].
@@ -224,15 +224,17 @@ impl Link {
     }
 
     pub fn end_session(&mut self, now: Instant) {
-        if self.session.take().is_some() {
-            self.session_ended_at = now;
+        if let Some(session) = self.session.take() {
+            self.session_ended_at = session.get_outage_start_time().unwrap_or(now);
         }
         self.dial_at = now.add_seconds(self.path.get_response_timeout_s());
     }
 
-    /// Returns for how long the link has had no session.
+    /// Returns for how long the link has had no session, or an unresponsive one.
     pub fn get_disconnected_s(&self, now: Instant) -> f64 {
-        if self.session.is_some() { 0.0 } else { now.get_seconds_since(self.session_ended_at) }
+        let started_at =
+            self.session.as_ref().map_or(Some(self.session_ended_at), |session| session.get_outage_start_time());
+        started_at.map_or(0.0, |time| now.get_seconds_since(time))
     }
 
     /// Sets the number of active links on the shared modem. A change of under an eighth is ignored, because attempts to

@@ -3,7 +3,7 @@
 use thicket_core::{ServerId, Status, TimelineEntry};
 use thicket_sim::checker::ViolationKind;
 use thicket_sim::fuzz::{FIRST_ROSTER_SEED, FuzzMode};
-use thicket_sim::scenario::{Budget, NodeFault, Scenario};
+use thicket_sim::scenario::{Budget, FaultKind, NodeFault, Scenario};
 use thicket_sim::simulator::Simulator;
 
 use crate::support::*;
@@ -232,4 +232,28 @@ fn dead_server_is_reported_before_its_idle_metered_link_is_probed() {
     let mut simulator = start_simulator(&scenario);
     run_until_second(&mut simulator, 7200.0 + 900.0);
     (0..2).for_each(|node| assert_eq!(simulator.get_status(node).unwrap().unreachable_servers, [ServerId(2)]));
+}
+
+#[test]
+fn outage_of_a_dead_transmitter_keeps_its_duration_when_the_session_ends() {
+    let mut scenario = build_chain(2, 1200);
+    scenario.add_fault(START_S, None, FaultKind::CutLink { link: 0, from: Some(0) });
+    scenario.add_message(START_S + 1.0, 0, "radio check");
+    let mut simulator = start_simulator(&scenario);
+    for elapsed_s in (300..3600).step_by(30).map(f64::from) {
+        run_until_second(&mut simulator, START_S + elapsed_s);
+        let disconnected_s = get_link_status(&simulator, 0, 1).disconnected_s;
+        assert!(disconnected_s > elapsed_s - 120.0, "disconnected_s={disconnected_s} at elapsed_s={elapsed_s}");
+    }
+}
+
+#[test]
+fn link_keeps_its_rate_after_a_pause_that_outlasts_its_session() {
+    for start_s in (0..60).map(|index| 10.0 + f64::from(index) / 2.0) {
+        let mut scenario = build_chain(2, 200);
+        scenario.add_node_fault(start_s, Some(2400.0), 1, NodeFault::Pause);
+        let mut simulator = start_simulator(&scenario);
+        run_until_second(&mut simulator, start_s + 2700.0);
+        assert_eq!(get_link_status(&simulator, 1, 0).measured_bps, 200.0, "start_s={start_s}");
+    }
 }

@@ -30,7 +30,8 @@ impl PathEstimate {
     }
 
     pub fn start_session(&mut self, now: Instant) {
-        self.rate.start_session();
+        self.rate.start_session(now);
+        self.bps = self.rate.bps;
         self.empty_frame_interval_s = 0.0;
         self.outages.start_observation(now);
     }

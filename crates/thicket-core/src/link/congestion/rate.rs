@@ -97,8 +97,11 @@ impl RateEstimator {
         }
     }
 
-    /// Keeps only the rate, because the peer may have a new clock.
-    pub fn start_session(&mut self) {
+    /// Keeps only the rate, because the peer may have a new clock. The reduction of an unfinished pause must be confirmed.
+    pub fn start_session(&mut self, now: Instant) {
+        if let Some(drain) = &self.drain {
+            self.reduce_rate(now, self.get_confirmed_bps(now, drain));
+        }
         *self =
             Self { bps: self.bps, verified_bps: self.bps, reduced_at: self.reduced_at, ..Self::new(self.nominal_bps) };
     }
@@ -203,9 +206,7 @@ impl RateEstimator {
         let Some(mut drain) = self.drain.take() else { return };
         (drain.probe_count, drain.min_probe_delay_s) = (drain.probe_count + 1, drain.min_probe_delay_s.min(delay_s));
         if delay_s < DRAINED_DELAY_SHARE * drain.max_delay_s {
-            // One late frame alone may be a pause of either process.
-            let is_confirmed = drain.late_count > 1 || self.was_recently_reduced(now);
-            self.reduce_rate(now, if is_confirmed { self.bps } else { drain.previous_bps });
+            self.reduce_rate(now, self.get_confirmed_bps(now, &drain));
             self.verified_bps = self.bps;
         } else if drain.probe_count < DRAIN_PROBE_COUNT {
             self.drain = Some(drain);
@@ -214,6 +215,11 @@ impl RateEstimator {
             self.added_latency_s += drain.min_probe_delay_s;
             self.clock_offset_s = self.clock_offset_s.map(|offset_s| offset_s + drain.min_probe_delay_s);
         }
+    }
+
+    /// One late frame alone may be a pause of either process.
+    fn get_confirmed_bps(&self, now: Instant, drain: &Drain) -> f64 {
+        if drain.late_count > 1 || self.was_recently_reduced(now) { self.bps } else { drain.previous_bps }
     }
 
     fn reduce_rate(&mut self, now: Instant, bps: f64) {

@@ -49,6 +49,11 @@ impl Liveness {
         self.series.as_ref().is_none_or(|series| series.request_count <= series.length)
     }
 
+    /// Returns since when an unresponsive peer has acknowledged nothing.
+    pub fn get_outage_start_time(&self) -> Option<Instant> {
+        self.series.as_ref().filter(|_| !self.is_responsive()).map(|series| series.started_at)
+    }
+
     pub fn is_waiting(&self) -> bool {
         self.series.is_some()
     }

@@ -102,6 +102,10 @@ impl Session {
         self.liveness.is_responsive()
     }
 
+    pub fn get_outage_start_time(&self) -> Option<Instant> {
+        self.liveness.get_outage_start_time()
+    }
+
     pub fn is_verdict_pending(&self) -> bool {
         self.liveness.is_verdict_pending()
     }
