@@ -1,12 +1,17 @@
-# A camp is up to date while a message waits further away (open)
+# A camp is up to date while a message waits further away
 
-**Found by** the fuzzer's comparison of statuses with the disks, on seed 200020160.
+**Found by** the fuzzer's comparison of statuses with the disks, on seed 200020160 and `--healthy` seed 200020139.
 
-**How it showed.** A camp reported no delay and nothing missing for 30 minutes, while it lacked a message that had left its
-origin.
+**How it showed.** A camp reported no delay and nothing missing for 30 minutes, while a long message of its room crossed two links
+of 100 bps elsewhere.
 
-**Cause.** Not traced.
+**Cause.** Reports of lag and backlog go only away from a tree's root. A message that waited on its way to the root was known to
+the next relay alone. A long message in catch-up was in no report at all while its fragments were sent.
 
-**Fix.** None has been tried.
+**Fix.** A relay whose link has been behind for 3 minutes reports the rooms and recipients of the waiting messages. The report
+follows the messages' tree in both directions, and is filtered by each child's rooms, so a camp that lacks nothing stays up to
+date. It costs a few bytes on those links when a delay starts and ends. Servers of 3ade0ca skip the record and do not pass it on.
+Messages that wait for a net on their way to the root are not reported. A first version counted a transfer that its peer no longer
+requested, which left a camp catching up for ever on seed 200000024.
 
-**Test.** `known_issue_server_is_up_to_date_while_a_message_waits_further_away`.
+**Test.** `relay_delays` in the simulator's suite.

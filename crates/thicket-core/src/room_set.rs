@@ -73,7 +73,11 @@ impl RoomSet {
     }
 
     pub fn matches_destination(&self, room: RoomId, recipients: &[ServerId]) -> bool {
-        self.contains(room) || recipients.iter().any(|server| self.servers.contains(server.0.into()))
+        self.contains(room) || recipients.iter().any(|&server| self.contains_server(server))
+    }
+
+    pub fn contains_server(&self, server: ServerId) -> bool {
+        self.servers.contains(server.0.into())
     }
 
     /// Counts the rooms and the servers.

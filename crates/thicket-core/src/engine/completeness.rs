@@ -109,6 +109,7 @@ impl Engine {
     /// Returns an upper bound of the messages that this node lacks and that it, or a supplier, knows of.
     pub(super) fn count_missing(&self, now: Instant) -> u64 {
         let known_count = self.logs.count_missing() + self.list_reported_counts(now).sum::<u64>();
+        let known_count = known_count + u64::from(self.has_delayed_messages(now));
         known_count.max(self.get_lag(now).map_or(0, |lag| lag.message_count.into()))
     }
 
@@ -121,6 +122,7 @@ impl Engine {
             || self.completeness.awaited_ends.iter().any(is_overdue)
             || self.list_reported_counts(now).next().is_some()
             || self.get_lag(now).is_some_and(|lag| lag.message_count > 0)
+            || self.has_delayed_messages(now)
             || self.awaits_backlog_report(now)
             || self.awaits_unknown_origin(now)
     }

@@ -36,6 +36,7 @@ impl Engine {
             Some(HealthRecord::Unreachable(servers)) => self.reachability.handle_report(peer, servers),
             Some(HealthRecord::Lag(lag)) => self.lag_reports.handle_report(peer, lag),
             Some(HealthRecord::Backlog(backlog)) => self.backlog_reports.handle_report(peer, backlog),
+            Some(HealthRecord::Delays(delays)) => self.delay_reports.handle_report(peer, delays),
             None => {}
         }
         Ok(())
@@ -45,9 +46,10 @@ impl Engine {
         self.reachability.end_session(peer);
         self.lag_reports.end_session(peer);
         self.backlog_reports.end_session(peer);
+        self.delay_reports.end_session(peer);
     }
 
-    fn send_report(&mut self, peer: ReportPeer, record: HealthRecord) {
+    pub(super) fn send_report(&mut self, peer: ReportPeer, record: HealthRecord) {
         let (kind, body) = record.encode();
         match peer {
             ReportPeer::Link(link) => drop(self.links.enqueue_record(link, Record::Optional { kind, body })),
@@ -62,7 +64,7 @@ impl Engine {
     }
 
     /// Lists the nets on which this server supplies a child.
-    fn list_supplied_nets(&self) -> Vec<NetId> {
+    pub(super) fn list_supplied_nets(&self) -> Vec<NetId> {
         let peers = self.broadcaster.list_peers(&self.config).into_iter();
         let mut nets =
             Vec::from_iter(peers.filter(|&(_, direction)| direction == Direction::Down).map(|(peer, _)| peer.net));
@@ -94,6 +96,7 @@ impl Engine {
         self.advance_survey(now);
         self.report_lag(now, store, &heard_links);
         self.report_backlogs(now, store, &heard_links);
+        self.report_delays(now, store, &heard_links);
     }
 
     /// A parent's report goes on to the children in its own tree only. A tree has no cycle, so a report cannot sustain itself.

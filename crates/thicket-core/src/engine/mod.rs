@@ -21,6 +21,7 @@ mod answers;
 mod catch_up;
 mod collection;
 mod completeness;
+mod delays;
 mod health;
 mod maintenance;
 mod nets;
@@ -58,7 +59,7 @@ use crate::broadcast::Broadcaster;
 use crate::config::Config;
 use crate::directory::Directory;
 use crate::event::Event;
-use crate::health::{BacklogReports, LagReports, Reachability, ReportPeer, Survey};
+use crate::health::{BacklogReports, DelayReports, LagReports, Reachability, ReportPeer, Survey};
 use crate::hints::Hints;
 use crate::link::Links;
 use crate::log::Logs;
@@ -113,6 +114,7 @@ pub(crate) struct Engine {
     reachability: Reachability,
     lag_reports: LagReports,
     backlog_reports: BacklogReports,
+    delay_reports: DelayReports,
     completeness: Completeness,
     survey: Survey,
     pub directory: Directory,
@@ -167,6 +169,7 @@ impl Engine {
             reachability: Reachability::new(now),
             lag_reports: LagReports::default(),
             backlog_reports: BacklogReports::default(),
+            delay_reports: DelayReports::default(),
             survey: Survey::default(),
             saved_trees,
             timers: TimerTable::new(now),

@@ -97,6 +97,7 @@ impl Engine {
                     self.probe_holder(NetPeer { net, station }, Direction::Down);
                     self.reachability.repeat_report(ReportPeer::NetChildren(net));
                     self.backlog_reports.repeat_report(ReportPeer::NetChildren(net));
+                    self.delay_reports.repeat_report(ReportPeer::NetChildren(net));
                 }
                 NetEvent::ChildLeft { net, station, is_absent } => {
                     if is_absent {

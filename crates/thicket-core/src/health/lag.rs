@@ -27,6 +27,11 @@ impl LagReports {
         self.received.get(&peer).copied().filter(|lag| lag.delay_s > 0)
     }
 
+    /// Returns whether `peer` has been told that it is behind.
+    pub fn has_sent_report(&self, peer: ReportPeer) -> bool {
+        self.sent.contains_key(&peer)
+    }
+
     pub fn handle_report(&mut self, peer: ReportPeer, lag: Lag) {
         self.received.insert(peer, lag);
     }

@@ -3,11 +3,13 @@
 //! federation sends none of these reports, unless somebody asks for a survey.
 
 mod backlog;
+mod delays;
 mod lag;
 mod reachability;
 mod survey;
 
 pub(crate) use backlog::{BACKLOG_DELAY_S, BacklogReports};
+pub(crate) use delays::DelayReports;
 pub(crate) use lag::LagReports;
 pub(crate) use reachability::{Reachability, Route};
 pub(crate) use survey::{Survey, SurveyView};

@@ -1,11 +1,11 @@
 //! The optional records of `health`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::bits::{BitReader, BitWriter, DecodeResult, check_below};
-use super::fields::{read_servers, write_servers};
+use super::fields::{read_room, read_server, read_servers, write_room, write_server, write_servers};
 use crate::federation::MAX_TREE_COUNT;
-use crate::message::{Payload, ServerId};
+use crate::message::{Payload, RoomId, ServerId};
 use crate::status::Lag;
 
 const UNREACHABLE_KIND: u32 = 0;
@@ -13,6 +13,9 @@ const LAG_KIND: u32 = 1;
 const LAG_ORDER: u32 = 8;
 const BACKLOG_KIND: u32 = 5;
 const BACKLOG_ORDER: u32 = 4;
+const DELAYS_KIND: u32 = 10;
+/// More destinations in one tree are replaced by [`Destination::All`], which bounds the size and the number of reports.
+const MAX_DESTINATION_COUNT: usize = 8;
 
 /// The sequence numbers that wait for a node as catch-up, at the reporting supplier or before it.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -67,6 +70,82 @@ impl Backlog {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Destination {
+    All,
+    Room(RoomId),
+    Server(ServerId),
+}
+
+/// The destinations of messages that wait at a relay, for each tree that has any.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Delays(BTreeMap<usize, BTreeSet<Destination>>);
+
+impl Extend<(usize, Destination)> for Delays {
+    fn extend<T: IntoIterator<Item = (usize, Destination)>>(&mut self, entries: T) {
+        for (tree, destination) in entries {
+            let destinations = self.0.entry(tree).or_default();
+            destinations.insert(destination);
+            if destinations.len() > MAX_DESTINATION_COUNT || destinations.contains(&Destination::All) {
+                *destinations = [Destination::All].into();
+            }
+        }
+    }
+}
+
+impl Delays {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (usize, Destination)> {
+        self.0.iter().flat_map(|(&tree, destinations)| destinations.iter().map(move |&entry| (tree, entry)))
+    }
+
+    /// Returns whether `other` adds nothing.
+    pub fn covers(&self, other: &Self) -> bool {
+        other.iter().all(|(tree, destination)| {
+            self.0.get(&tree).is_some_and(|own| own.contains(&destination) || own.contains(&Destination::All))
+        })
+    }
+
+    fn write(&self, writer: &mut BitWriter) {
+        writer.write_golomb(self.iter().count() as u32, 0);
+        for (tree, destination) in self.iter() {
+            writer.write_golomb(tree as u32, 0);
+            writer.write_flag(destination == Destination::All);
+            match destination {
+                Destination::All => {}
+                Destination::Room(room) => {
+                    writer.write_flag(true);
+                    write_room(room, writer);
+                }
+                Destination::Server(server) => {
+                    writer.write_flag(false);
+                    write_server(server, writer);
+                }
+            }
+        }
+    }
+
+    fn read(reader: &mut BitReader) -> DecodeResult<Self> {
+        let (mut delays, count) = (Self::default(), reader.read_golomb(0)?);
+        check_below("number of delayed destinations", count, MAX_TREE_COUNT * MAX_DESTINATION_COUNT + 1)?;
+        for _ in 0..count {
+            let tree = check_below("tree of a delayed destination", reader.read_golomb(0)?, MAX_TREE_COUNT)?;
+            let destination = if reader.read_flag()? {
+                Destination::All
+            } else if reader.read_flag()? {
+                Destination::Room(read_room(reader)?)
+            } else {
+                Destination::Server(read_server(reader)?)
+            };
+            delays.extend([(tree as usize, destination)]);
+        }
+        Ok(delays)
+    }
+}
+
 /// Each replaces the session's previous record of its kind.
 #[derive(Clone, Debug, PartialEq)]
 pub enum HealthRecord {
@@ -75,6 +154,7 @@ pub enum HealthRecord {
     /// How far the receiver is behind the sender.
     Lag(Lag),
     Backlog(Backlog),
+    Delays(Delays),
 }
 
 impl HealthRecord {
@@ -95,6 +175,10 @@ impl HealthRecord {
                 backlog.write(&mut writer);
                 BACKLOG_KIND
             }
+            Self::Delays(delays) => {
+                delays.write(&mut writer);
+                DELAYS_KIND
+            }
         };
         (kind, writer.into_payload())
     }
@@ -109,6 +193,7 @@ impl HealthRecord {
                 message_count: reader.read_golomb(LAG_ORDER)?,
             })),
             BACKLOG_KIND => Some(Self::Backlog(Backlog::read(&mut reader)?)),
+            DELAYS_KIND => Some(Self::Delays(Delays::read(&mut reader)?)),
             _ => None,
         })
     }
@@ -117,6 +202,16 @@ impl HealthRecord {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn delays_are_decoded_and_bounded() {
+        let (mut delays, room) = (Delays::default(), RoomId::from_creator(ServerId(3), 77));
+        delays.extend([(0, Destination::Room(room)), (0, Destination::Server(ServerId(9)))]);
+        delays.extend((0..20).map(|index| (1, Destination::Room(RoomId::from_configured_index(index)))));
+        assert_eq!(Vec::from_iter(delays.iter().skip(2)), [(1, Destination::All)]);
+        let (kind, body) = HealthRecord::Delays(delays.clone()).encode();
+        assert_eq!((kind, HealthRecord::decode(kind, &body)), (10, Ok(Some(HealthRecord::Delays(delays)))));
+    }
 
     #[test]
     fn records_have_fixed_bytes() {

@@ -19,6 +19,7 @@ mod nets;
 mod operations;
 mod overload;
 mod relations;
+mod relay_delays;
 mod repair;
 mod request_in_gap;
 mod restarts;

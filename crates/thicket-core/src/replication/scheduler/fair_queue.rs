@@ -162,6 +162,10 @@ impl FairQueue {
         self.insert_at(0, queued);
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &QueuedMessage> {
+        self.messages.iter()
+    }
+
     pub fn list_keys(&self) -> impl Iterator<Item = SubscriptionKey> {
         self.messages.iter().map(|queued| queued.key)
     }

@@ -3,6 +3,7 @@
 mod fair_queue;
 mod filling;
 mod overflows;
+mod waiting;
 mod writer;
 
 use std::collections::VecDeque;

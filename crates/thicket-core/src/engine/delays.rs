@@ -1,0 +1,84 @@
+//! Tells the recipients of messages that wait at a relay. Each report follows the tree of its messages, and is not returned to
+//! its source. A tree has no cycle, so a report cannot sustain itself.
+
+use super::Engine;
+use crate::health::ReportPeer;
+use crate::message::LinkId;
+use crate::room_set::RoomSet;
+use crate::storage::Store;
+use crate::time::Instant;
+use crate::wire::health::{Delays, Destination, HealthRecord};
+
+fn matches_destination(rooms: &RoomSet, destination: Destination) -> bool {
+    match destination {
+        Destination::All => true,
+        Destination::Room(room) => rooms.contains(room),
+        Destination::Server(server) => rooms.contains_server(server),
+    }
+}
+
+impl Engine {
+    /// Returns whether a relay has reported that messages for this node wait there.
+    pub(super) fn has_delayed_messages(&self, now: Instant) -> bool {
+        self.list_reported_delays(now).any(|(_, _, destination)| {
+            destination == Destination::Server(self.config.server)
+                || matches_destination(self.logs.get_own_rooms(), destination)
+        })
+    }
+
+    /// Lists each destination, with its source and tree, that a current neighbour in that tree has reported.
+    fn list_reported_delays(&self, now: Instant) -> impl Iterator<Item = (ReportPeer, usize, Destination)> {
+        let reports = self.delay_reports.list_received();
+        let entries = reports.flat_map(|(peer, delays)| delays.iter().map(move |(tree, entry)| (peer, tree, entry)));
+        entries.filter(move |&(peer, tree, _)| {
+            tree < self.config.federation.tree_count
+                && match peer {
+                    ReportPeer::Link(link) => self.is_link_up(now, link) && self.is_tree_link(tree, link),
+                    ReportPeer::NetParent(_) | ReportPeer::NetChildren(_) => self.get_uplink_peer() == Some(peer),
+                }
+        })
+    }
+
+    fn is_tree_link(&self, tree: usize, link: LinkId) -> bool {
+        self.forest.list_tree_links(tree).contains(&link)
+    }
+
+    pub(super) fn report_delays(&mut self, now: Instant, store: &mut Store, heard_links: &[LinkId]) {
+        for &link in heard_links {
+            let peer = ReportPeer::Link(link);
+            let is_behind = self.lag_reports.has_sent_report(peer)
+                || self.backlog_reports.has_backlog(peer)
+                || self.replicator.has_unfinished_transfer(link);
+            let sample = || self.replicator.sample_waiting_messages(&build_view!(self, now, store), link);
+            self.delay_reports.update_sample(now, peer, is_behind, sample);
+        }
+        if self.delay_reports.is_idle() {
+            return;
+        }
+        let reported = Vec::from_iter(self.list_reported_delays(now));
+        let nets = self.list_supplied_nets().into_iter().map(ReportPeer::NetChildren);
+        for peer in heard_links.iter().copied().map(ReportPeer::Link).chain(nets) {
+            let inherited = reported.iter().filter(|entry| entry.0 != peer).map(|&(_, tree, entry)| (tree, entry));
+            let sample = self.delay_reports.get_sample(peer);
+            let mut delays = Delays::default();
+            delays.extend(
+                inherited
+                    .chain(sample.iter())
+                    .filter_map(|(tree, destination)| Some((tree, self.filter_destination(peer, tree, destination)?))),
+            );
+            if self.delay_reports.poll_report(now, peer, &delays) {
+                self.send_report(peer, HealthRecord::Delays(delays));
+            }
+        }
+    }
+
+    /// Returns what `peer` has to know of a `destination` in `tree`. For a leaf, all its destinations mean the same.
+    fn filter_destination(&self, peer: ReportPeer, tree: usize, destination: Destination) -> Option<Destination> {
+        let ReportPeer::Link(link) = peer else { return Some(destination) };
+        let Some(rooms) = self.forest.get_child_rooms(tree, link) else {
+            return self.is_tree_link(tree, link).then_some(destination);
+        };
+        let is_leaf = self.forest.is_leaf_child(tree, link);
+        matches_destination(rooms, destination).then_some(if is_leaf { Destination::All } else { destination })
+    }
+}

@@ -1,0 +1,59 @@
+//! Finds the destinations of the messages that wait for a link.
+
+use crate::message::{LinkId, Message, RoomId};
+use crate::replication::subscriptions::{ScanKind, SubscriptionKey};
+use crate::replication::{Replicator, View};
+use crate::wire::health::{Delays, Destination};
+
+/// The number of messages that a sample reads from the catch-up of each log.
+const SAMPLE_LENGTH: usize = 16;
+
+impl Replicator {
+    /// Returns whether a message of several frames is being sent on `link`. It is then in no queue and in no scan.
+    pub fn has_unfinished_transfer(&self, link: LinkId) -> bool {
+        self.peers.get(&link).is_some_and(|peer| !peer.scheduler.transfers.unfinished.is_empty())
+    }
+
+    /// Samples the chat messages of other origins that wait for `link`, and that servers beyond its peer may need. The server's
+    /// own are in its `unsent_count`.
+    pub fn sample_waiting_messages(&self, view: &View, link: LinkId) -> Delays {
+        let mut delays = Delays::default();
+        let Some(peer) = self.peers.get(&link) else { return delays };
+        let mut add_message = |key: SubscriptionKey, message: &Message| {
+            let tree = view.get_tree(key.log, key.replica);
+            let is_awaited = peer.subscriptions.find_channel(key.log).is_some_and(|channel| {
+                !channel.peer_holds.contains(message.id.sequence)
+                    && channel.find_requesting_stream(view, message.id.sequence).is_some()
+                    && channel.get_filter(view, key.replica).is_some_and(|rooms| rooms.matches(message))
+            });
+            if is_awaited
+                && message.kind.is_chat()
+                && message.id.log.origin != view.config.server
+                && !view.forest.is_leaf_child(tree, link)
+            {
+                let recipients = &message.addressing.recipients;
+                let room = Some(message.room).filter(|&room| recipients.is_empty() && room != RoomId::FEDERATION);
+                let room = room.map(Destination::Room);
+                let destinations = recipients.iter().copied().map(Destination::Server).chain(room);
+                delays.extend(destinations.map(|destination| (tree, destination)));
+            }
+        };
+        for queued in peer.scheduler.urgent.iter().chain(peer.scheduler.live.iter()) {
+            add_message(queued.key, &queued.message);
+        }
+        for transfer in &peer.scheduler.transfers.unfinished {
+            for replica in view.list_replicas() {
+                add_message(SubscriptionKey { log: transfer.log, replica }, &transfer.message);
+            }
+        }
+        for &key in &peer.subscriptions.scans[ScanKind::CatchUp as usize] {
+            let channel = peer.subscriptions.find_channel(key.log);
+            if let Some(pending) = channel.and_then(|channel| channel.subscriptions[key.replica].pending.get_first()) {
+                view.read_messages(key.log, pending, SAMPLE_LENGTH)
+                    .iter()
+                    .for_each(|message| add_message(key, message));
+            }
+        }
+        delays
+    }
+}

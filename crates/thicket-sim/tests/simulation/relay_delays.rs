@@ -1,0 +1,44 @@
+//! A message that waits at a relay on its way to the root makes its recipients report an incomplete history.
+
+use thicket_sim::scenario::{Priority, Scenario};
+use thicket_sim::simulator::Simulator;
+
+use crate::support::*;
+
+const SENT_S: f64 = START_S + 1800.0;
+const MEMBER: usize = 6;
+const NON_MEMBER: usize = 5;
+
+/// Node 0 writes a long text. It reaches the hub 3 through 1 and 2, and the link between those has 100 bps.
+fn build_slow_branch() -> Scenario {
+    let mut scenario = build_network(2000, [(0, 1), (1, 2), (2, 3)].into_iter().chain((4..9).map(|node| (3, node))));
+    scenario.links[1].bps = 100;
+    scenario.add_room_message(SENT_S, 0, EVEN_NODES_ROOM, Priority::Normal, &"x".repeat(8000));
+    scenario
+}
+
+fn assert_only_members_report_delay(mut simulator: Simulator, start_s: f64) {
+    for elapsed_s in (360..=600).step_by(30) {
+        run_until_second(&mut simulator, start_s + f64::from(elapsed_s));
+        assert!(simulator.get_disk(MEMBER).contents.get_timeline().is_empty(), "the message has arrived already");
+        let [member, other] = [MEMBER, NON_MEMBER].map(|node| simulator.get_status(node).unwrap());
+        assert!(member.is_catching_up && member.missing_count > 0, "the member is up to date at elapsed_s={elapsed_s}");
+        assert!(!other.is_catching_up, "a server outside the room is catching up at elapsed_s={elapsed_s}");
+    }
+    run_until_second(&mut simulator, start_s + 1500.0);
+    assert_eq!(simulator.get_disk(MEMBER).contents.get_timeline().len(), 1);
+    assert!((0..9).all(|node| !simulator.get_status(node).unwrap().is_catching_up));
+    assert_convergence(simulator);
+}
+
+#[test]
+fn member_is_not_up_to_date_while_a_live_message_waits_beyond_the_root() {
+    assert_only_members_report_delay(start_simulator(&build_slow_branch()), SENT_S);
+}
+
+#[test]
+fn member_is_not_up_to_date_while_catch_up_waits_beyond_the_root() {
+    let mut scenario = build_slow_branch();
+    scenario.add_cut(SENT_S - 1500.0, 1800.0, 1);
+    assert_only_members_report_delay(start_simulator(&scenario), SENT_S + 360.0);
+}
