@@ -26,8 +26,8 @@ pub(crate) struct Sheet {
 impl Sheet {
     /// The header is the first row whose columns satisfy `is_header`, with the delimiter that gives it the most columns.
     pub fn parse(text: &str, is_header: impl Fn(&[String]) -> bool) -> Result<Option<Self>> {
-        // The reader counts a line of CRLF only with the next record.
-        let text = text.replace("\r\n", "\n") + "\n";
+        // The reader counts a line of CRLF only with the next record, and one of CR never.
+        let text = text.replace("\r\n", "\n").replace('\r', "\n") + "\n";
         // Of equal candidates the last one wins, which is the comma.
         let candidates = [b'\t', b';', b','].into_iter().filter_map(|delimiter| {
             let mut builder = ReaderBuilder::new();
@@ -42,8 +42,11 @@ impl Sheet {
         best.map(|(columns, header, delimiter, records)| {
             let mut records: Vec<_> = records.collect::<Result<_, _>>()?;
             records.iter().try_for_each(|record| check_quotations(&text, record))?;
+            records.iter().try_for_each(|record| check_ditto_marks(record, delimiter.into(), columns.len()))?;
             records.iter_mut().for_each(StringRecord::trim);
+            let footer_result = check_footer(&text, &records);
             let records = select_data_rows(&columns, records)?;
+            footer_result?;
             let has_percent_unit = header.iter().map(|heading| heading.contains('%')).collect();
             Ok(Self { columns, has_percent_unit, delimiter, records })
         })
@@ -69,12 +72,61 @@ fn check_quotations(text: &str, record: &StringRecord) -> Result<()> {
     Ok(())
 }
 
+/// Fails if a cell of the untrimmed `record` is all that lies between two cells that hold only a quotation mark.
+fn check_ditto_marks(record: &StringRecord, delimiter: char, column_count: usize) -> Result<()> {
+    let spans_rows = |cell: &str| {
+        let content = cell.trim_matches(' ');
+        content.contains('\n')
+            && content.starts_with([delimiter, '\n'])
+            && content.ends_with([delimiter, '\n'])
+            && content.matches(delimiter).count() + 1 >= column_count.max(2)
+    };
+    ensure!(
+        !record.iter().any(spans_rows),
+        "{}: a cell holds only a quotation mark, which joins this row to a later one; write out the value",
+        describe_line(record)
+    );
+    Ok(())
+}
+
+/// Fails if each row after the last empty one has a single value, although every earlier row has more.
+fn check_footer(text: &str, records: &[StringRecord]) -> Result<()> {
+    let count_values = |record: &StringRecord| record.iter().filter(|cell| !cell.is_empty()).count();
+    let (mut rows, mut is_after_empty_row, mut footer_start) = (Vec::new(), false, 0);
+    for record in records {
+        // The reader skips empty lines, and a record's position is before them.
+        is_after_empty_row |=
+            record.position().is_some_and(|position| text[position.byte() as usize..].starts_with('\n'));
+        if find_first_cell(record).is_none_or(is_code_fence) {
+            is_after_empty_row = true;
+            continue;
+        }
+        if std::mem::take(&mut is_after_empty_row) && rows.last().is_some_and(|&row| count_values(row) > 1) {
+            footer_start = rows.len();
+        }
+        rows.push(record);
+    }
+    let (table, footer) = rows.split_at(footer_start);
+    if !table.is_empty()
+        && table.iter().all(|row| count_values(row) > 1)
+        && footer.iter().all(|row| count_values(row) == 1)
+        && let Some(note) = find_first_cell(footer[0])
+    {
+        bail!("{note:?} looks like a note below the table; delete it, or the empty row before it if it is data");
+    }
+    Ok(())
+}
+
+fn is_code_fence(cell: &str) -> bool {
+    cell.starts_with("```") || cell.starts_with("~~~")
+}
+
 /// Removes empty rows, repeated headers and Markdown code fences from `records`. Fails on other rows that are not data.
 fn select_data_rows(columns: &[String], records: Vec<StringRecord>) -> Result<Vec<StringRecord>> {
     let (mut rows, mut is_outside_fence) = (Vec::new(), false);
     for record in records {
         let (Some(first_cell), line) = (find_first_cell(&record), describe_line(&record)) else { continue };
-        if first_cell.starts_with("```") || first_cell.starts_with("~~~") {
+        if is_code_fence(first_cell) {
             is_outside_fence = !is_outside_fence;
         } else if !record.iter().map(normalize_column).eq(columns.iter().cloned()) {
             ensure!(
@@ -205,6 +257,38 @@ mod tests {
             "نحتاج إلى طبيب",
         ] {
             assert_eq!(escape_text(text), text);
+        }
+    }
+
+    fn count_rows(text: &str) -> Result<usize> {
+        Ok(Sheet::parse(text, |columns| columns[0] == "name")?.unwrap().records.len())
+    }
+
+    #[test]
+    fn refuses_rows_that_would_be_joined_or_invented() {
+        for (text, expected) in [
+            ("name,notes\ra,x\rb,\"new\rc,\"old\"\r", "line 3: a cell starts with a quotation mark"),
+            ("name,notes\na,x\nb,\"\nc,\"\n", "line 3: a cell holds only a quotation mark"),
+            ("name;notes;bps\na;\";1\nb;\";2\n", "line 2: a cell holds only a quotation mark"),
+            ("name,address\na,x\n,\nUpdated 9 Jan,\n", "\"Updated 9 Jan\" looks like a note"),
+            ("name,address\na,x\n\nb,y\n\nSource: HQ\n\nPage 1\n", "\"Source: HQ\" looks like a note"),
+        ] {
+            let error = count_rows(text).unwrap_err().to_string();
+            assert!(error.starts_with(expected), "{text:?} gives {error:?}");
+        }
+    }
+
+    #[test]
+    fn accepts_empty_rows_sparse_rows_and_cells_with_line_breaks() {
+        for text in [
+            "name,address\ra,x\rb,\"two\rlines\"\r",
+            "name,address\na,x\n\nb,y\n\n",
+            "name,address\na,x\nb,\n",
+            "name,address\na,\n\nb,\n",
+            "name\na\n\nb\n",
+            "name,notes,bps\na,\"\nx, y\n\",1\nb,,2\n",
+        ] {
+            assert_eq!(count_rows(text).unwrap(), 2, "{text:?}");
         }
     }
 
