@@ -7,10 +7,11 @@ In a room of any size, the same happened to a message that reached the inviter d
 
 **Cause.** The inviter, and an origin after a disk loss, took every message that names the room for delivered to a present subscriber, which may have passed it earlier. A recovering inviter dropped the duty instead of deferring it.
 
-**Fix.** A server records the minute of each subscription. A message counts as delivered by it only if it was sent over 20 minutes later. After a recovery, an inviter forwards those of the room's last 100 messages that its invitees may lack.
+**Fix.** A message counts as delivered by a subscription only if it follows the position that the subscriber has reported. After a recovery, an inviter forwards those of the room's last 100 messages that its invitees may lack.
 
-**Cost.** For 20 minutes after it has subscribed, the invitee of a large room gets other camps' messages twice. This second path fails if the origin's clock is over 20 minutes ahead of the invitee's.
-An origin that has its disk needs no clock.
+**Failed attempts.** At first a message counted as delivered if it was sent over 20 minutes after the subscription, which [sent messages twice](bug-large-room-messages-cross-invitee-link-twice.md).
+
+**Cost.** The subscriber's report.
 
 **Tests.** `inviter_forwards_late_text_that_its_invitee_passed_before_it_subscribed`, `wiped_origin_of_large_room_sends_text_that_the_invitee_passed_before_it_subscribed` and
 `inviter_forwards_text_that_it_got_during_its_recovery` in `directory/tests/invitations.rs`.

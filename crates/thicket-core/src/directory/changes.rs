@@ -11,7 +11,7 @@ use super::state::{RoomState, derive_direct_room};
 use super::{
     Access, AccountId, Description, Directory, Membership, NameError, Role, Room, UserId, normalize_room_name,
 };
-use crate::message::{Draft, LogId, MessageId, MessageKind, Priority, RoomId, ServerId};
+use crate::message::{Draft, LogId, Message, MessageId, MessageKind, Priority, RoomId, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
 
@@ -101,6 +101,8 @@ pub(crate) struct Plan {
     pub known_log: Option<LogId>,
     /// The wall clock at the request.
     pub unix_time_s: u64,
+    /// If the plan [is a direct leave](Directory::is_direct_leave), the urgent messages that are held.
+    pub held_messages: Vec<Arc<Message>>,
 }
 
 impl Plan {
@@ -112,6 +114,7 @@ impl Plan {
             priority: Priority::Normal,
             known_log: None,
             unix_time_s: 0,
+            held_messages: Vec::new(),
         }
     }
 

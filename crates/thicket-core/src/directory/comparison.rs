@@ -43,6 +43,20 @@ impl Directory {
         }
     }
 
+    /// Ends the catch-up after a disk loss, and compares each private room. Lost disks may have destroyed a record of this
+    /// server whose marks others have, and those send nothing more to a server that they know to have left.
+    pub fn finish_refill(&mut self, now: Instant, store: &mut Store) {
+        self.update_refill(store, None);
+        for room in self.table.clone().list_rooms() {
+            if room.is_private() && room.has_server(self.server) && !room.is_local(self.server) {
+                let mut room = Room::clone(room);
+                (room.local.is_compared, room.local.is_comparison_due) = (true, true);
+                self.resume_comparison(now, &room);
+                self.save_room(now, store, room);
+            }
+        }
+    }
+
     pub(super) fn resume_comparison(&mut self, now: Instant, room: &Room) {
         if room.local.is_comparison_due {
             self.comparisons.push_back((now.add_seconds(COMPARISON_DELAY_S), room.id, room.compute_digest()));

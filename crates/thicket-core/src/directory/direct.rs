@@ -8,10 +8,13 @@ use serde::{Deserialize, Serialize};
 use super::marks::{Mark, MarkKind};
 use super::record::Attachment;
 use super::state::RoomState;
-use super::{Access, Directory, Room};
+use super::{Access, Directory, Plan, Room};
 use crate::message::{LogId, Message, RoomId};
 use crate::storage::Store;
 use crate::time::Instant;
+
+/// This many ranks fit in the record of a leave.
+const MAX_PREVIEWED_TEXTS: usize = 256;
 
 /// The last minute in which a server has written in a room, and the logs with its messages of that minute.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,12 +42,18 @@ impl Directory {
             && state.list_server_members(self.server).any(|member| member.marks.has_active(&[MarkKind::LEFT]))
     }
 
+    /// Returns whether a local user leaves a direct room with `plan`.
+    pub fn is_direct_leave(&self, plan: &Plan) -> bool {
+        self.has_own_leave(&plan.room, &plan.state.get_difference(&plan.room.state))
+    }
+
     /// If `difference` has the local user's leave of the direct `room`, records which messages precede it.
     pub(super) fn record_direct_leave(
         &self,
         store: &mut Store,
         room: &mut Room,
         difference: &RoomState,
+        held_messages: &[Arc<Message>],
     ) -> Vec<Attachment> {
         if !self.has_own_leave(room, difference) {
             return Vec::new();
@@ -58,7 +67,14 @@ impl Directory {
             let logs = texts.filter(|text| text.minute == minute).map(|text| text.log).collect();
             Attachment::LastTexts(LastTexts { minute, logs })
         });
-        [Attachment::DirectLeave(self.record_leave_rank(store, room))].into_iter().chain(last_texts).collect()
+        let leave_rank = self.record_leave_rank(store, room);
+        let previews = held_messages.iter().filter_map(|message| self.preview_held_message(message));
+        let previews = previews.filter(|preview| preview.room == room.id && preview.id.log.origin != self.server);
+        let ranks = Vec::from_iter(previews.map(|preview| preview.get_rank()).take(MAX_PREVIEWED_TEXTS));
+        room.extension.previewed_ranks.retain(|&rank| rank > leave_rank);
+        room.extension.previewed_ranks.extend(&ranks);
+        let previewed_texts = (!ranks.is_empty()).then_some(Attachment::PreviewedTexts(ranks));
+        [Attachment::DirectLeave(leave_rank)].into_iter().chain(last_texts).chain(previewed_texts).collect()
     }
 
     /// Reports that the local user `author` has written a text in the room `id`, in `log` and in `minute`.
@@ -156,12 +172,20 @@ impl Directory {
         room.apply_own_state(state);
     }
 
-    pub(super) fn review_direct_leave(&self, room: &mut Room) {
+    pub(super) fn review_direct_leave(&self, store: &mut Store, room: &mut Room) {
         if room.extension.peer_text_rank == 0 || self.is_recovering() {
             return;
         }
         let text_rank = std::mem::take(&mut room.extension.peer_text_rank);
-        if room.extension.leave_rank.is_some_and(|rank| text_rank > rank) && self.has_own_leave(room, &room.state) {
+        let Some(leave_rank) = room.extension.leave_rank.filter(|&rank| text_rank > rank) else { return };
+        let is_unseen = |rank| rank > leave_rank && !room.extension.previewed_ranks.contains(&rank);
+        // A recovery keeps only the highest rank, so an unseen text may precede a previewed one.
+        let mut has_earlier_text = || {
+            let history = store.run_operation(|storage| storage.read_room_history(room.id, usize::MAX));
+            let mut texts = history.iter().filter(|message| message.kind.has_text());
+            texts.any(|text| text.id.log.origin != self.server && is_unseen(text.get_rank()))
+        };
+        if self.has_own_leave(room, &room.state) && (is_unseen(text_rank) || has_earlier_text()) {
             self.cancel_own_leave(room);
         }
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::frontier::Frontier;
-use super::marks::MarkKind;
+use super::log_ends::CompareMessages;
 use super::record::{Attachment, Invitation, encode_value};
 use super::state::RoomState;
 use super::{Access, Directory, Room};
@@ -24,8 +24,6 @@ const HISTORY_MESSAGE_COUNT: usize = 100;
 const HISTORY_BYTES: usize = 8000;
 /// A larger frontier may not fit in a record, and is left out.
 const MAX_FRONTIER_ORIGINS: usize = 440;
-/// A subscription counts for the messages that are sent this long after it, which allows for the error of two clocks.
-const SUBSCRIPTION_DELAY_MINUTES: u32 = 20;
 
 /// What an origin knows of an invitation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,28 +110,10 @@ impl Room {
         }));
     }
 
-    /// Records the subscriptions that `difference`, from a record of `minute`, declares.
-    pub(super) fn record_subscriptions(&mut self, difference: &RoomState, minute: u32) {
-        let subscribers = difference.members.iter().filter(|member| member.marks.has_active(&[MarkKind::SUBSCRIBED]));
-        for member in subscribers {
-            let entry = self.extension.subscription_minutes.entry(member.user.server).or_insert(minute);
-            *entry = minute.min(*entry);
-        }
-    }
-
-    /// Returns whether `server` may have passed `message`, which names this room, before it subscribed.
-    fn may_precede_subscription(&self, server: ServerId, message: &Message) -> bool {
-        match self.extension.subscription_minutes.get(&server) {
-            Some(minute) => message.sent_minute <= minute.saturating_add(SUBSCRIPTION_DELAY_MINUTES),
-            None => !self.state.is_subscribed(server),
-        }
-    }
-
     /// Records the rank at which each server that `previous` had has left.
     pub(super) fn record_exit_ranks(&mut self, store: &mut Store, previous: &Self) {
         if self.is_private() && self.state != previous.state {
             for server in previous.list_servers().difference(&self.list_servers()) {
-                self.extension.subscription_minutes.remove(server);
                 self.extension
                     .exit_ranks
                     .insert(*server, store.run_operation(|storage| storage.get_last_rank(self.id)));
@@ -266,7 +246,7 @@ impl Directory {
     }
 
     /// Sends the invited servers the messages that they have missed. None of this server's own may be held.
-    pub fn serve_invitees(&mut self, now: Instant, store: &mut Store) {
+    pub fn serve_invitees(&mut self, now: Instant, store: &mut Store, compare_messages: CompareMessages) {
         while let Some(id) = self.unserved_rooms.pop_first() {
             let mut room = self.copy_room(id);
             // Its opening queues it again.
@@ -275,20 +255,32 @@ impl Directory {
             }
             let mut invitees = std::mem::take(&mut room.extension.unserved_invitees);
             invitees.retain(|&server, _| room.has_server(server));
-            let mut sponsored_servers = room.local.sponsored_servers.clone();
+            let mut servers = room.local.sponsored_servers.clone();
+            servers.extend(room.extension.exit_ranks.keys());
             let needs_forwarding = std::mem::take(&mut room.extension.has_unforwarded_messages);
-            sponsored_servers.retain(|_| needs_forwarding);
-            let is_idle = invitees.is_empty() && sponsored_servers.is_empty();
+            servers.retain(|&server| needs_forwarding && room.has_server(server));
+            let is_idle = invitees.is_empty() && servers.is_empty();
             let mut history = if is_idle { Vec::new() } else { read_history(store, &room) };
-            for (server, invitee) in invitees {
-                let messages = self.list_missed_messages(store, &room, server, invitee, &history);
+            for (&server, &invitee) in &invitees {
+                let messages = self.list_missed_messages(store, &room, server, invitee, &history, compare_messages);
                 self.send_enclosures(&mut room, &[server], &messages, true);
             }
-            for server in sponsored_servers {
+            for server in servers {
                 // The frontier may be lost, and the server is entitled to the latest messages in any case.
                 let latest_count = count_latest_messages(&room, server, &mut history);
-                let mut messages = Vec::from_iter(history[..latest_count].iter().rev().cloned());
-                messages.retain(|message| self.needs_forwarding(store, &room, server, message));
+                let has_returned = room.extension.exit_ranks.contains_key(&server);
+                let is_due = |&(index, message): &(usize, &Arc<Message>)| {
+                    let is_responsible = match message.id.log.origin == self.server {
+                        true => !invitees.contains_key(&server),
+                        false => room.local.sponsored_servers.contains(&server),
+                    };
+                    is_responsible
+                        && (index < latest_count
+                            || has_returned && self.is_missed_revision(store, &room, server, message))
+                        && self.needs_forwarding(store, &room, server, message, compare_messages)
+                };
+                let messages =
+                    Vec::from_iter(history.iter().enumerate().rev().filter(is_due).map(|(_, message)| message.clone()));
                 self.send_enclosures(&mut room, &[server], &messages, true);
             }
             self.save_room(now, store, room);
@@ -303,6 +295,7 @@ impl Directory {
         server: ServerId,
         invitee: UnservedInvitee,
         history: &[Arc<Message>],
+        compare_messages: CompareMessages,
     ) -> Vec<Arc<Message>> {
         let (UnservedInvitee { frontier_rank: rank, oldest_rank, .. }, mut sorted) = (invitee, history.to_vec());
         let latest_count = count_latest_messages(room, server, &mut sorted);
@@ -322,7 +315,7 @@ impl Directory {
             // The lost disk knew which of these the server's subscription has brought it.
             let is_subscribed = (1..=room.extension.recovered_rank).contains(&message.get_rank())
                 && message.room == room.id
-                && !room.may_precede_subscription(server, message);
+                && !self.may_precede_subscription(store, room, server, message.id, compare_messages);
             if message.id.log.origin == self.server
                 && !is_addressed(server, message)
                 && !is_subscribed
@@ -337,19 +330,38 @@ impl Directory {
         messages
     }
 
-    /// Returns whether to pass the stored `message` on to `server`, which this server has sponsored.
-    fn needs_forwarding(&self, store: &mut Store, room: &Room, server: ServerId, message: &Message) -> bool {
+    /// Returns whether to pass the stored `message` on to `server`.
+    fn needs_forwarding(
+        &self,
+        store: &mut Store,
+        room: &Room,
+        server: ServerId,
+        message: &Arc<Message>,
+        compare_messages: CompareMessages,
+    ) -> bool {
+        if server == self.server
+            || !room.has_server(server)
+            || is_addressed(server, message)
+            || message.room == room.id
+                && !self.may_precede_subscription(store, room, server, message.id, compare_messages)
+        {
+            return false;
+        }
         let (origin, rank) = (message.id.log.origin, message.get_rank());
-        ![origin, server].contains(&self.server)
+        let is_due = room.local.sponsored_servers.contains(&server)
             && (rank == 0 || rank > room.extension.recovered_frontier.get_rank(origin))
-            && room.has_server(server)
-            && !is_addressed(server, message)
-            && (!room.is_recipient(server, message) || room.may_precede_subscription(server, message))
-            && !is_enclosed(store, server, message)
+            || room.extension.exit_ranks.contains_key(&server) && self.is_missed_revision(store, room, server, message);
+        is_due && !is_enclosed(store, server, message)
     }
 
     /// Reports that the chat message `plaintext` has been shown for the first time.
-    pub fn handle_shown_message(&mut self, now: Instant, store: &mut Store, plaintext: &Message) {
+    pub fn handle_shown_message(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        plaintext: &Message,
+        compare_messages: CompareMessages,
+    ) {
         if plaintext.kind == MessageKind::WITHDRAWAL && self.is_signed(plaintext.room) {
             self.handle_shown_withdrawal(now, store, plaintext);
         }
@@ -357,16 +369,21 @@ impl Directory {
         let (origin, rank) = (plaintext.id.log.origin, plaintext.get_rank());
         let (may_end_leave, is_recovered) =
             (self.may_end_leave(room, plaintext), origin == self.server && self.is_recovering());
-        let may_forward =
-            origin != self.server && !self.is_recovering_room(room) && !room.local.sponsored_servers.is_empty();
         // A recovering server may have forgotten a removal, and whom it has invited.
-        let is_deferred =
-            origin != self.server && self.is_recovering_room(room) && !room.extension.has_unforwarded_messages;
+        let is_deferred = self.is_recovering_room(room) && !room.extension.has_unforwarded_messages;
+        let mut invitees = room.local.sponsored_servers.clone();
+        if origin == self.server {
+            // An own message can return from a lost disk after this server has served its invitees.
+            invitees.extend(room.extension.exit_ranks.keys());
+            invitees.retain(|server| !room.extension.unserved_invitees.contains_key(server));
+        }
+        let may_forward = !self.is_recovering_room(room) && !invitees.is_empty();
         let message = may_forward.then(|| store.read_message(plaintext.id)).flatten();
-        let mut invitees = Vec::from_iter(room.local.sponsored_servers.iter().copied());
-        invitees.retain(|&server| {
-            message.as_ref().is_some_and(|message| self.needs_forwarding(store, room, server, message))
-        });
+        let invitees = Vec::from_iter(invitees.into_iter().filter(|&server| {
+            message
+                .as_ref()
+                .is_some_and(|message| self.needs_forwarding(store, room, server, message, compare_messages))
+        }));
         if invitees.is_empty() && !may_end_leave && !is_recovered && !is_deferred {
             return;
         }

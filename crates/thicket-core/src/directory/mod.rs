@@ -25,6 +25,7 @@ mod held;
 mod history;
 mod keys;
 mod legacy;
+mod log_ends;
 mod marks;
 mod member_coding;
 mod member_starts;
@@ -95,6 +96,8 @@ pub(crate) enum Action {
     Backfill { room: RoomId, origin: ServerId, depth: u32 },
     /// The same for all that follow this message of its origin.
     BackfillFrom(MessageId),
+    /// Call [`Directory::send_log_ends`] with the end of what this server has passed of each of `origins`.
+    ReportLogEnds { room: RoomId, origins: Vec<ServerId> },
 }
 
 pub(crate) struct Directory {
@@ -121,6 +124,8 @@ pub(crate) struct Directory {
     /// Set from a disk loss until the server has caught up: the logs to which it has appended meanwhile.
     refill_logs: Option<BTreeSet<LogId>>,
     sent_confirmations: BTreeMap<RoomId, confirmations::SentConfirmations>,
+    /// By room and subscriber.
+    log_ends: BTreeMap<(RoomId, ServerId), log_ends::LogEnds>,
     held_messages: held::HeldMessages,
     member_starts: member_starts::MemberStarts,
     /// The rooms for which [`Room::has_unserved_invitees`] holds.

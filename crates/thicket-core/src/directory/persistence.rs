@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::confirmations::SentConfirmations;
 use super::keys::PairwiseKeys;
+use super::log_ends::LogEnds;
 use super::marks::MarkKind;
 use super::member_starts::MemberStarts;
 use super::pending::{KEY_REQUEST_DELAY_S, PendingMessage};
@@ -43,6 +44,7 @@ pub(super) enum EntryKey {
     SentConfirmations(RoomId),
     /// Present while this private room stays closed after the others have opened.
     ClosedRoom(RoomId),
+    LogEnds(RoomId, ServerId),
 }
 
 /// `None` deletes the entry.
@@ -63,6 +65,7 @@ struct StoredDirectory {
     member_starts: MemberStarts,
     replaced_private_keys: BTreeMap<Key, Key>,
     sent_confirmations: BTreeMap<RoomId, SentConfirmations>,
+    log_ends: BTreeMap<(RoomId, ServerId), LogEnds>,
 }
 
 impl StoredDirectory {
@@ -96,6 +99,9 @@ impl StoredDirectory {
                 }
                 EntryKey::SentConfirmations(id) => {
                     stored.sent_confirmations.insert(id, decode_value(&value).ok_or_else(describe_error)?);
+                }
+                EntryKey::LogEnds(id, server) => {
+                    stored.log_ends.insert((id, server), decode_value(&value).ok_or_else(describe_error)?);
                 }
                 EntryKey::RoomExtension(id) => {
                     let padded = [value, encode_value(&RoomExtension::default())].concat();
@@ -168,7 +174,7 @@ pub fn carry_over_entries(
         room.local.has_skipped_messages |=
             room.local.subscription.is_none() && later.local.subscription.is_some() && room.is_private();
         room.extension.leave_rank = room.extension.leave_rank.max(later.extension.leave_rank);
-        room.extension.subscription_minutes.extend(later.extension.subscription_minutes);
+        room.extension.previewed_ranks.extend(later.extension.previewed_ranks);
         room.extension.written_texts.extend(later.extension.written_texts);
         room.extension.own_changes = later.extension.own_changes;
         room.extension.change_minutes.extend(later.extension.change_minutes);
@@ -228,6 +234,7 @@ impl Directory {
             unauthorized_exits: Default::default(),
             refill_logs: stored.refill_logs.take().or(stored.is_closed.then(BTreeSet::new)),
             sent_confirmations: std::mem::take(&mut stored.sent_confirmations),
+            log_ends: std::mem::take(&mut stored.log_ends),
             held_messages: Default::default(),
             member_starts: std::mem::take(&mut stored.member_starts),
             unserved_rooms,

@@ -198,7 +198,10 @@ impl Directory {
         if let Some(obstacle) = obstacle.filter(|_| pass == Pass::Held) {
             return Err(obstacle);
         } else if obstacle.is_none() && !matches!(pass, Pass::Replay(_)) {
-            attachments.iter().for_each(|attachment| self.apply_attachment(&mut room, message, attachment));
+            attachments
+                .iter()
+                .for_each(|attachment| self.apply_attachment(store, &mut room, message, attachment, pass));
+            room.record_first_invitation(&attachments);
             self.store_certificates(&mut room, &attachments);
             self.review_own_changes(&mut room, message, &state, &attachments);
             if origin == self.server {
@@ -222,16 +225,27 @@ impl Directory {
         obstacle.map_or(Ok(()), Err)
     }
 
-    fn apply_attachment(&self, room: &mut Room, record: &Message, attachment: &Attachment) {
+    fn apply_attachment(
+        &mut self,
+        store: &mut Store,
+        room: &mut Room,
+        record: &Message,
+        attachment: &Attachment,
+        pass: Pass,
+    ) {
         let origin = record.id.log.origin;
+        // An own record, or its key, can return after the recovery has ended.
+        let is_recovered = self.is_recovering() || matches!(pass, Pass::Pending(_) | Pass::First(Delivery::Recovered));
         match attachment {
-            Attachment::Invitation(invitation) if origin == self.server && self.is_recovering() => {
+            Attachment::Invitation(invitation) if origin == self.server && is_recovered => {
                 room.recover_invitation(self.server, invitation)
             }
             Attachment::Invitation(invitation) => room.apply_invitation(self.server, record, invitation),
             &Attachment::DirectLeave(rank) if origin == self.server => {
                 room.extension.leave_rank = room.extension.leave_rank.max(Some(rank));
             }
+            Attachment::PreviewedTexts(ranks) if origin == self.server => room.extension.previewed_ranks.extend(ranks),
+            Attachment::LogEnds(ends) if origin != self.server => self.store_log_ends(store, room, origin, ends),
             _ => {}
         }
     }
@@ -301,7 +315,9 @@ impl Directory {
         let was_origin_absent = room.get_description().is_some() && !room.has_server(origin);
         let (previous_servers, was_described) = (room.list_servers(), room.get_description().is_some());
         room.merge_difference(&difference);
-        room.record_subscriptions(&difference, message.sent_minute);
+        if !is_whole_state {
+            room.exempt_new_origins(&previous_servers);
+        }
         if was_described && origin != self.server {
             room.add_new_servers(self.server, &previous_servers);
         }
@@ -323,10 +339,10 @@ impl Directory {
         if origin == self.server {
             dependent_servers.extend(room.list_servers().difference(&previous_servers));
         }
-        let missed_servers: Vec<_> = dependent_servers
-            .into_iter()
-            .filter(|&server| room.has_server(server) && !room.is_recipient(server, message))
-            .collect();
+        let has_missed =
+            |server| !room.is_recipient(server, message) || self.has_passed_record(room.id, server, message.id);
+        let missed_servers: Vec<_> =
+            dependent_servers.into_iter().filter(|&server| room.has_server(server) && has_missed(server)).collect();
         room.local.outdated_servers.extend(missed_servers);
     }
 

@@ -97,7 +97,7 @@ impl Directory {
             self.suspend_unanswered_invitations(store, room);
         }
         if room.is_private() && !is_closed {
-            self.review_direct_leave(room);
+            self.review_direct_leave(store, room);
             self.review_local_members(store, room);
         }
         self.update_subscription(now, room, false);
@@ -171,10 +171,14 @@ impl Directory {
             // A restored creator may have skipped messages whose origins knew of a subscription that its disk has lost.
             room.local.has_history &= room.is_seeded() || room.local.has_legacy_messages;
             room.local.subscription = is_needed.then(Subscription::default);
+            room.extension.reported_origins = (is_needed && is_private).then(Default::default);
         }
         self.request_history(now, room, is_requested);
-        let may_declare = is_present && is_large && !self.table.is_closed(room);
-        if may_declare && room.get_description().is_some() && !room.state.is_subscribed(self.server) {
+        if !is_present || !is_large || self.table.is_closed(room) || room.get_description().is_none() {
+            return;
+        }
+        self.request_log_ends(room);
+        if !room.state.is_subscribed(self.server) {
             let (mut state, exit_count) = (room.state.clone(), room.state.count_exits(self.server));
             state.edit_member(&UserId::from_server(self.server)).marks.add(MarkKind::SUBSCRIBED, exit_count);
             room.apply_own_state(state);

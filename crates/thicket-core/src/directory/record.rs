@@ -86,6 +86,10 @@ pub(super) enum Attachment {
     Revocation(Revocation),
     /// Like [`Self::KnownLog`], for the invitation of one user, in a state that may have earlier invitations too.
     InviteeLog(UserId, LogId),
+    /// The ranks of the peer's texts above its [`Self::DirectLeave`] that the origin had previewed.
+    PreviewedTexts(Vec<u64>),
+    /// The origin has subscribed to the room. Of each of these messages' origins, it had passed only earlier ones.
+    LogEnds(Vec<MessageId>),
 }
 
 impl Record {

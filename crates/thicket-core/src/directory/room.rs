@@ -94,9 +94,9 @@ pub(super) struct RoomExtension {
     pub certificates: Vec<Certificate>,
     /// In a signed room, each withdrawal that this server has verified, or that another server has confirmed.
     pub verified_withdrawals: BTreeSet<WithdrawalIds>,
-    /// For each subscriber of a private room, the minute of the first record with its subscription since it was absent.
-    pub subscription_minutes: BTreeMap<ServerId, u32>,
-    /// Whether this server has shown messages of other origins during a recovery, and has yet to forward them to its invitees.
+    /// The origins that need no further log end for this server's present subscription. `None` if no origin needs one.
+    pub reported_origins: Option<BTreeSet<ServerId>>,
+    /// Whether this server has shown messages during a recovery, and has yet to forward them to its invitees.
     pub has_unforwarded_messages: bool,
     /// In a direct room, the last text that each local user has written on this disk.
     pub written_texts: BTreeMap<Arc<str>, WrittenText>,
@@ -106,8 +106,10 @@ pub(super) struct RoomExtension {
     pub own_changes: Vec<OwnChange>,
     /// For each other server, the minute of its last record that needed an administrator.
     pub change_minutes: BTreeMap<ServerId, u32>,
-    /// For each server that may not have answered yet, its first invitation if this server has sent that.
+    /// For each server that may not have answered yet, its first invitation.
     pub first_invitations: BTreeMap<ServerId, Invitation>,
+    /// The ranks of the peer's texts that had a preview when the local user left a direct room.
+    pub previewed_ranks: BTreeSet<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -204,7 +204,7 @@ impl Directory {
 
     /// Makes the change of `plan`.
     pub fn commit_plan(&mut self, now: Instant, store: &mut Store, plan: Plan) {
-        let Plan { mut room, mut state, author, priority, known_log, unix_time_s } = plan;
+        let Plan { mut room, mut state, author, priority, known_log, unix_time_s, held_messages } = plan;
         let mut attachments = Vec::from_iter(known_log.map(Attachment::KnownLog));
         if state.get_difference(&room.state).is_empty() {
             return;
@@ -238,7 +238,7 @@ impl Directory {
         attachments.extend(self.issue_certificate(&room, &state));
         let is_answer = !is_new && self.is_answer(&room, &room.local.unsent);
         if !is_new {
-            attachments.extend(self.record_direct_leave(store, &mut room, &difference));
+            attachments.extend(self.record_direct_leave(store, &mut room, &difference, &held_messages));
             self.send_unsent_state(&mut room, &attachments, priority);
         }
         (room.state, room.local.unsent) = (state, RoomState::default());

@@ -7,7 +7,7 @@ use super::Engine;
 use crate::directory::{Action, Directory, Outgoing, Plan, RoomError};
 use crate::event::{Event, SendError};
 use crate::log::{Insertion, LogIndex};
-use crate::message::{Delivery, Draft, Gap, Hint, Message, MessageId, RoomId, SIGNATURE_BYTES, ServerId};
+use crate::message::{Delivery, Draft, Gap, Hint, Message, MessageId, Priority, RoomId, SIGNATURE_BYTES, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
 
@@ -82,6 +82,10 @@ impl Engine {
         // A server with only one log has lost no disk.
         plan.known_log =
             plan.find_target_server(self.config.server).and_then(|server| self.logs.find_newest_successor(server));
+        if self.directory.is_direct_leave(&plan) {
+            plan.held_messages = self.logs.list_held_messages(store, usize::MAX);
+            plan.held_messages.retain(|message| message.priority == Priority::Urgent && message.kind.has_text());
+        }
         if let Some(draft) = plan.build_draft() {
             let servers = if draft.room == RoomId::FEDERATION { Vec::new() } else { plan.list_servers() };
             self.admit_draft(now, &draft, servers)?;
@@ -179,6 +183,11 @@ impl Engine {
                     let room = room.get_seed_index().map_or(room, RoomId::from_seed_index);
                     self.logs.set_membership(store, room, is_subscribed);
                 }
+                Action::ReportLogEnds { room, origins } => {
+                    let ends =
+                        Vec::from_iter(origins.into_iter().filter_map(|origin| self.logs.find_passed_end(origin)));
+                    self.directory.send_log_ends(now, store, room, &ends);
+                }
                 Action::BackfillFrom(first) => _ = self.logs.start_backfill_from(store, first.log.origin, Some(first)),
                 Action::Backfill { room, origin, depth } => {
                     // A server that returns to a room must get the corrections of what it has shown before.
@@ -204,7 +213,7 @@ impl Engine {
     fn serve_invitees(&mut self, now: Instant, store: &mut Store) {
         let is_complete = |&log: &LogIndex| self.logs[log].state.shown_end == self.logs[log].state.known_end;
         if self.directory.has_unserved_invitees() && self.logs.list_own_logs().iter().all(is_complete) {
-            self.directory.serve_invitees(now, store);
+            self.directory.serve_invitees(now, store, &mut |store, id, end| self.logs.compare_messages(store, id, end));
             self.publish_written(now, store);
         }
     }
@@ -225,7 +234,7 @@ impl Engine {
         self.publish_written(now, store);
         self.open_recovered_rooms(now, store);
         if self.directory.is_refilling() && !self.directory.is_recovering() && !self.is_catching_up() {
-            self.directory.update_refill(store, None);
+            self.directory.finish_refill(now, store);
         }
         if self.directory.get_timeout() <= now {
             self.directory.handle_timeout(now, store, || self.logs.is_backfilling());

@@ -74,7 +74,9 @@ impl Engine {
             self.receive_acknowledgement(now, store, &message);
         }
         if is_new && message.kind.is_chat() {
-            self.directory.handle_shown_message(now, store, &message);
+            self.directory.handle_shown_message(now, store, &message, &mut |store, id, end| {
+                self.logs.compare_messages(store, id, end)
+            });
         }
         self.events.extend(is_new.then_some(Event::Shown(message, delivery)));
     }

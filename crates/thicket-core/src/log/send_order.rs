@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Logs;
-use crate::message::LogId;
+use crate::message::{LogId, MessageId};
 use crate::storage::{SendOrder, Store};
 
 /// Returns the incarnations to which one or more `edges` lead from `start`.
@@ -24,6 +24,14 @@ impl Logs {
         let cached = self.send_order.take().filter(|(log, _)| *log == reference);
         let entry = cached.unwrap_or_else(|| (reference, self.compute_send_order(store, reference)));
         &self.send_order.insert(entry).1
+    }
+
+    /// Like [`SendOrder::compare_message`], for any two messages of one origin.
+    pub fn compare_messages(&mut self, store: &mut Store, id: MessageId, reference: MessageId) -> Ordering {
+        match id.log == reference.log {
+            true => id.sequence.cmp(&reference.sequence),
+            false => self.get_send_order(store, reference.log).compare_message(id, reference),
+        }
     }
 
     fn compute_send_order(&self, store: &mut Store, reference: LogId) -> SendOrder {

@@ -35,6 +35,11 @@ pub fn get_user(address: &str) -> UserId {
     UserId { server: ServerId(server.parse().unwrap()), name: name.into() }
 }
 
+/// A message's sequence number is its index in [`Cluster::messages`].
+fn compare_messages(_: &mut Store, id: MessageId, reference: MessageId) -> std::cmp::Ordering {
+    id.sequence.cmp(&reference.sequence)
+}
+
 impl Cluster {
     /// Each server has the accounts `amina` and `jean`.
     pub fn new() -> Self {
@@ -122,6 +127,7 @@ impl Cluster {
         let Server { received, skipped, shown, .. } = std::mem::replace(&mut self.servers[index], server);
         let server = &mut self.servers[index];
         (server.received, server.skipped, server.shown) = (received, skipped, shown);
+        self.call_directory(index, |_, _, _| ());
     }
 
     /// Restores `backup` over the readable disk of server `index`, and synchronizes all servers.
@@ -174,13 +180,23 @@ impl Cluster {
                 Action::Show(message, delivery) if message.kind == MessageKind::Text => {
                     let is_new = server.store.storage.show_message(&message, delivery).unwrap();
                     if is_new {
-                        server.directory.handle_shown_message(self.now, &mut *server.store, &message);
+                        server.directory.handle_shown_message(
+                            self.now,
+                            &mut *server.store,
+                            &message,
+                            &mut compare_messages,
+                        );
                         server.shown.push((message, delivery));
                     }
                 }
                 Action::Show(message, delivery) if message.kind == MessageKind::WITHDRAWAL => {
                     if server.store.storage.show_message(&message, delivery).unwrap() {
-                        server.directory.handle_shown_message(self.now, &mut *server.store, &message);
+                        server.directory.handle_shown_message(
+                            self.now,
+                            &mut *server.store,
+                            &message,
+                            &mut compare_messages,
+                        );
                     }
                 }
                 Action::Show(message, delivery) if message.kind == MessageKind::Directory => {
@@ -203,6 +219,15 @@ impl Cluster {
                     server.backfill_depth = depth;
                     server.skipped.retain(|&other| self.messages[other].id.log.origin != origin)
                 }
+                Action::ReportLogEnds { room, origins } => {
+                    let find_end = |origin| {
+                        let ids = server.received.union(&server.skipped).map(|&other| self.messages[other].id);
+                        let last = ids.filter(|id| id.log.origin == origin).last()?;
+                        Some(MessageId { sequence: last.sequence + 1, ..last })
+                    };
+                    let ends = Vec::from_iter(origins.into_iter().filter_map(find_end));
+                    server.directory.send_log_ends(self.now, &mut *server.store, room, &ends);
+                }
                 Action::Show(..) | Action::Report(_) | Action::Withdraw(_) => {}
                 Action::ReportUnreadable(id) => server.unreadable_ids.push(id),
             }
@@ -219,7 +244,7 @@ impl Cluster {
             && !self.list_missing(index).iter().any(is_own)
         {
             let Server { directory, store, .. } = &mut self.servers[index];
-            directory.serve_invitees(self.now, &mut **store);
+            directory.serve_invitees(self.now, &mut **store, &mut compare_messages);
         }
         self.servers[index].directory.poll_action()
     }

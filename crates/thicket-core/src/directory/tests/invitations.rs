@@ -210,9 +210,36 @@ fn invite_to_large_room(cluster: &mut Cluster) -> RoomId {
 fn inviter_forwards_late_text_that_its_invitee_passed_before_it_subscribed() {
     let mut cluster = Cluster::new();
     invite_to_large_room(&mut cluster);
+    cluster.restart_server(0);
     cluster.pass_whole_log(0, 1);
     cluster.pass_whole_log(15, 0);
     assert_eq!(cluster.list_texts(15), ["concurrent"]);
+}
+
+#[test]
+fn inviter_forwards_passed_text_of_a_concurrent_invitee_whose_clock_is_ahead() {
+    let mut cluster = Cluster::new();
+    let room = create_large_room(&mut cluster);
+    cluster.appoint_administrator("amina@0", room, "jean@1");
+    cluster.synchronize_all();
+    cluster.invite_user("jean@1", room, "jean@14");
+    cluster.synchronize_servers(&[1, 14]);
+    cluster.change_room("jean@14", room, Change::Join).unwrap();
+    cluster.unix_time_s = 86_400;
+    cluster.send_text("jean@14", room, "concurrent").unwrap();
+    cluster.unix_time_s = 0;
+    [1, 14].into_iter().for_each(|origin| cluster.pass_whole_log(15, origin));
+    cluster.invite_user("amina@0", room, "jean@15");
+    cluster.synchronize_servers(&[0, 15]);
+    [1, 14].into_iter().for_each(|origin| cluster.pass_whole_log(0, origin));
+    cluster.synchronize_servers(&[0, 15]);
+    assert_eq!(cluster.list_texts(15), ["concurrent"]);
+}
+
+/// Returns a room of the servers 0 to 13.
+fn create_large_room(cluster: &mut Cluster) -> RoomId {
+    let members = Vec::from_iter((1..14).map(|index| format!("jean@{index}")));
+    cluster.create_joined_room(&Vec::from_iter(members.iter().map(String::as_str)))
 }
 
 #[test]
@@ -267,8 +294,7 @@ fn inviter_sends_text_that_it_wrote_while_its_invitation_was_on_a_lost_disk() {
 #[should_panic(expected = "the invitee shows texts from before its history")]
 fn known_issue_invitee_of_an_earlier_release_gets_whole_history_after_a_disk_loss() {
     let mut cluster = Cluster::new();
-    let members = Vec::from_iter((1..14).map(|index| format!("jean@{index}")));
-    let room = cluster.create_joined_room(&Vec::from_iter(members.iter().map(String::as_str)));
+    let room = create_large_room(&mut cluster);
     (0..150).for_each(|_| drop(cluster.send_text("jean@1", room, "report")));
     cluster.synchronize_all();
     cluster.pass_whole_log(15, 1);
@@ -289,8 +315,7 @@ fn known_issue_invitee_of_an_earlier_release_gets_whole_history_after_a_disk_los
 #[test]
 fn repeated_invitation_to_large_room_gives_no_texts_from_before_the_history() {
     let mut cluster = Cluster::new();
-    let members = Vec::from_iter((1..14).map(|index| format!("jean@{index}")));
-    let room = cluster.create_joined_room(&Vec::from_iter(members.iter().map(String::as_str)));
+    let room = create_large_room(&mut cluster);
     let texts = Vec::from_iter((0..110).map(|index| index.to_string()));
     for text in &texts {
         cluster.send_text("amina@0", room, text).unwrap();
@@ -331,11 +356,9 @@ fn joiner_of_open_room_fetches_text_that_it_passed_ahead_of_its_origins_join() {
 }
 
 #[test]
-#[should_panic(expected = "the inviter encloses a text that the subscription has delivered")]
-fn known_issue_new_invitee_of_large_room_is_sent_each_text_twice() {
+fn new_invitee_of_large_room_is_sent_each_text_once() {
     let mut cluster = Cluster::new();
-    let members = Vec::from_iter((1..14).map(|index| format!("jean@{index}")));
-    let room = cluster.create_joined_room(&Vec::from_iter(members.iter().map(String::as_str)));
+    let room = create_large_room(&mut cluster);
     cluster.invite_user("amina@0", room, "jean@15");
     cluster.synchronize_all();
     cluster.change_room("jean@15", room, Change::Join).unwrap();

@@ -254,8 +254,7 @@ fn repeated_invitation_gives_no_new_account_an_invitation_from_before_the_disk_l
 }
 
 #[test]
-#[should_panic(expected = "the server still lists the room")]
-fn known_issue_server_whose_leave_is_destroyed_stays_in_a_room_that_all_others_have_left() {
+fn server_whose_leave_is_destroyed_learns_of_it_from_a_former_member() {
     let mut cluster = Cluster::new();
     let room = cluster.create_joined_room(&["jean@1"]);
     cluster.change_room("jean@1", room, Change::Leave).unwrap();
@@ -264,7 +263,36 @@ fn known_issue_server_whose_leave_is_destroyed_stays_in_a_room_that_all_others_h
     cluster.change_room("amina@0", room, Change::Leave).unwrap();
     cluster.wipe_server(1);
     cluster.servers[1].skipped.insert(leave_index);
+    cluster.call_directory(1, |directory, _, store| directory.handle_rollback(store));
+    cluster.synchronize_all();
+    cluster.call_directory(1, |directory, now, store| {
+        directory.finish_recovery(now, store);
+        directory.finish_refill(now, store);
+    });
     (0..8).for_each(|_| cluster.synchronize_all());
     assert_eq!(cluster.get_membership(0, room, "jean@1"), Some(Membership::Left));
     assert!(!cluster.get_room(1, room).has_server(ServerId(1)), "the server still lists the room");
+}
+
+#[test]
+fn returning_server_gets_withdrawal_that_its_origin_recovers_after_the_invitation() {
+    for (author, is_recovering) in [("amina@0", true), ("amina@0", false), ("jean@2", true), ("jean@2", false)] {
+        let (mut cluster, index) = (Cluster::new(), usize::from(get_user(author).server.0));
+        let room = cluster.create_joined_room(&["jean@1", "jean@2"]);
+        let order = cluster.send_text(author, room, "cross the river").unwrap().id;
+        cluster.synchronize_all();
+        cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+        cluster.synchronize_all();
+        let withdrawal = cluster.force_relation(author, room, MessageKind::WITHDRAWAL, order).id;
+        // The origin's disk is rolled back, and the only copy of the withdrawal is out of reach for now.
+        let withdrawal_index = cluster.messages.len() - 1;
+        cluster.servers.iter_mut().for_each(|server| _ = server.skipped.insert(withdrawal_index));
+        cluster.invite_user("amina@0", room, "jean@1");
+        cluster.synchronize_all();
+        is_recovering.then(|| cluster.call_directory(index, |directory, _, store| directory.handle_rollback(store)));
+        cluster.deliver_message(index, withdrawal_index);
+        cluster.call_directory(index, |directory, now, store| directory.finish_recovery(now, store));
+        cluster.synchronize_all();
+        assert!(cluster.servers[1].store.storage.is_shown(withdrawal).unwrap(), "{author} {is_recovering}");
+    }
 }

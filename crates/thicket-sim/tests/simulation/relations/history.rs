@@ -303,3 +303,25 @@ fn invitee_of_large_room_gets_its_history_while_it_is_behind_on_the_authors_log(
     clients.advance_time(3000.0);
     assert!(ids.iter().all(|&id| clients.is_listed(14, id)));
 }
+
+#[test]
+fn previewed_text_does_not_end_a_later_leave_but_an_unseen_one_does() {
+    for has_unseen_text in [false, true] {
+        let scenario = build_backlog_scenario();
+        let mut clients = Clients::start(&scenario, (Access::Direct, false), &[2]);
+        clients.advance_time(260.0);
+        has_unseen_text.then(|| clients.send_text(0, "report"));
+        let draft = Draft { priority: Priority::Urgent, ..clients.build_draft(MessageKind::Text, "evacuate") };
+        let id = clients.simulator.call_node(0, |core, now| core.send_message(now, draft)).unwrap().unwrap().unwrap();
+        while clients.events.find_held_time_s(2, "evacuate").is_none() {
+            assert!(!clients.is_listed(2, id), "the message has no preview");
+            clients.advance_time(5.0);
+        }
+        clients.change_room(2, Change::Leave);
+        clients.advance_time(3000.0);
+        let table = clients.simulator.get_node(2).unwrap().get_room_table().unwrap();
+        let expected = if has_unseen_text { Membership::Joined } else { Membership::Left };
+        assert!(clients.is_listed(2, id));
+        assert_eq!(table.get_room(clients.room).unwrap().get_membership(&get_user(2)), Some(expected));
+    }
+}
