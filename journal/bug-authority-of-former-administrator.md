@@ -6,15 +6,32 @@
 
 **Cause.** Marks have no author and no order, so both sides' changes took effect.
 
-**Fix.** The administrator's own server knows who made which change, and when. The removal or demotion of another camp's administrator now has its author and its time. On receiving it, that server reverses the
-administrator's later invitations, grants of roles and lifted restrictions, and those of the local users whom they empowered. It also cancels their removal or demotion of the remover. The reversals are ordinary
-marks, so every server converges as before, one of 3ade0ca included.
+**Fix.** Each change of an administrator whom another camp can remove has a mark that identifies its author. The remover's server reverses every such change that is new to it after the removal, by comparing its
+state before and after the merge. A user whom that change has invited or appointed is treated like its author. The reversals are ordinary marks with derived tags, so every server converges as before, one of 3ade0ca
+included, and a replay or a rollback adds nothing. Of two administrators who remove each other, the one of the senior camp ends their own removal.
 
-**Rejected.** Reversing every removal by that administrator would let back in a user who was removed for good cause. For two administrators who remove each other, each removal is promised to win over
-the other, so either both lose the room or one removal is ended. A rule of seniority would give a removed creator the same takeover. The order of the clocks gives the result that the two requests would have had without the cut.
+**Failed attempt.** At first the administrator's own server undid the changes that its clock dated after a removal or a demotion. That broke the promise that a wrong clock affects only displayed times. A model that
+tested it independently on real processes also found six bugs in it:
 
-**Cost.** About 25 bytes in each such removal, and up to 256 stored changes for each room that has administrators in several camps. If the clocks differ by more than the time between two mutual removals, the later one wins.
-The first remover is out of the room until the reversal arrives.
+| Trigger | Effect |
+|---|---|
+| A fetch of history, or a restore, replays an old demotion | Valid later changes were undone |
+| The remover makes the same invitation, appointment or lift | It was undone too |
+| A change in the minute of the last one that the remover knew | It stayed |
+| The administrator's camp has a backlog | The reversal waited, and the remover sent the invitee its later texts |
+| A demotion is corrected during the cut | All later changes were undone |
+| The administrator leaves a large room | The removal never arrived, and nothing was undone |
+
+That server cannot know what the remover has seen or done. The remover's does.
+
+**What stays, and why.**
+
+- *Removals of other users.* A removal is promised to end only with a new invitation, and reversing it could let back in a user who was removed for good cause.
+- *The changes of a demoted administrator.* Without clocks, a change from before the demotion and one from after it are the same. Undoing both would lose the valid work of every routine handover during a cut. No promise lets a demotion win.
+- *Seniority.* Each of two mutual removals is promised to win over the other, so either both users lose the room or one removal is ended. During a cut, the histories "A first" and "B first" differ only in the clocks. A rule without
+  clocks thus gives both the same result, and a removed administrator of the creator's camp who is cut off can remove the remover.
+
+**Cost.** About 5 bytes, in the record and in the state, for each change in a room with administrators in several camps. A removal also undoes the changes that its target had made earlier in the same cut.
 
 **Tests.** `directory/tests/revocations.rs`.
 
@@ -24,6 +41,6 @@ In a signed room, a modified server can post despite a restriction, and use the 
 
 No receiver can refuse these. An unmodified server that is cut off when the restriction, the demotion or the new key is made accepts the same requests, and confirms them. Its log then has exactly the bytes
 that the modified server sends: the same sequence numbers, times and signatures, and no sign of the change. A frontier in the change, with a refusal of all that follows it, would thus discard confirmed messages and
-removals of a camp that was merely cut off. The reversal above needs the server's cooperation. The remedy is to remove that camp's users from a private room, or to retire the camp.
+removals of a camp that was merely cut off. The reversal above needs the author's mark, which a modified server leaves out. The remedy is to remove that camp's users from a private room, or to retire the camp.
 
 **Tests.** `known_issue_modified_server_posts_in_restricted_room` and `known_issue_modified_server_keeps_authority_after_demotion` in `directory/tests/signed.rs`.

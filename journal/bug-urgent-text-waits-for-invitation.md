@@ -17,6 +17,11 @@ The repeated state also lacked the invitation's frontier, as the same model foun
 in that backlog instead of the last 100. The inviter now stores a server's first invitation, and attaches it to a repetition for that server alone
 (`repeated_invitation_to_large_room_gives_no_texts_from_before_the_history` in `directory/tests/invitations.rs`).
 
-**Cost.** One more whole state for each such invitation, with the frontier if it is a server's first invitation to an existing room. A state of over 4,000 bytes still waits for the backlog, since its parts take effect only in order.
+A model that tested that change found two more faults. One whole state for each invitee delayed an urgent text by 267 s at 100 bps, with 14 invitees. One record now has all their frontiers
+(`urgent_text_waits_for_one_repetition_of_many_invitations`). And a second inviter had no frontier to repeat, so every server now keeps those of unanswered invitations (`second_inviter_repeats_the_frontier_of_the_first_invitation`).
+
+A state of over 4,000 bytes still waited for the backlog, since its later parts took effect only when their log released them. A held part now takes effect once the part before it has.
+
+**Cost.** One more whole state before the first urgent text after such invitations, with the frontier of each server's first invitation to an existing room.
 
 **Tests.** `urgent_private_message_brings_its_readers_membership_past_a_backlog` in the simulator's `relations/history.rs`.

@@ -46,12 +46,8 @@ impl<S: Storage + 'static> Node<S> {
         author: &Arc<str>,
         change: Change,
     ) -> Result<(), SendError> {
-        let unix_time_s = self.get_unix_time_s(now);
-        let plan_change = |directory: &mut Directory, store: &mut Store| {
-            let mut plan = directory.plan_change(store, room, author, change)?;
-            plan.unix_time_s = unix_time_s;
-            Ok(plan)
-        };
+        let plan_change =
+            |directory: &mut Directory, store: &mut Store| directory.plan_change(store, room, author, change);
         self.apply_timed_input(now, |engine, store| engine.change_room(now, store, plan_change).map(drop))?
     }
 

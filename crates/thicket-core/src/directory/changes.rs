@@ -99,8 +99,6 @@ pub(crate) struct Plan {
     pub(super) priority: Priority,
     /// The newest known log of [`Self::find_target_server`].
     pub known_log: Option<LogId>,
-    /// The wall clock at the request.
-    pub unix_time_s: u64,
     /// If the plan [is a direct leave](Directory::is_direct_leave), the urgent messages that are held.
     pub held_messages: Vec<Arc<Message>>,
 }
@@ -113,7 +111,6 @@ impl Plan {
             author: author.clone(),
             priority: Priority::Normal,
             known_log: None,
-            unix_time_s: 0,
             held_messages: Vec::new(),
         }
     }

@@ -15,10 +15,19 @@ use crate::time::Instant;
 #[derive(Default)]
 pub(super) struct HeldMessages {
     unusable_ids: BTreeSet<MessageId>,
+    /// The held records that have taken effect, and that their logs have yet to release.
+    pub applied_ids: BTreeSet<MessageId>,
     /// Whether a room or the roster has changed since the last attempt at `unusable_ids`.
     pub is_stale: bool,
     /// Whether the held messages of earlier starts have been added.
     is_loaded: bool,
+}
+
+impl HeldMessages {
+    /// The parts of a state have consecutive sequence numbers.
+    pub fn follows_applied_record(&self, id: MessageId) -> bool {
+        id.sequence.checked_sub(1).is_some_and(|sequence| self.applied_ids.contains(&MessageId { sequence, ..id }))
+    }
 }
 
 fn is_record(message: &Message) -> bool {
@@ -49,6 +58,8 @@ impl Directory {
                 .is_some(),
         };
         self.held_messages.unusable_ids.extend((!is_usable).then_some(message.id));
+        // The next part of its state may have arrived first.
+        self.held_messages.is_stale |= is_usable && is_record && self.held_messages.applied_ids.insert(message.id);
         self.retry_pending_messages(now, store, |_| false);
         is_usable && !is_record
     }

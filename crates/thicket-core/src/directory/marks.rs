@@ -31,6 +31,8 @@ impl MarkKind {
     pub const RESTRICTED: Self = Self(12);
     /// On a server: the trees bring it the room's messages. The tag is the number of its exits at the time.
     pub const SUBSCRIBED: Self = Self(13);
+    /// On a user or a room: the tag identifies the administrator who has made a change to it; see `revocations`.
+    pub const AUTHOR: Self = Self(14);
 
     /// The kinds that end a membership.
     pub const EXITS: [Self; 3] = [Self::LEFT, Self::REMOVED, Self::UNKNOWN];
@@ -47,9 +49,17 @@ impl MarkKind {
         Self::MUTED,
         Self::RESTRICTED,
     ];
-    /// The kinds that decide whether a member is an administrator.
-    pub const AUTHORITY: [Self; 7] =
-        [Self::INVITED, Self::ACCEPTED, Self::LEFT, Self::REMOVED, Self::UNKNOWN, Self::ADMINISTRATOR, Self::DEMOTED];
+    /// The kinds that decide whether a member is an administrator, and by whose change.
+    pub const AUTHORITY: [Self; 8] = [
+        Self::INVITED,
+        Self::ACCEPTED,
+        Self::LEFT,
+        Self::REMOVED,
+        Self::UNKNOWN,
+        Self::ADMINISTRATOR,
+        Self::DEMOTED,
+        Self::AUTHOR,
+    ];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -176,8 +176,7 @@ pub fn carry_over_entries(
         room.extension.leave_rank = room.extension.leave_rank.max(later.extension.leave_rank);
         room.extension.previewed_ranks.extend(later.extension.previewed_ranks);
         room.extension.written_texts.extend(later.extension.written_texts);
-        room.extension.own_changes = later.extension.own_changes;
-        room.extension.change_minutes.extend(later.extension.change_minutes);
+        room.extension.revocations = later.extension.revocations;
         room.extension.exit_ranks.extend(later.extension.exit_ranks);
         entries.push((encode_value(&EntryKey::Room(id)), encode_value(&room)));
         entries.push((encode_value(&EntryKey::RoomExtension(id)), encode_value(&room.extension)));

@@ -55,6 +55,7 @@ impl Directory {
             return;
         }
         self.actions.extend((message.kind == MessageKind::Directory).then(|| Action::Show(message.clone(), delivery)));
+        self.held_messages.applied_ids.remove(&message.id);
         let is_replay =
             message.kind == MessageKind::Directory && store.run_operation(|storage| storage.is_shown(message.id));
         let pass = if is_replay { Pass::Replay(delivery) } else { Pass::First(delivery) };
@@ -116,8 +117,8 @@ impl Directory {
         let (record, attachments) = is_record.then(|| Record::decode(&plaintext.payload.bytes)).flatten().unzip();
         let attachments = attachments.unwrap_or_default();
         let is_continuation = attachments.contains(&Attachment::Continuation);
-        if pass == Pass::Held && is_continuation {
-            return Ok(());
+        if pass == Pass::Held && is_continuation && !self.held_messages.follows_applied_record(message.id) {
+            return Err(Obstacle::Key(envelope.hint));
         }
         let mut new_keys = Vec::new();
         // A request for the invitation behind an exit notice would get another such notice.
@@ -203,7 +204,6 @@ impl Directory {
                 .for_each(|attachment| self.apply_attachment(store, &mut room, message, attachment, pass));
             room.record_first_invitation(&attachments);
             self.store_certificates(&mut room, &attachments);
-            self.review_own_changes(&mut room, message, &state, &attachments);
             if origin == self.server {
                 self.review_recovered_leave(&mut room, message, &state, &attachments);
             }
@@ -325,8 +325,10 @@ impl Directory {
         room.local.is_compared |=
             is_whole_state && room.list_servers().into_iter().any(|server| !room.is_recipient(server, message));
         // The origin has missed what this server sent while it seemed to have left, and no inviter makes up for that.
-        // In a direct room, that may be this server's own leave.
-        let may_answer = room.has_server(self.server) || room.get_access() == Some(Access::Direct);
+        // In a direct room, that may be this server's own leave. In another room, it may be an invitation.
+        let may_answer = room.has_server(self.server)
+            || room.get_access() == Some(Access::Direct)
+            || !room.local.sponsored_servers.is_empty();
         if was_origin_absent && origin != self.server && room.has_server(origin) && may_answer {
             room.local.outdated_servers.insert(origin);
         }
@@ -474,7 +476,6 @@ impl Directory {
         self.review_new_roles(store, &mut room, &difference, self.follows_disk_loss(attachments));
         if obstacle.is_none() {
             self.store_certificates(&mut room, attachments);
-            self.review_own_changes(&mut room, message, state, attachments);
         }
         room.local.has_skipped_messages |= self.has_lost_subscription(&difference);
         self.save_room(now, store, room);

@@ -50,6 +50,7 @@ impl Directory {
     pub(super) fn save_room(&mut self, now: Instant, store: &mut Store, mut room: Room) {
         let previous = self.table.get_room(room.id).cloned();
         if previous.as_deref() != Some(&room) {
+            previous.iter().for_each(|previous| self.undo_revoked_changes(&mut room, previous));
             self.reconcile_room(now, store, &mut room);
             self.schedule_comparison(now, &mut room, previous.as_deref());
             self.store_room(store, room, previous);

@@ -15,7 +15,6 @@ use super::confirmations::WithdrawalIds;
 use super::direct::LastTexts;
 use super::frontier::Frontier;
 use super::keys::{Epoch, RoomKey};
-use super::revocations::Revocation;
 use super::state::{Member, RoomState};
 use crate::message::{LogId, MAX_USER_NAME_BYTES, Message, MessageId, RoomId, ServerId};
 
@@ -83,7 +82,6 @@ pub(super) enum Attachment {
     Certificates(Vec<Certificate>),
     /// The origin's own texts that precede its [`Self::DirectLeave`].
     LastTexts(LastTexts),
-    Revocation(Revocation),
     /// Like [`Self::KnownLog`], for the invitation of one user, in a state that may have earlier invitations too.
     InviteeLog(UserId, LogId),
     /// The ranks of the peer's texts above its [`Self::DirectLeave`] that the origin had previewed.

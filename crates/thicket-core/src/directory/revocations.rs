@@ -1,169 +1,196 @@
-//! Undoes what an administrator has done after being removed or demoted, while that record was on its way.
+//! Undoes what a removed administrator has done without knowledge of the removal, and without the remover's knowledge.
 //!
-//! Marks have no author, so only the administrator's own server can do that. It keeps its latest changes, and reverses those
-//! that are later than the *revocation*. It takes back what has given access. Of what has taken access away, it takes back only
-//! the revocation of the first one's author: of two administrators who remove each other, the earlier one stays.
+//! Each change of an administrator whom another server can remove has a [`MarkKind::AUTHOR`] mark, which travels with the state.
+//! The remover's server reverses each such change that is new to it, so no clock is involved, and a repeated record has no
+//! effect. Removals of other users stand. Of two administrators who remove each other, the one of the senior server stays.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
-use super::marks::{Mark, MarkKind};
-use super::record::Attachment;
-use super::state::{Member, RoomState};
-use super::{Directory, Role, Room, UserId};
-use crate::message::{Message, ServerId};
+use super::marks::{Mark, MarkKind, Marks};
+use super::record::encode_value;
+use super::state::{Member, RoomState, get_digest_prefix};
+use super::{Directory, Membership, Role, Room, UserId};
+use crate::message::{Priority, ServerId};
 
-const MAX_OWN_CHANGES: usize = 256;
-const REVOKING_KINDS: [MarkKind; 2] = [MarkKind::REMOVED, MarkKind::DEMOTED];
+/// The low bits of the tag of a [`MarkKind::AUTHOR`] mark are [`Member::compute_authority_id`], and the others a counter.
+const AUTHORITY_ID_BITS: u32 = 20;
 
-/// The origin's user `author` removes or demotes `administrator`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Revocation {
-    administrator: UserId,
-    author: Arc<str>,
-    unix_time_s: u64,
-    /// The minute of the last change that the origin had from the administrator's server. A wrong clock therefore undoes nothing
-    /// that the origin knew of.
-    known_minute: u32,
-}
-
-/// A change that a local administrator has made while another server could revoke that role.
+/// What this server knows of a user whose changes it undoes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct OwnChange {
-    author: Arc<str>,
-    unix_time_s: u64,
-    difference: RoomState,
+pub(super) struct Revocation {
+    authority_id: u64,
+    /// The local user who has made the removal.
+    revoker: UserId,
+    /// Whether the user's removal of `revoker` is undone too.
+    protects_revoker: bool,
 }
 
 impl Member {
-    /// For a member of a difference between two states: returns whether that removes or demotes the user.
-    fn has_revocation(&self) -> bool {
-        self.marks.has_active(&REVOKING_KINDS) && !self.has_invitation_mark()
+    /// Identifies this user until a removal or a demotion is ended.
+    fn compute_authority_id(&self) -> u64 {
+        let is_ended = |mark: &Mark| mark.is_cancelled && [MarkKind::REMOVED, MarkKind::DEMOTED].contains(&mark.kind);
+        let content = encode_value(&(&self.user, self.marks.iter().filter(is_ended).count()));
+        get_digest_prefix(Sha256::new_with_prefix(content)) >> (u64::BITS - AUTHORITY_ID_BITS)
     }
 }
 
-impl OwnChange {
-    fn find_revocation(&self, user: &UserId) -> Option<&Member> {
-        self.difference.find_member(user).filter(|member| member.has_revocation())
+impl Marks {
+    fn add_author(&mut self, authority_id: u64) {
+        self.add(MarkKind::AUTHOR, self.count(&[MarkKind::AUTHOR]) << AUTHORITY_ID_BITS | authority_id);
     }
+
+    /// Cancels the marks of `kind` that `change` adds.
+    fn cancel_added_marks(&mut self, change: &Self, kind: MarkKind) {
+        change.list_active_tags(kind).for_each(|tag| self.merge_mark(Mark { kind, tag, is_cancelled: true }));
+    }
+}
+
+/// If all authors of `change` have an entry in `revocations`, returns one such entry, and the tag for the marks that undo `change`.
+/// The tag is the same after a rollback, so a removal that an invitation has ended since stays ended.
+fn find_revocation(revocations: &BTreeMap<UserId, Revocation>, change: &Marks) -> Option<(Revocation, u64)> {
+    let find_entry = |tag: u64| {
+        let authority_id = tag & ((1 << AUTHORITY_ID_BITS) - 1);
+        Some((revocations.values().find(|revocation| revocation.authority_id == authority_id)?, tag))
+    };
+    let entries = change.list_active_tags(MarkKind::AUTHOR).map(find_entry).collect::<Option<Vec<_>>>()?;
+    entries.last().map(|&(revocation, tag)| (revocation.clone(), tag))
 }
 
 impl Room {
-    /// Records the change to `state` that `author` makes at `unix_time_s`. Returns its revocation, if it is one.
-    pub(super) fn record_own_change(
-        &mut self,
-        author: &UserId,
-        unix_time_s: u64,
-        state: &RoomState,
-    ) -> Option<Attachment> {
+    /// The lower result belongs to the senior server.
+    fn get_seniority(&self, server: ServerId) -> (bool, ServerId) {
+        (self.id.get_creator() != Some(server), server)
+    }
+
+    /// Adds the marks of `author` to `state`, which is the result of that user's change. If that removes another server's
+    /// administrator and `is_current`, records the revocation. A state that is not current may lack changes that are long valid.
+    pub(super) fn record_own_change(&mut self, author: &UserId, state: &mut RoomState, is_current: bool) {
         let difference = state.get_difference(&self.state);
-        let is_remote_administrator = |user: &UserId| user.server != author.server && self.is_administrator(user);
-        // An earlier change may have removed the last one.
-        let has_remote_administrator = self.state.list_users().any(|member| is_remote_administrator(&member.user));
-        let is_revocable = !self.is_seeded()
-            && self.is_administrator(author)
-            && self.needs_authority(author.server, &difference)
-            && (has_remote_administrator || !self.extension.own_changes.is_empty());
-        if !is_revocable {
-            return None;
+        if self.is_seeded() || !self.needs_authority(author.server, &difference) {
+            return;
         }
-        let target =
-            difference.list_users().find(|member| member.has_revocation() && is_remote_administrator(&member.user));
-        let revocation = target.map(|Member { user, .. }| {
-            let known_minute = self.extension.change_minutes.get(&user.server).copied().unwrap_or(0);
-            Revocation { administrator: user.clone(), author: author.name.clone(), unix_time_s, known_minute }
-        });
-        let changes = &mut self.extension.own_changes;
-        changes.push(OwnChange { author: author.name.clone(), unix_time_s, difference });
-        changes.drain(..changes.len().saturating_sub(MAX_OWN_CHANGES));
-        revocation.map(Attachment::Revocation)
+        let is_remote = |member: &&Member| member.user.server != author.server;
+        let find_administrator = |user| self.state.find_member(user).filter(|member| member.is_named_administrator());
+        for change in difference.list_users().filter(is_remote).filter(|_| is_current) {
+            if let Some(member) =
+                find_administrator(&change.user).filter(|_| change.marks.has_active(&[MarkKind::REMOVED]))
+            {
+                let protects_revoker = self.get_seniority(author.server) < self.get_seniority(member.user.server);
+                let revocation = Revocation {
+                    authority_id: member.compute_authority_id(),
+                    revoker: author.clone(),
+                    protects_revoker,
+                };
+                self.extension.revocations.insert(member.user.clone(), revocation);
+            }
+        }
+        let is_revocable =
+            state.list_users().filter(is_remote).any(|member| member.marks.count(&[MarkKind::ADMINISTRATOR]) > 0);
+        if let Some(authority_id) =
+            find_administrator(author).filter(|_| is_revocable).map(Member::compute_authority_id)
+        {
+            difference.list_users().for_each(|change| state.edit_member(&change.user).marks.add_author(authority_id));
+            if !difference.marks.is_empty() {
+                state.marks.add_author(authority_id);
+            }
+        }
+    }
+
+    fn has_access(&self, user: &UserId) -> bool {
+        match self.is_private() {
+            true => self.get_membership(user).is_some_and(Membership::is_reachable),
+            false => !self.is_removed(user),
+        }
+    }
+
+    /// Reverses in `marks` what `change` has done to its user since `previous`. Returns whether the user has gained access or
+    /// the role of an administrator.
+    fn undo_member_change(&self, previous: &Self, change: &Member, tag: u64, marks: &mut Marks) -> bool {
+        if change.has_invitation_mark() && self.has_access(&change.user) && !previous.has_access(&change.user) {
+            marks.add(MarkKind::REMOVED, tag);
+            return true;
+        }
+        let has_role =
+            |room: &Self, role| room.state.find_member(&change.user).is_some_and(|member| member.has_role(role));
+        for role in Role::ALL {
+            let [_, revocation] = role.get_mark_kinds();
+            if has_role(previous, role) {
+                marks.cancel_added_marks(&change.marks, revocation);
+            } else if has_role(self, role) {
+                marks.add(revocation, tag);
+            }
+        }
+        has_role(self, Role::Administrator) && !has_role(previous, Role::Administrator)
     }
 }
 
 impl Directory {
-    /// Handles the `record` of another server, whose `state` has been merged into `room`.
-    pub(super) fn review_own_changes(
-        &mut self,
-        room: &mut Room,
-        record: &Message,
-        state: &RoomState,
-        attachments: &[Attachment],
-    ) {
-        let origin = record.id.log.origin;
-        if origin == self.server || room.is_seeded() {
+    /// Undoes the changes of revoked users that `room` has gained since `previous`.
+    pub(super) fn undo_revoked_changes(&mut self, room: &mut Room, previous: &Room) {
+        if room.extension.revocations.is_empty() || room.state == previous.state {
             return;
         }
-        if room.has_server(self.server) && state.description.is_none() && room.needs_authority(origin, state) {
-            let minute = room.extension.change_minutes.entry(origin).or_default();
-            *minute = record.sent_minute.max(*minute);
-        }
-        for attachment in attachments {
-            if let Attachment::Revocation(revocation) = attachment {
-                self.apply_revocation(room, origin, revocation);
+        let (difference, mut state) = (room.state.get_difference(&previous.state), room.state.clone());
+        let mut revocations = std::mem::take(&mut room.extension.revocations);
+        // What a user does after a new invitation or appointment is valid.
+        revocations.retain(|user, revocation| {
+            previous
+                .state
+                .find_member(user)
+                .is_some_and(|member| member.compute_authority_id() == revocation.authority_id)
+        });
+        let (mut changes, mut restored_users) = (Vec::from_iter(difference.list_users()), Vec::new());
+        // An undone invitation or appointment revokes its user, whose changes may be in the same record.
+        loop {
+            let find_change =
+                |(index, change): (usize, &&Member)| Some((index, find_revocation(&revocations, &change.marks)?));
+            let Some((index, (revocation, tag))) = changes.iter().enumerate().find_map(find_change) else { break };
+            let change = changes.swap_remove(index);
+            let marks = &mut state.edit_member(&change.user).marks;
+            if change.user == revocation.revoker
+                && revocation.protects_revoker
+                && change.marks.has_active(&[MarkKind::REMOVED])
+            {
+                marks.cancel_added_marks(&change.marks, MarkKind::REMOVED);
+                restored_users.push(change.user.clone());
+            }
+            if room.undo_member_change(previous, change, tag, marks) {
+                let authority_id = state.edit_member(&change.user).compute_authority_id();
+                revocations
+                    .insert(change.user.clone(), Revocation { authority_id, protects_revoker: true, ..revocation });
             }
         }
-    }
-
-    fn apply_revocation(&mut self, room: &mut Room, origin: ServerId, revocation: &Revocation) {
-        let Revocation { administrator, author, unix_time_s, known_minute } = revocation;
-        let revoker = UserId { server: origin, name: author.clone() };
-        let is_revoked =
-            |user| room.state.find_member(user).is_some_and(|member| member.marks.has_active(&REVOKING_KINDS));
-        // The origin undoes its revocation instead.
-        let is_preceded = |change: &OwnChange| {
-            let is_active = |member: &Member| {
-                let known = room.state.find_member(&revoker).map(|known| known.marks.clone()).unwrap_or_default();
-                member.marks.iter().any(|mark| known.iter().any(|other| other == mark))
-            };
-            change.author == administrator.name
-                && change.unix_time_s < *unix_time_s
-                && change.find_revocation(&revoker).is_some_and(is_active)
-        };
-        if administrator.server != self.server
-            || !is_revoked(administrator)
-            || room.extension.own_changes.iter().any(is_preceded)
-        {
+        if let Some((_, tag)) = find_revocation(&revocations, &difference.marks) {
+            if !previous.is_restricted() {
+                state.marks.cancel_added_marks(&difference.marks, MarkKind::RESTRICTED);
+            } else if !room.is_restricted() {
+                state.marks.add(MarkKind::RESTRICTED, tag);
+            }
+        }
+        let is_removed =
+            |user| state.find_member(user).is_some_and(|member| member.marks.has_active(&[MarkKind::REMOVED]));
+        room.extension.revocations = revocations
+            .iter()
+            .filter(|(_, revocation)| !is_removed(&revocation.revoker))
+            .map(|(user, revocation)| (user.clone(), revocation.clone()))
+            .collect();
+        if room.extension.revocations.is_empty() || state == room.state {
             return;
         }
-        let (mut state, mut authors) = (room.state.clone(), vec![administrator.name.clone()]);
-        for change in std::mem::take(&mut room.extension.own_changes) {
-            let is_unknown =
-                change.unix_time_s / 60 > u64::from(*known_minute) || change.find_revocation(&revoker).is_some();
-            if change.unix_time_s <= *unix_time_s || !is_unknown || !authors.contains(&change.author) {
-                room.extension.own_changes.push(change);
-                continue;
-            }
-            self.undo_change(room, &mut state, &change, &revoker);
-            // What these users have done since rests on this change.
-            let is_empowered = |member: &&Member| member.has_invitation_mark() || member.has_grant(Role::Administrator);
-            let local_members = change.difference.list_server_members(self.server);
-            authors.extend(local_members.filter(is_empowered).map(|member| member.user.name.clone()));
-        }
-        let previous_servers = room.list_servers();
         room.apply_own_state(state);
-        if room.is_private() {
-            room.add_new_servers(self.server, &previous_servers);
-            room.local.outdated_servers.extend(room.state.list_servers().difference(&previous_servers));
+        if self.table.is_closed(room) {
+            return;
         }
-    }
-
-    /// Adds the reverse of `change` to `state`, which is to become that of `room`.
-    fn undo_change(&mut self, room: &Room, state: &mut RoomState, change: &OwnChange, revoker: &UserId) {
-        if change.difference.marks.iter().any(|mark| mark.is_cancelled) && !room.is_restricted() {
-            state.marks.add(MarkKind::RESTRICTED, self.draw_tag());
-        }
-        for mark in change.find_revocation(revoker).into_iter().flat_map(|member| member.marks.iter()) {
-            state.edit_member(revoker).marks.merge_mark(Mark { is_cancelled: true, ..mark });
-        }
-        for member in change.difference.list_users().filter(|member| member.user != *revoker) {
-            let marks = &mut state.edit_member(&member.user).marks;
-            if member.has_invitation_mark() && !marks.has_active(&[MarkKind::REMOVED]) {
-                marks.add(MarkKind::REMOVED, self.draw_tag());
-            }
-            for role in Role::ALL.into_iter().filter(|&role| member.has_grant(role)) {
-                self.set_role(state, &member.user, role, false);
-            }
+        self.send_unsent_state(room, &[], Priority::Urgent);
+        // A revoked user's server that has left is no recipient of that record, and may have invited others.
+        let mut servers = Vec::from_iter(revocations.keys().map(|user| user.server));
+        servers.dedup();
+        servers.retain(|&server| room.is_private() && !room.has_server(server));
+        for user in &restored_users {
+            servers.iter().for_each(|&server| self.send_member_notice(room, user, server));
         }
     }
 }

@@ -13,7 +13,7 @@ use super::history::UnservedInvitee;
 use super::keys::RoomKey;
 use super::marks::{Mark, MarkKind};
 use super::record::Invitation;
-use super::revocations::OwnChange;
+use super::revocations::Revocation;
 use super::state::{Member, RoomState};
 use super::{Access, AccountId, Description, Membership, Role, RoomSeed, UserId};
 use crate::message::{LogId, RoomId, ServerId};
@@ -102,10 +102,8 @@ pub(super) struct RoomExtension {
     pub written_texts: BTreeMap<Arc<str>, WrittenText>,
     /// The users of other servers whom this one has invited only at normal priority, each with the known log of that record.
     pub normal_invitations: BTreeMap<UserId, Option<LogId>>,
-    /// The latest changes of local administrators, oldest first.
-    pub own_changes: Vec<OwnChange>,
-    /// For each other server, the minute of its last record that needed an administrator.
-    pub change_minutes: BTreeMap<ServerId, u32>,
+    /// The users whose changes this server undoes.
+    pub revocations: BTreeMap<UserId, Revocation>,
     /// For each server that may not have answered yet, its first invitation.
     pub first_invitations: BTreeMap<ServerId, Invitation>,
     /// The ranks of the peer's texts that had a preview when the local user left a direct room.

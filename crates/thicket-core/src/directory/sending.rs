@@ -21,8 +21,6 @@ use crate::wire::relation::prepend_target;
 
 /// An answer that needs a grant for more servers relies on the grant of the server that drew the key.
 const MAX_ANSWER_GRANT_RECIPIENTS: usize = 8;
-/// This many [`Attachment::InviteeLog`] fit in a record.
-const MAX_INVITEE_LOGS: usize = 48;
 
 /// A message that lacks only its ID.
 pub(crate) struct Outgoing {
@@ -164,27 +162,27 @@ impl Directory {
         invitations.retain(|user, _| {
             room.state.find_member(user).is_some_and(|member| member.is_present() && !member.is_bound())
         });
-        let list_logs = |servers: &[ServerId]| {
-            let invitations = invitations.iter().filter(|(user, _)| servers.contains(&user.server));
-            let logs = invitations.filter_map(|(user, &log)| Some(Attachment::InviteeLog(user.clone(), log?)));
-            Vec::from_iter(logs.take(MAX_INVITEE_LOGS))
-        };
-        let mut other_servers = Vec::new();
+        // The text waits for these records, so each serves as many servers as its attachments allow.
+        let (mut servers, mut attachments) = (Vec::new(), Vec::new());
         for server in BTreeSet::from_iter(invitations.keys().map(|user| user.server)) {
-            let Some(invitation) = room.extension.first_invitations.get(&server) else {
-                other_servers.push(server);
-                continue;
-            };
             // Without the frontier, the invitee would show the earlier messages that its subscription brings.
-            let mut attachments = [vec![Attachment::Invitation(invitation.clone())], list_logs(&[server])].concat();
+            let invitation = room.extension.first_invitations.get(&server).cloned().map(Attachment::Invitation);
+            let users = invitations.iter().filter(|(user, _)| user.server == server);
+            let logs = users.filter_map(|(user, &log)| Some(Attachment::InviteeLog(user.clone(), log?)));
+            let mut own_attachments = Vec::from_iter(invitation.into_iter().chain(logs));
             // Like the original record, this one has space for the frontier and at least one log.
-            while attachments.len() > 2 && encode_value(&attachments).len() > MAX_PART_BYTES {
-                attachments.pop();
+            while own_attachments.len() > 2 && encode_value(&own_attachments).len() > MAX_PART_BYTES {
+                own_attachments.pop();
             }
-            self.send_whole_state(room, &[server], &attachments, Priority::Urgent);
+            if !servers.is_empty() && encode_value(&(&attachments, &own_attachments)).len() > MAX_PART_BYTES {
+                let (servers, attachments) = (std::mem::take(&mut servers), std::mem::take(&mut attachments));
+                self.send_whole_state(room, &servers, &attachments, Priority::Urgent);
+            }
+            servers.push(server);
+            attachments.extend(own_attachments);
         }
-        if !other_servers.is_empty() {
-            self.send_whole_state(room, &other_servers, &list_logs(&other_servers), Priority::Urgent);
+        if !servers.is_empty() {
+            self.send_whole_state(room, &servers, &attachments, Priority::Urgent);
         }
     }
 
@@ -204,12 +202,12 @@ impl Directory {
 
     /// Makes the change of `plan`.
     pub fn commit_plan(&mut self, now: Instant, store: &mut Store, plan: Plan) {
-        let Plan { mut room, mut state, author, priority, known_log, unix_time_s, held_messages } = plan;
+        let Plan { mut room, mut state, author, priority, known_log, held_messages } = plan;
         let mut attachments = Vec::from_iter(known_log.map(Attachment::KnownLog));
         if state.get_difference(&room.state).is_empty() {
             return;
         }
-        attachments.extend(room.record_own_change(&self.get_local_user(&author), unix_time_s, &state));
+        room.record_own_change(&self.get_local_user(&author), &mut state, !self.is_refilling());
         let is_new = room.get_description().is_none();
         if room.is_seeded() || state.description.as_ref().is_some_and(|description| description.access == Access::Open)
         {
@@ -293,7 +291,7 @@ impl Directory {
     }
 
     /// `attachments` go with the last record.
-    fn send_unsent_state(&mut self, room: &mut Room, attachments: &[Attachment], priority: Priority) {
+    pub(super) fn send_unsent_state(&mut self, room: &mut Room, attachments: &[Attachment], priority: Priority) {
         let unsent = room.local.unsent.clone();
         if unsent.is_empty() {
             return;
@@ -306,8 +304,16 @@ impl Directory {
         // No key keeps a removed user of an open room from a later text, which could overtake a long record.
         let is_open_removal =
             !room.is_private() && change.members.iter().any(|member| member.marks.has_active(&[MarkKind::REMOVED]));
-        let chain =
+        let mut chain =
             attachments.pop_if(|attachment| is_open_removal && matches!(attachment, Attachment::Certificates(_)));
+        let mut other_administrators = RoomState::default();
+        if is_open_removal {
+            // One remaining administrator keeps the room from passing to everybody until the others arrive.
+            other_administrators
+                .members
+                .extend(change.members.extract_if(.., |member| unsent.find_member(&member.user).is_none()));
+            change.members.extend(other_administrators.members.pop());
+        }
         let (is_answer, mut parts) = (self.is_answer(room, &change), split_state(change));
         if !attachments.is_empty() && encode_value(&(parts.last(), &attachments)).len() > MAX_PART_BYTES {
             parts.push(RoomState::default());
@@ -319,8 +325,10 @@ impl Directory {
             let record = if room.is_private() { Record::Private(part) } else { Record::Public(room.id, part) };
             self.send_record(room, &record, &part_attachments, priority, is_answer);
         }
-        if let Some(chain) = chain {
-            self.send_record(room, &Record::Public(room.id, RoomState::default()), &[chain], priority, false);
+        if chain.is_some() || !other_administrators.is_empty() {
+            for part in split_state(other_administrators) {
+                self.send_record(room, &Record::Public(room.id, part), chain.take().as_slice(), priority, false);
+            }
         }
         // The record of a removal that a restore has carried over may be destroyed, and its server is no recipient now.
         for server in unsent.list_known_servers() {

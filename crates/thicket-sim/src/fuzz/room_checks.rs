@@ -51,6 +51,14 @@ struct SentExit {
     crossing_ids: Vec<MessageId>,
 }
 
+/// The removal of another server's administrator. It undoes that user's changes that the remover's server had not shown.
+struct Revocation {
+    room: RoomId,
+    administrator: UserId,
+    revoker: UserId,
+    shown_ids: BTreeSet<MessageId>,
+}
+
 #[derive(Default)]
 pub(super) struct RoomChecker {
     pub rooms: Vec<RoomId>,
@@ -66,8 +74,9 @@ pub(super) struct RoomChecker {
     entered_servers: BTreeSet<(RoomId, ServerId)>,
     exited_servers: BTreeSet<(RoomId, ServerId)>,
     exited_users: BTreeSet<(RoomId, UserId)>,
-    /// Each user who was removed or demoted, with the author and the record of that change. What the user does before it arrives is undone.
-    revocations: BTreeSet<(RoomId, UserId, UserId, MessageId)>,
+    /// Each change that has stored a record, with its room, its author and that record.
+    changes: Vec<(RoomId, UserId, Change, MessageId)>,
+    revocations: Vec<Revocation>,
 }
 
 pub(super) fn find_room<'a>(simulator: &'a Simulator, server: ServerId, room: RoomId) -> Option<&'a Arc<Room>> {
@@ -147,36 +156,55 @@ impl RoomChecker {
         change: Change,
         record: Option<MessageId>,
     ) {
-        let (id, actor) = (room.get_id(), author.clone());
-        let author = if room.is_private() { author } else { UserId { name: Arc::default(), ..author } };
-        let revocations = self.revocations.iter().filter(|(other, user, _, record)| {
-            let mut entries = simulator.get_disk(actor.server.0.into()).contents.get_timeline().iter();
-            (*other, user) == (id, &actor)
-                && !entries.any(|entry| matches!(entry, TimelineEntry::Message(shown_id, _) if shown_id == record))
-        });
-        let revokers = Vec::from_iter(revocations.map(|(.., revoker, record)| (revoker.clone(), *record)));
-        if let Change::Remove(user) | Change::SetRole { user, role: Role::Administrator, is_granted: false } = &change {
-            self.revocations
-                .extend(record.filter(|_| user.server != actor.server).map(|record| (id, user.clone(), actor, record)));
+        if let Change::Remove(user) = &change
+            && user.server != author.server
+            && room.is_administrator(user)
+        {
+            let shown_ids = list_shown_messages(simulator, author.server).map(|(id, _)| id).collect();
+            let (administrator, revoker) = (user.clone(), author.clone());
+            self.revocations.push(Revocation { room: room.get_id(), administrator, revoker, shown_ids });
         }
-        let (exited_user, record) = match change {
-            Change::Invite(user) if revokers.is_empty() => return self.record_entry(id, &user),
-            Change::Invite(user) => {
-                self.record_entry(id, &user);
-                self.revocations
-                    .extend(revokers.into_iter().map(|(revoker, record)| (id, user.clone(), revoker, record)));
-                (user, None)
+        self.changes.extend(record.map(|record| (room.get_id(), author.clone(), change.clone(), record)));
+        self.record_membership(room, author, change, record);
+        self.record_undone_changes();
+    }
+
+    /// Records the invitees that a revocation removes, and the removal that it ends.
+    fn record_undone_changes(&mut self) {
+        for Revocation { room, administrator, revoker, shown_ids } in &self.revocations {
+            let get_seniority = |user: &UserId| (room.get_creator() != Some(user.server), user.server);
+            let mut authors = BTreeSet::from([administrator]);
+            for (other_room, author, change, record) in &self.changes {
+                if other_room != room || shown_ids.contains(record) || !authors.contains(author) {
+                    continue;
+                }
+                match change {
+                    Change::Invite(user) => {
+                        authors.insert(user);
+                        self.exited_servers.insert((*room, user.server));
+                        self.exited_users.insert((*room, user.clone()));
+                    }
+                    Change::SetRole { user, role: Role::Administrator, is_granted: true } => _ = authors.insert(user),
+                    Change::Remove(user)
+                        if user == revoker
+                            && (author != administrator || get_seniority(user) < get_seniority(author)) =>
+                    {
+                        self.final_exits.retain(|_, exit| exit.record != *record)
+                    }
+                    _ => {}
+                }
             }
+        }
+    }
+
+    fn record_membership(&mut self, room: &Room, author: UserId, change: Change, record: Option<MessageId>) {
+        let id = room.get_id();
+        let author = if room.is_private() { author } else { UserId { name: Arc::default(), ..author } };
+        let (exited_user, record) = match change {
+            Change::Invite(user) => return self.record_entry(id, &user),
             // In a private room a join cannot undo an exit, even one that the author's server has not heard of.
             Change::Join if !room.is_private() => return self.record_entry(id, &author),
-            Change::SetRole { user, role: Role::Administrator, is_granted: true } => {
-                return self
-                    .revocations
-                    .extend(revokers.into_iter().map(|(revoker, record)| (id, user.clone(), revoker, record)));
-            }
-            Change::Remove(user) => {
-                (user.clone(), record.filter(|_| revokers.iter().all(|(revoker, _)| *revoker != user)))
-            }
+            Change::Remove(user) => (user, record),
             Change::Leave => (author, record),
             _ => return,
         };

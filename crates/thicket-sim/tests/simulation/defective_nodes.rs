@@ -177,7 +177,9 @@ fn detects_reordering_marked_as_history_after_room_is_recovered() {
             delayed_event = Some(Event::Shown(message.clone(), Delivery::History));
             vec![]
         }
-        Event::Shown(..) if node == 2 => [event].into_iter().chain(delayed_event.take()).collect(),
+        Event::Shown(message, _) if node == 2 && message.payload.bytes == b"last" => {
+            [event].into_iter().chain(delayed_event.take()).collect()
+        }
         _ => vec![event],
     });
     assert_violation(simulator, ViolationKind::OutOfOrder);

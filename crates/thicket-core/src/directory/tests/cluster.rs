@@ -327,9 +327,9 @@ impl Cluster {
         author: &str,
         plan: impl FnOnce(&mut Directory, &mut Store, &Arc<str>) -> Result<Plan, RoomError>,
     ) -> Result<RoomId, RoomError> {
-        let (author, unix_time_s) = (get_user(author), self.unix_time_s);
+        let author = get_user(author);
         self.call_directory(author.server.0.into(), |directory, now, store| {
-            let plan = Plan { unix_time_s, ..plan(directory, store, &author.name)? };
+            let plan = plan(directory, store, &author.name)?;
             let room = plan.get_room();
             directory.commit_plan(now, store, plan);
             Ok(room)

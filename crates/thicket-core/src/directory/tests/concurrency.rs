@@ -29,8 +29,10 @@ struct Run {
     room: RoomId,
     server_count: usize,
     faults: Faults,
-    /// Whether the wall clock advances, so that servers undo the changes of removed administrators.
-    has_clock: bool,
+    /// The changes of administrators, each with its author.
+    changes: Vec<(UserId, state::RoomState)>,
+    /// Each administrator whom another server has removed, with the remover and the remover's state.
+    revocations: Vec<(UserId, UserId, state::RoomState)>,
     texts: Vec<SentText>,
     /// The users who have left or were removed, and whether an invitation has followed.
     exits: BTreeMap<UserId, bool>,
@@ -41,7 +43,7 @@ struct Run {
 }
 
 impl Run {
-    fn new(seed: u64, has_clock: bool) -> Self {
+    fn new(seed: u64) -> Self {
         let (mut cluster, mut rng) = (Cluster::new(), ChaCha12Rng::seed_from_u64(seed));
         let (server_count, is_signed) = (if rng.random_bool(0.2) { 15 } else { ACTOR_COUNT }, rng.random_bool(0.3));
         let invitees = (1..server_count).filter(|&index| index >= ACTOR_COUNT || rng.random_bool(0.6));
@@ -58,7 +60,8 @@ impl Run {
             room: room.unwrap(),
             server_count,
             faults,
-            has_clock,
+            changes: Vec::new(),
+            revocations: Vec::new(),
             texts: Vec::new(),
             exits: BTreeMap::new(),
             appointed_users: [get_user("amina@0")].into(),
@@ -81,7 +84,6 @@ impl Run {
     }
 
     fn perform_step(&mut self) {
-        self.cluster.unix_time_s += if self.has_clock { 60 } else { 0 };
         let (action, target, first_index) =
             (self.rng.random_range(0..20), self.draw_user(), self.cluster.messages.len());
         let candidates = [(); 6].map(|()| self.draw_user());
@@ -143,17 +145,44 @@ impl Run {
         if let Change::SetRole { user, .. } = &change {
             self.appointed_users.extend([user.clone(), author.clone()]);
         }
-        let may_be_undone = self.has_clock && self.exits.contains_key(&author);
+        self.changes.push((author.clone(), self.find_view(author.server)?.state.get_difference(&previous.state)));
+        if let Change::Remove(user) = &change
+            && user.server != author.server
+            && previous.state.find_member(user).is_some_and(state::Member::is_named_administrator)
+        {
+            self.revocations.push((user.clone(), author.clone(), previous.state.clone()));
+        }
         match change.clone() {
-            Change::Invite(user) | Change::Remove(user) | Change::SetRole { user, .. } if may_be_undone => {
-                self.exits.insert(user, true);
-            }
             Change::Invite(user) => drop(self.exits.entry(user).and_modify(|is_invited| *is_invited = true)),
             Change::Remove(user) => drop(self.exits.insert(user, false)),
             Change::Leave => drop(self.exits.insert(author, false)),
             _ => {}
         }
+        self.record_undone_changes();
         Some(format!("{change:?}"))
+    }
+
+    /// Records as uncertain each user whom a removed administrator, or such a user, has invited or appointed without the
+    /// remover's knowledge, and the remover whom one of them has removed.
+    fn record_undone_changes(&mut self) {
+        for (administrator, revoker, known_state) in &self.revocations {
+            let mut authors = BTreeSet::from([administrator.clone()]);
+            for (author, difference) in &self.changes {
+                for member in difference
+                    .get_difference(known_state)
+                    .list_users()
+                    .filter(|_| authors.contains(author))
+                    .cloned()
+                    .collect::<Vec<_>>()
+                {
+                    let is_grant = member.has_invitation_mark() || member.has_grant(Role::Administrator);
+                    if member.user != *author && (is_grant || member.user == *revoker) {
+                        self.exits.insert(member.user.clone(), true);
+                        authors.extend(is_grant.then_some(member.user));
+                    }
+                }
+            }
+        }
     }
 
     /// No user reads a text whose origin knew of an exit that the user's server lacks.
@@ -301,22 +330,13 @@ impl Run {
     }
 }
 
+/// `THICKET_FIRST_SEED` and `THICKET_SEED_COUNT` select other seeds.
 #[test]
 fn concurrent_changes_converge_without_leak_or_loss() {
-    assert_seeds_converge(false);
-}
-
-#[test]
-fn concurrent_changes_converge_while_those_of_removed_administrators_are_undone() {
-    assert_seeds_converge(true);
-}
-
-/// `THICKET_FIRST_SEED` and `THICKET_SEED_COUNT` select other seeds.
-fn assert_seeds_converge(has_clock: bool) {
     let read_variable = |name, default| std::env::var(name).map_or(default, |value| value.parse().unwrap());
     let (first_seed, seed_count) = (read_variable("THICKET_FIRST_SEED", 0), read_variable("THICKET_SEED_COUNT", 300));
     let describe_failure = |seed| {
-        let mut run = Run::new(seed, has_clock);
+        let mut run = Run::new(seed);
         let cause = run.run_to_convergence().err()?;
         let describe_message =
             |message: &Arc<Message>| format!("{} to {:?}", message.id, message.addressing.recipients);

@@ -325,10 +325,7 @@ fn repeated_invitation_to_large_room_gives_no_texts_from_before_the_history() {
     cluster.invite_user("amina@0", room, "jean@15");
     cluster.invite_user("amina@0", room, "amina@15");
     cluster.restart_server(0);
-    let (kind, priority, first_index) = (MessageKind::Text, Priority::Urgent, cluster.messages.len());
-    let draft = Draft { room, kind, priority, user: "amina".into(), payload: Payload::default() };
-    cluster.call_directory(0, |directory, now, store| drop(directory.prepare_draft(now, store, draft)));
-    let urgent_records = cluster.messages[first_index..].to_vec();
+    let urgent_records = prepare_urgent_text(&mut cluster, room);
     for index in [14, 15] {
         for record in urgent_records.iter().filter(|record| record.addressing.recipients.contains(&ServerId(index))) {
             cluster
@@ -373,4 +370,38 @@ fn new_invitee_of_large_room_is_sent_each_text_once() {
         message.kind == MessageKind::ROOM_HISTORY && message.addressing.recipients.contains(&ServerId(15))
     });
     assert!(!has_enclosure, "the inviter encloses a text that the subscription has delivered");
+}
+
+/// Returns the records that precede an urgent text of `amina@0` in `room`.
+fn prepare_urgent_text(cluster: &mut Cluster, room: RoomId) -> Vec<Arc<Message>> {
+    let (kind, priority, first_index) = (MessageKind::Text, Priority::Urgent, cluster.messages.len());
+    let draft = Draft { room, kind, priority, user: "amina".into(), payload: Payload::default() };
+    cluster.call_directory(0, |directory, now, store| drop(directory.prepare_draft(now, store, draft)));
+    cluster.messages[first_index..].to_vec()
+}
+
+#[test]
+fn urgent_text_waits_for_one_repetition_of_many_invitations() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1"]);
+    (2..16).for_each(|index| cluster.invite_user("amina@0", room, &format!("jean@{index}")));
+    let records = prepare_urgent_text(&mut cluster, room);
+    assert_eq!(Vec::from_iter(records.iter().map(|record| record.addressing.recipients.len())), [14]);
+}
+
+#[test]
+fn second_inviter_repeats_the_frontier_of_the_first_invitation() {
+    let mut cluster = Cluster::new();
+    let room = create_large_room(&mut cluster);
+    cluster.appoint_administrator("amina@0", room, "jean@1");
+    (0..110).for_each(|_| drop(cluster.send_text("jean@1", room, "report")));
+    cluster.synchronize_all();
+    cluster.invite_user("jean@1", room, "jean@15");
+    cluster.pass_whole_log(0, 1);
+    cluster.invite_user("amina@0", room, "amina@15");
+    for record in prepare_urgent_text(&mut cluster, room) {
+        cluster.call_directory(15, |directory, now, store| directory.apply_held_message(now, store, &record));
+    }
+    cluster.pass_whole_log(15, 1);
+    assert_eq!(cluster.list_texts(15).len(), 100);
 }

@@ -1,4 +1,4 @@
-//! What an administrator does after being removed or demoted, before that record has arrived.
+//! What an administrator does while another one removes that user.
 
 use super::*;
 
@@ -10,13 +10,7 @@ impl Cluster {
         cluster.appoint_administrator("amina@0", room, "jean@1");
         cluster.change_room("amina@0", room, Change::SetRestricted(true)).unwrap();
         cluster.synchronize_all();
-        cluster.unix_time_s = 6000;
         (cluster, room)
-    }
-
-    fn change_room_later(&mut self, author: &str, room: RoomId, change: Change) {
-        self.unix_time_s += 1;
-        self.change_room(author, room, change).unwrap();
     }
 
     fn list_administrators(&self, index: usize, room: RoomId) -> Vec<UserId> {
@@ -30,55 +24,142 @@ fn build_appointment(user: &str, is_granted: bool) -> Change {
 }
 
 #[test]
-fn revoked_administrator_cannot_take_the_room_during_a_cut() {
-    for access in [Access::Open, Access::InviteOnly] {
-        for revocation in [Change::Remove(get_user("jean@1")), build_appointment("jean@1", false)] {
-            let (mut cluster, room) = Cluster::create_room_with_two_administrators(access);
-            cluster.change_room_later("amina@0", room, revocation);
-            cluster.change_room_later("jean@1", room, Change::Remove(get_user("amina@0")));
-            cluster.change_room_later("jean@1", room, Change::SetRestricted(false));
-            if access == Access::InviteOnly {
-                cluster.change_room_later("jean@1", room, Change::Invite(get_user("amina@1")));
-                cluster.change_room_later("amina@1", room, Change::Join);
-            }
-            cluster.change_room_later("jean@1", room, build_appointment("amina@1", true));
-            cluster.change_room_later("amina@1", room, build_appointment("jean@2", true));
-            cluster.change_room_later(
-                "amina@0",
-                room,
-                Change::SetRole { user: get_user("jean@2"), role: Role::Poster, is_granted: true },
-            );
-            cluster.restart_server(1);
-            (0..8).for_each(|_| cluster.synchronize_all());
-            cluster.send_text("jean@2", room, "report").unwrap();
-            cluster.synchronize_all();
-            for index in [0, 2] {
-                assert_eq!(cluster.list_administrators(index, room), [get_user("amina@0")], "{access:?}");
-                assert!(cluster.get_room(index, room).is_restricted() && cluster.list_texts(index) == ["report"]);
-                assert!(!cluster.get_room(index, room).has_user(&get_user("amina@1")));
-            }
+fn removed_administrator_cannot_take_the_room_during_a_cut() {
+    for (access, clock_s) in
+        [Access::Open, Access::InviteOnly].into_iter().flat_map(|access| [(access, 0), (access, 86_400)])
+    {
+        let (mut cluster, room) = Cluster::create_room_with_two_administrators(access);
+        cluster.unix_time_s = 6000;
+        cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+        cluster.unix_time_s = clock_s;
+        cluster.change_room("jean@1", room, Change::Remove(get_user("amina@0"))).unwrap();
+        cluster.change_room("jean@1", room, Change::SetRestricted(false)).unwrap();
+        if access == Access::InviteOnly {
+            cluster.invite_user("jean@1", room, "amina@1");
+            cluster.change_room("amina@1", room, Change::Join).unwrap();
+        }
+        cluster.appoint_administrator("jean@1", room, "amina@1");
+        cluster.appoint_administrator("amina@1", room, "jean@2");
+        let poster_grant = Change::SetRole { user: get_user("jean@2"), role: Role::Poster, is_granted: true };
+        cluster.change_room("amina@0", room, poster_grant).unwrap();
+        (0..2).for_each(|index| cluster.restart_server(index));
+        (0..8).for_each(|_| cluster.synchronize_all());
+        cluster.send_text("jean@2", room, "report").unwrap();
+        cluster.synchronize_all();
+        for index in [0, 2] {
+            assert_eq!(cluster.list_administrators(index, room), [get_user("amina@0")], "{access:?}");
+            assert!(cluster.get_room(index, room).is_restricted() && cluster.list_texts(index) == ["report"]);
+            assert!(!cluster.get_room(index, room).has_user(&get_user("amina@1")));
         }
     }
 }
 
 #[test]
-fn revoked_administrators_earlier_invitation_and_later_removal_of_another_user_stand() {
-    let (mut cluster, room) = Cluster::create_room_with_two_administrators(Access::InviteOnly);
-    cluster.change_room_later("jean@1", room, Change::Invite(get_user("jean@3")));
-    cluster.change_room_later("amina@0", room, Change::Remove(get_user("jean@1")));
-    cluster.change_room_later("jean@1", room, Change::Remove(get_user("jean@2")));
+fn outsider_whom_a_removed_administrator_has_left_alone_in_the_room_is_removed() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_signed_room(Access::InviteOnly, &["jean@1"]);
+    cluster.appoint_administrator("amina@0", room, "jean@1");
     cluster.synchronize_all();
-    let memberships = ["jean@2", "jean@3"].map(|user| cluster.get_membership(0, room, user));
-    assert_eq!(memberships, [Some(Membership::Removed), Some(Membership::Invited)]);
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    cluster.send_text("amina@0", room, "secret").unwrap();
+    cluster.change_room("jean@1", room, Change::Remove(get_user("amina@0"))).unwrap();
+    cluster.invite_user("jean@1", room, "jean@2");
+    (0..2).for_each(|_| cluster.synchronize_all());
+    assert_eq!(cluster.list_administrators(0, room), [get_user("amina@0")]);
+    assert_eq!((cluster.get_membership(2, room, "jean@2"), cluster.list_texts(2)), (Some(Membership::Removed), vec![]));
 }
 
 #[test]
-fn wrong_clock_undoes_nothing_that_the_revoker_knew_of() {
+fn changes_of_a_removed_administrators_appointee_at_another_server_are_undone() {
     let (mut cluster, room) = Cluster::create_room_with_two_administrators(Access::InviteOnly);
-    cluster.change_room_later("jean@1", room, Change::Invite(get_user("jean@3")));
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    cluster.send_text("amina@0", room, "secret").unwrap();
+    cluster.appoint_administrator("jean@1", room, "jean@2");
+    cluster.pass_whole_log(2, 1);
+    cluster.invite_user("jean@2", room, "jean@3");
+    cluster.change_room("jean@2", room, build_appointment("amina@0", false)).unwrap();
+    // The invitee gets nothing from the remover's server, which undoes the invitation on its arrival.
+    [2, 1].into_iter().for_each(|origin| cluster.pass_whole_log(0, origin));
+    [2, 0].into_iter().for_each(|origin| cluster.pass_whole_log(3, origin));
+    assert!(cluster.list_texts(3).is_empty());
     cluster.synchronize_all();
-    cluster.unix_time_s = 0;
-    cluster.change_room_later("amina@0", room, Change::Remove(get_user("jean@1")));
+    assert_eq!(cluster.list_administrators(2, room), [get_user("amina@0")]);
+    assert_eq!(cluster.get_membership(3, room, "jean@3"), Some(Membership::Removed));
+}
+
+#[test]
+fn removed_administrators_known_invitation_and_removal_of_another_user_stand() {
+    let (mut cluster, room) = Cluster::create_room_with_two_administrators(Access::InviteOnly);
+    cluster.invite_user("jean@1", room, "jean@3");
     cluster.synchronize_all();
-    assert_eq!(cluster.get_membership(0, room, "jean@3"), Some(Membership::Invited));
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    cluster.change_room("jean@1", room, Change::Remove(get_user("jean@2"))).unwrap();
+    cluster.invite_user("jean@1", room, "jean@4");
+    cluster.synchronize_all();
+    let memberships = ["jean@2", "jean@3", "jean@4"].map(|user| cluster.get_membership(0, room, user).unwrap());
+    assert_eq!(memberships, [Membership::Removed, Membership::Invited, Membership::Removed]);
+}
+
+#[test]
+fn change_that_the_remover_has_made_too_stands() {
+    let (mut cluster, room) = Cluster::create_room_with_two_administrators(Access::InviteOnly);
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    for author in ["amina@0", "jean@1"] {
+        cluster.invite_user(author, room, "jean@3");
+        cluster.appoint_administrator(author, room, "jean@2");
+        cluster.change_room(author, room, Change::SetRestricted(false)).unwrap();
+    }
+    for is_restricted in [true, false] {
+        cluster.change_room("jean@1", room, Change::SetRestricted(is_restricted)).unwrap();
+    }
+    cluster.synchronize_all();
+    assert_eq!(cluster.get_membership(2, room, "jean@3"), Some(Membership::Invited));
+    assert_eq!(cluster.list_administrators(2, room), ["amina@0", "jean@2"].map(get_user));
+    assert!(!cluster.get_room(2, room).is_restricted());
+}
+
+#[test]
+fn changes_after_a_new_appointment_survive_a_replay_and_lost_disks() {
+    let (mut cluster, room) = Cluster::create_room_with_two_administrators(Access::Open);
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    cluster.invite_user("amina@0", room, "jean@1");
+    cluster.appoint_administrator("amina@0", room, "jean@1");
+    cluster.synchronize_all();
+    cluster.appoint_administrator("jean@1", room, "jean@2");
+    cluster.synchronize_all();
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    cluster.synchronize_all();
+    for index in 0..2 {
+        (0..cluster.messages.len()).for_each(|message_index| cluster.deliver_message(index, message_index));
+        cluster.wipe_server(index);
+        cluster.synchronize_all();
+    }
+    assert_eq!(cluster.list_administrators(2, room), ["amina@0", "jean@2"].map(get_user));
+}
+
+#[test]
+fn server_that_refills_its_disk_undoes_no_change_that_it_has_yet_to_fetch() {
+    let (mut cluster, room) = Cluster::create_room_with_two_administrators(Access::Open);
+    cluster.appoint_administrator("jean@1", room, "jean@2");
+    cluster.synchronize_all();
+    cluster.wipe_server(0);
+    cluster.call_directory(0, |directory, _, store| directory.handle_rollback(store));
+    cluster.pass_whole_log(0, 0);
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    cluster.synchronize_all();
+    assert_eq!(cluster.list_administrators(2, room), ["amina@0", "jean@2"].map(get_user));
+}
+
+#[test]
+fn removal_from_open_room_is_as_short_with_many_administrators_as_with_one() {
+    let lengths = [2..2, 2..16].map(|indexes| {
+        let (mut cluster, room) = Cluster::create_room_with_two_administrators(Access::Open);
+        indexes.clone().for_each(|index| cluster.appoint_administrator("amina@0", room, &format!("jean@{index}")));
+        let first_index = cluster.messages.len();
+        cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+        (first_index..cluster.messages.len()).for_each(|index| cluster.deliver_message(1, index));
+        assert_eq!(cluster.list_administrators(1, room).len(), indexes.len() + 1);
+        cluster.messages[first_index].payload.bytes.len()
+    });
+    assert!(lengths[1] <= lengths[0] + 8, "{lengths:?}");
 }

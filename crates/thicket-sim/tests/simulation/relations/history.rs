@@ -177,7 +177,7 @@ fn urgent_private_message_is_previewed_behind_a_backlog() {
 
 #[test]
 fn urgent_private_message_brings_its_readers_membership_past_a_backlog() {
-    for change in ["creation", "invitation", "leave"] {
+    for change in ["creation", "invitation", "long invitation", "leave"] {
         let scenario = build_backlog_scenario();
         let (access, members) = if change == "leave" { (Access::Direct, [2]) } else { (Access::InviteOnly, [1]) };
         let mut clients = Clients::start(&scenario, (access, false), &members);
@@ -185,6 +185,11 @@ fn urgent_private_message_brings_its_readers_membership_past_a_backlog() {
         match change {
             "creation" => clients.room = clients.create_room(0, access, vec![get_user(2)]),
             "invitation" => clients.change_room(0, Change::Invite(get_user(2))),
+            "long invitation" => {
+                let build_user = |index| UserId { server: ServerId(1), name: format!("{index:060}").into() };
+                let invitees = (0..100).map(build_user).chain([get_user(2)]).collect();
+                clients.room = clients.create_room(0, access, invitees)
+            }
             _ => clients.change_room(2, Change::Leave),
         }
         let draft = Draft { priority: Priority::Urgent, ..clients.build_draft(MessageKind::Text, "evacuate") };
