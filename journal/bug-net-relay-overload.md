@@ -22,9 +22,7 @@ the relays that the coordinator hears by two demand classes starved the deeper o
 
 **Cost.** In an overload, the stations that hear the coordinator are limited to the pace of the relay. A relay or a coordinator of 3ade0ca behaves as before.
 
-**Still open.** In that tree the slowest message takes about 75 minutes (`known_issue_overloaded_net_with_several_relays_accepts_messages_that_arrive_an_hour_late`), and an hour even under a light load. A station three hops from the
-coordinator has a turn only if its slot follows that of its relay, and the coordinator does not know that order.
-
-One of six seeds of a net with five stations behind one relay took two hours as well. The relay lost the coordinator when the load began, and started a rival term. That was not traced further.
+**Still open.** In that tree the slowest message takes about an hour (`known_issue_overloaded_net_with_several_relays_accepts_messages_that_arrive_an_hour_late`); see
+[the order of its slots](bug-far-station-gets-few-turns.md).
 
 **Tests.** `nets/overload.rs` of the simulator's tests.

@@ -10,4 +10,10 @@
 
 **Cost.** A new server that hears its net but cannot join it holds its own users' messages back for 20 minutes or 40 cycles.
 
+**Open.** For a server that also has a link, that exceeds the promised 150 s (`known_issue_empty_disk_holds_own_messages_while_it_hears_net_that_it_cannot_join`). Both promises cannot be kept. A new server and one that has lost its disk have the same
+configuration and the same empty disk, and receive the same unreadable frames, or none, until they have joined. The first has to show its message after 150 s, and the second must not, since the old ones would follow it.
+Joining a slow net takes longer than that. The order of an origin's messages is the stronger promise, and nothing could leave the server before it has joined anyway.
+
+**Failed attempt.** Ending the wait after 150 s only if no station has been heard. The wiped gateway of the test below hears none in that time, and showed its new message first.
+
 **Tests.** `new_message_of_wiped_station_follows_its_old_ones_however_long_it_takes_to_join` in `nets/replication.rs`.

@@ -8,6 +8,10 @@
 
 **Why no fix is possible on TCP.** KISS has no acknowledgement, and the modem's kernel acknowledges the bytes whether or not the modem reads them. A stalled modem therefore looks exactly like one that transmits while nobody
 answers, and in that case the station has to go on sending. Closing the connection does not remove what has been delivered. The same holds for a serial port without flow control.
-Flushing a pseudo-terminal between turns could discard a part of its backlog, and was not tried.
+
+**Failed attempt on a pseudo-terminal.** A script wrote 60 frames of 220 bytes to one whose other end did not read, on Linux. `TIOCOUTQ` still reported an empty queue, so the server cannot tell a stall, and has no error to show. After `tcflush(TCOFLUSH)` the other end
+still read 4,095 bytes: the oldest frames, 28 s of airtime at 1,200 bps, with the last one cut off. A flush at every turn would also cut the frames of a modem that is merely slow. A USB modem that stops reading may show a queue, but none was at hand.
+
+**What the operator sees.** The station's data stays unanswered, so its status says that it is not connected. The adapter shows an error once a write has blocked for 10 s.
 
 **Test.** `known_issue_stalled_tnc_gets_outdated_frames_at_once`.

@@ -16,6 +16,16 @@ pub struct Medium {
     base_slot_symbols: usize,
 }
 
+/// When a parent expects to hear a child.
+pub struct ChildIntervals {
+    /// While the child has symbols to acknowledge, and otherwise.
+    pub report_s: f64,
+    pub heartbeat_s: f64,
+    /// The silence after which the parent asks for a report, and the interval of those requests.
+    pub overdue_s: f64,
+    pub poll_s: f64,
+}
+
 impl Medium {
     pub fn new(config: &NetConfig) -> Self {
         let scale_bytes = |bits: f64, power| (bits * (config.bps / REFERENCE_BPS).powf(power) / 8.0) as usize;
@@ -119,7 +129,7 @@ impl Medium {
     }
 
     /// Returns the shortest interval of frames without data that leaves enough of the budget, or 0 without one.
-    fn get_budget_interval_s(&self) -> f64 {
+    pub fn get_budget_interval_s(&self) -> f64 {
         let frame_bytes = self.get_wire_bytes(TYPICAL_HEADER_BYTES) as f64;
         let get_interval_s = |budget: Budget| budget.window.as_secs_f64() * frame_bytes / budget.bytes as f64;
         self.config.budget.map_or(0.0, get_interval_s) / BEACON_BUDGET_SHARE
@@ -140,20 +150,16 @@ impl Medium {
         HEARTBEAT_TIMEOUT_COUNT * self.get_heartbeat_interval_s().max(self.get_budget_interval_s())
     }
 
-    /// Returns the silence after which a station has missed a heartbeat, if a cycle takes `cycle_s`.
-    pub fn get_overdue_silence_s(&self, cycle_s: f64) -> f64 {
-        let heartbeat_s = self.get_presence_timeout_s() / HEARTBEAT_TIMEOUT_COUNT + cycle_s;
-        heartbeat_s + heartbeat_s.min(MAX_HEARTBEAT_DELAY_S + cycle_s)
-    }
-
-    /// Returns the interval at which a parent asks an overdue child for a report.
-    pub fn get_poll_interval_s(&self, cycle_s: f64) -> f64 {
-        REPORT_INTERVAL_S.max(self.get_budget_interval_s()) + cycle_s
-    }
-
-    /// Returns the silence after which a child has left all those requests unanswered.
-    pub fn get_absence_timeout_s(&self, cycle_s: f64) -> f64 {
-        self.get_overdue_silence_s(cycle_s) + CHILD_TIMEOUT_COUNT * self.get_poll_interval_s(cycle_s)
+    /// `budget_interval_s` is the one that the child has announced, or 0.
+    pub fn get_child_intervals(&self, cycle_s: f64, budget_interval_s: f64) -> ChildIntervals {
+        let slowest_s = self.get_budget_interval_s().max(budget_interval_s);
+        let heartbeat_s = self.get_heartbeat_interval_s().max(slowest_s) + cycle_s;
+        ChildIntervals {
+            report_s: REPORT_INTERVAL_S.max(budget_interval_s) + cycle_s,
+            heartbeat_s,
+            overdue_s: heartbeat_s + heartbeat_s.min(MAX_HEARTBEAT_DELAY_S + cycle_s),
+            poll_s: REPORT_INTERVAL_S.max(slowest_s) + cycle_s,
+        }
     }
 
     /// Returns the longest silence of another station that passes plans on or has children. A net may have many of those.

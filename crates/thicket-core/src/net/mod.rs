@@ -227,7 +227,8 @@ impl Nets {
         for own in self.stations.iter().filter(|own| own.is_connected(now)) {
             let present = own.neighbors.list_present(now, &own.medium);
             // On a large net a station is still present long after its parent has found it to be gone.
-            let timeout_s = own.medium.get_absence_timeout_s(own.election.get_cycle_s());
+            let intervals = own.medium.get_child_intervals(own.election.get_cycle_s(), 0.0);
+            let timeout_s = intervals.overdue_s + tuning::CHILD_TIMEOUT_COUNT * intervals.poll_s;
             let reachable = present.filter(|&(station, neighbor)| {
                 own.election.term == Some(neighbor.term)
                     && own.is_heard(now, station)

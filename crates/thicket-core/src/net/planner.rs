@@ -3,7 +3,7 @@
 use super::medium::Medium;
 use super::neighbors::Neighbors;
 use super::schedule::{Layout, Schedule, round_up_to_unit};
-use super::slot_order::choose_order;
+use super::slot_order::{choose_order, choose_relayed_order};
 use super::tuning::*;
 use crate::time::Instant;
 
@@ -57,7 +57,9 @@ impl Planner {
         }
         // All but the first of a chain of hidden stations get the plan in time only in some orders.
         if !is_idle && neighbors.has_relayed_stations(now, medium) && hidden_stations.count_ones() > 1 {
-            (self.order, self.heard_stations) = (self.order.wrapping_add(1), Vec::new());
+            let heard_stations = neighbors.list_reported_stations();
+            self.order = choose_relayed_order(&heard_stations, neighbors.own, self.cycle_count, hidden_stations);
+            self.heard_stations.clear();
         } else if !is_idle {
             self.update_order(neighbors, hidden_stations);
         }

@@ -159,6 +159,8 @@ struct Child {
     reply_count: u8,
     replied_at: Instant,
     heard_at: Instant,
+    /// How long its budget may keep it silent, or 0.
+    budget_interval_s: f64,
     missed_reports: MissedReports,
 }
 
@@ -242,6 +244,7 @@ impl ChildSessions {
                 reply_count: 0,
                 replied_at: now,
                 heard_at: now,
+                budget_interval_s: 0.0,
                 missed_reports: MissedReports::default(),
             };
             self.children.insert(station, child);
@@ -265,6 +268,10 @@ impl ChildSessions {
                 }
             }
         }
+    }
+
+    pub fn set_budget_interval(&mut self, station: usize, interval_s: u32) {
+        self.children.entry(station).and_modify(|child| child.budget_interval_s = interval_s.into());
     }
 
     pub fn handle_segment(&mut self, frame: &NetFrame, events: &mut Vec<NetEvent>) {
@@ -331,9 +338,10 @@ impl ChildSessions {
         let mut absent = Vec::new();
         for (&station, child) in &mut self.children {
             let outstanding = sender.count_outstanding(station);
+            let intervals = medium.get_child_intervals(cycle_s, child.budget_interval_s);
             let missed = &mut child.missed_reports;
             if outstanding > missed.outstanding_symbols
-                && now.get_seconds_since(missed.counted_at) >= REPORT_INTERVAL_S + cycle_s
+                && now.get_seconds_since(missed.counted_at) >= intervals.report_s
             {
                 let first_at = missed.first_at.or(Some(now));
                 *missed = MissedReports {
@@ -346,18 +354,18 @@ impl ChildSessions {
             }
             // On an idle net, eight heartbeats can take hours.
             let silence_s = now.get_seconds_since(child.heard_at);
-            let heartbeat_s = medium.get_presence_timeout_s() / HEARTBEAT_TIMEOUT_COUNT + cycle_s;
             // The previous request may still wait for a turn or for the budget.
-            if silence_s > medium.get_overdue_silence_s(cycle_s)
+            if silence_s > intervals.overdue_s
                 && child.reply_count < REPLY_REPEAT_COUNT
-                && now.get_seconds_since(missed.polled_at) >= medium.get_poll_interval_s(cycle_s)
+                && now.get_seconds_since(missed.polled_at) >= intervals.poll_s
             {
                 (missed.poll_count, missed.polled_at) = (missed.poll_count + 1, now);
                 child.reply_count = REPLY_REPEAT_COUNT;
             }
             if f64::from(missed.count) > CHILD_TIMEOUT_COUNT
                 || f64::from(missed.poll_count) > CHILD_TIMEOUT_COUNT
-                || silence_s > CHILD_TIMEOUT_COUNT * heartbeat_s
+                    && silence_s > POLLED_CHILD_HEARTBEATS * intervals.heartbeat_s
+                || silence_s > CHILD_TIMEOUT_COUNT * intervals.heartbeat_s
                 || outstanding - least_outstanding > MAX_WINDOW_SYMBOLS * 3 / 4
             {
                 absent.push(station);

@@ -6,6 +6,9 @@
 
 use super::stream::mix_bits;
 
+/// At least this many orders take turns on a net with chains of hidden stations.
+const MIN_RELAYED_ORDERS: usize = 8;
+
 /// Returns the stations other than `coordinator` in the order of their slots, with those in the bit set `hidden_stations` last.
 pub fn list_slot_owners(station_count: usize, coordinator: usize, seed: u8, hidden_stations: u32) -> Vec<usize> {
     let mut stations = Vec::from_iter((0..station_count).filter(|&station| station != coordinator));
@@ -24,6 +27,27 @@ pub fn choose_order(heard_stations: &[u32], coordinator: usize, current: u8, hid
         (4 * count_audible(1) + count_audible(2), seed == current)
     };
     (0..=u8::MAX).max_by_key(compute_score).unwrap_or(current)
+}
+
+/// Returns the seed for cycle number `cycle_index`, if some of `hidden_stations` may take their plans from others of them.
+///
+/// Such a station has a turn only if its slot follows that of its relay. Those that a station in the coordinator's range hears,
+/// according to `heard_stations`, therefore go first. Nothing is known of the rest, so the best orders take turns.
+pub fn choose_relayed_order(heard_stations: &[u32], coordinator: usize, cycle_index: u32, hidden_stations: u32) -> u8 {
+    let direct = heard_stations.iter().enumerate().filter(|(station, _)| hidden_stations >> station & 1 == 0);
+    let near_stations = direct.fold(0, |stations, (_, heard)| stations | heard);
+    let count_inversions = |&seed: &u8| {
+        let order = list_slot_owners(heard_stations.len(), coordinator, seed, hidden_stations);
+        let (mut far_count, mut inversion_count) = (0, 0);
+        for station in order.into_iter().filter(|station| hidden_stations >> station & 1 == 1) {
+            if near_stations >> station & 1 == 1 { inversion_count += far_count } else { far_count += 1 }
+        }
+        inversion_count
+    };
+    let mut seeds = Vec::from_iter((0..=u8::MAX).map(|seed| (count_inversions(&seed), seed)));
+    seeds.sort_unstable();
+    let count = seeds.partition_point(|&(inversion_count, _)| inversion_count <= seeds[MIN_RELAYED_ORDERS - 1].0);
+    seeds[cycle_index as usize % count].1
 }
 
 #[cfg(test)]

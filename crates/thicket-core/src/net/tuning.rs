@@ -60,6 +60,9 @@ pub const ORPHAN_INTERVAL_COUNT: f64 = 2.2;
 pub const MIN_ORPHAN_TIMEOUT_S: f64 = 20.0;
 /// After a second timeout, an orphan skips its turn once in this many cycles.
 pub const ORPHAN_SKIP_INTERVAL_CYCLES: u64 = 3;
+/// On an idle net, a hidden station whose data has waited this many cycles for a silent relay takes one turn in the second number.
+pub const UNANSWERED_CYCLES: f64 = 1.5;
+pub const UNANSWERED_TURN_INTERVAL_CYCLES: f64 = 4.0;
 /// An orphan delays its claim by this many timeouts if no other station confirms the loss, and if it is much weaker than the
 /// coordinator.
 pub const UNCONFIRMED_CLAIM_TIMEOUT_COUNT: f64 = 1.5;
@@ -100,6 +103,8 @@ pub const OVERLAP_LIMIT_S: f64 = 550.0;
 pub const CHILD_TIMEOUT_COUNT: f64 = 8.0;
 /// A parent asks a child for a report once its heartbeat is late by one more interval, or by this time if that is less.
 pub const MAX_HEARTBEAT_DELAY_S: f64 = 120.0;
+/// It drops a child that leaves those requests unanswered only after this many heartbeat intervals.
+pub const POLLED_CHILD_HEARTBEATS: f64 = 2.5;
 /// On a slow net the longest burst has this many frames.
 pub const MAX_BURST_FRAMES: f64 = 7.0;
 /// The first slot starts only after this many frames of the burst can have arrived, and this time more.

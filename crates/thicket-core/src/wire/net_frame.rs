@@ -185,6 +185,8 @@ pub struct NetFrame {
     pub session: Option<(usize, SessionState)>,
     pub replies: Vec<(usize, Reply)>,
     pub segment: Option<(Direction, Segment)>,
+    /// From a station that asks to join: how long its budget may keep it silent, if that exceeds a heartbeat.
+    pub budget_interval_s: Option<u32>,
 }
 
 fn write_option<T>(value: Option<T>, writer: &mut BitWriter, write: impl FnOnce(T, &mut BitWriter)) {
@@ -411,6 +413,9 @@ impl NetFrame {
             writer.write_flag(*direction == Direction::Up);
             segment.encode(writer);
         });
+        if self.budget_interval_s.is_some() {
+            write_option(self.budget_interval_s, &mut writer, |interval_s, writer| writer.write_golomb(interval_s, 8));
+        }
         writer
     }
 
@@ -434,6 +439,8 @@ impl NetFrame {
             session: read_option(reader, |reader| Ok((read_station(reader)?, read_state(reader)?)))?,
             replies: read_list(reader, |reader| Ok((read_station(reader)?, Reply::decode(reader)?)))?,
             segment: read_option(reader, |reader| Ok((read_direction(reader)?, Segment::decode(reader)?)))?,
+            // A frame without the later fields ends here, or is padded with zeros.
+            budget_interval_s: read_option(reader, |reader| reader.read_golomb(8)).unwrap_or_default(),
         })
     }
 }

@@ -50,6 +50,10 @@ impl NetStation {
             session: self.parent.as_ref().map(|session| (session.parent, session.get_state())),
             replies: Vec::new(),
             segment: None,
+            budget_interval_s: (self.parent.as_ref().filter(|session| !session.is_joined()))
+                .map(|_| self.medium.get_budget_interval_s())
+                .filter(|&interval_s| interval_s > self.medium.get_heartbeat_interval_s())
+                .map(|interval_s| interval_s.ceil() as u32),
         };
         // Frames that are too short for a reply, or that are mostly header, would spend a small budget as fast as it refills.
         let awaits_budget = self.children.has_new_replies() && limits.available_bytes < self.medium.max_datagram_bytes;

@@ -155,6 +155,9 @@ impl NetStation {
                 if is_newest {
                     let create_stream = |id| Outbound::new(now, &self.medium, id, rng.random());
                     self.children.handle_state((now, settled_at), frame.sender, state, create_stream, events);
+                    if let Some(interval_s) = frame.budget_interval_s {
+                        self.children.set_budget_interval(frame.sender, interval_s);
+                    }
                 }
                 self.children.handle_segment(frame, events);
             }

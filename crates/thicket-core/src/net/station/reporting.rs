@@ -41,7 +41,8 @@ impl NetStation {
         let is_active = live_count + catch_up_count > 0 || self.children.has_new_replies();
         let plan_count = RELAYED_PLAN_SYMBOLS * usize::from(self.neighbors.needs_plans(now, medium));
         let header_count = (2 * self.children.list_children().count() + plan_count) * usize::from(is_active);
-        let offers = self.grants.find_due_offers(now) & !self.grants.owed_stations;
+        let offers = self.grants.find_due_offers(now)
+            & !(self.grants.owed_stations | self.election.get_excluded_stations(medium));
         let offer_count = offers.count_ones() as usize * GRANT_BYTES * 8 / SYMBOL_BITS;
         let symbol_count = (live_count + catch_up_count + header_count + self.count_grant_symbols() + offer_count)
             .saturating_sub(sent_count);

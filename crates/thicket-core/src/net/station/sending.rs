@@ -57,9 +57,25 @@ impl NetStation {
         let guard_s = (clock.get_uncertainty_s() / 4.0).min(spare_s / 2.0).max(self.medium.get_guard_s())
             * f64::from(!is_coordinator);
         let has_begun = time_s >= turn.start_s + guard_s;
+        let is_skipped = self.is_turn_skipped(now, turn);
         let next_s = if has_begun { turn.end_s } else { turn.start_s + guard_s };
         self.poll_at = self.poll_at.min(clock.to_instant(next_s + 1e-4));
-        has_begun.then_some(Turn { end_s: turn.end_s - guard_s, ..turn })
+        (has_begun && !is_skipped).then_some(Turn { end_s: turn.end_s - guard_s, ..turn })
+    }
+
+    /// A hidden station whose data stays unanswered has probably missed the end of the idle plan. Its old slot may then destroy
+    /// each new plan at its relay, which stays silent without one, so it leaves most turns out.
+    fn is_turn_skipped(&self, now: Instant, turn: Turn) -> bool {
+        let relay = self.election.get_relay().and_then(|relay| self.neighbors.get(relay));
+        let Some(((relay, session), schedule)) = relay.zip(self.parent.as_ref()).zip(self.election.schedule.as_ref())
+        else {
+            return false;
+        };
+        let cycle_count = ((turn.cycle_start_s - self.turn_cycle_start_s) / schedule.cycle_s).round();
+        schedule.is_repeating
+            && !self.election.is_orphan(now, &self.medium)
+            && now.get_seconds_since(session.waiting_since.max(relay.heard_at)) > UNANSWERED_CYCLES * schedule.cycle_s
+            && (1.0..UNANSWERED_TURN_INTERVAL_CYCLES).contains(&cycle_count)
     }
 
     fn build_datagram(&mut self, now: Instant, path: Path, source: &mut dyn StreamSource) -> Option<Vec<u8>> {

@@ -35,6 +35,7 @@ fn build_frame(sender: usize, time: u16, demand_class: u8) -> NetFrame {
         session: None,
         replies: Vec::new(),
         segment: None,
+        budget_interval_s: None,
     }
 }
 

@@ -27,6 +27,20 @@ fn net_carries_data_whichever_stations_have_daily_budget() {
 }
 
 #[test]
+fn parent_without_budget_keeps_child_that_can_pay_for_three_frames_an_hour() {
+    let net = NetConfig { frame_overhead_bytes: 64, preamble: Duration::ZERO, ..build_net_config() };
+    let budget = Budget { bytes: 8000, ..DAILY_BUDGET };
+    let mut channel = Channel::with_budgets(&net, [Some(budget), None, None, None]);
+    channel.ends[0].source.bytes = build_bytes(0, 100);
+    for _ in 0..60 {
+        channel.ends[GATEWAY].source.bytes.extend(build_bytes(1, 4));
+        channel.advance_time(300.0);
+    }
+    assert_eq!(channel.get_status(0).counters.session_count, 1);
+    assert_eq!(channel.ends[GATEWAY].received[0], build_bytes(0, 100));
+}
+
+#[test]
 fn budget_below_two_frames_or_without_window_is_refused() {
     for (bytes, window_s, expected) in [
         (0, 10, Err("nets[0].budget.bytes")),

@@ -127,6 +127,22 @@ fn net_without_carrier_sense_forms_under_load_whichever_station_has_the_link() {
 }
 
 #[test]
+fn every_station_of_chain_gets_turns_under_light_load() {
+    let pairs = (1..=6).flat_map(|a| (a + 2..=6).map(move |b| (a, b)));
+    let mut scenario = build_office_net(&build_direwolf_1200(), 6, &Vec::from_iter(pairs));
+    for node in 0..=6 {
+        add_messages(
+            &mut scenario,
+            3000.0 + 15.0 * node as f64..6000.0,
+            105.0,
+            (node, ALL_NODES_ROOM),
+            Priority::Normal,
+        );
+    }
+    assert_at_most(run_scenario(&scenario).0.latency.all.max, 400.0);
+}
+
+#[test]
 fn restarted_coordinator_resumes_net_without_carrier_sense() {
     for restart_s in [600.0, 607.0, 613.0, 851.0] {
         let mut scenario = build_office_net(&build_mercury(842, 510), 4, &[(1, 4)]);

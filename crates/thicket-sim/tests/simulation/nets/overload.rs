@@ -1,6 +1,7 @@
 //! An overload is explicit wherever on a net its queue builds.
 
 use thicket_sim::scenario::{Budget, Link, Priority, Scenario};
+use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
 use super::fixtures::*;
 use crate::support::*;
@@ -30,6 +31,22 @@ fn queue_of_relay_limits_origins_beyond_its_parent() {
         let mut scenario = build_relayed_net(first_hidden);
         add_even_load(&mut scenario, 0..=7, 1.0);
         assert_at_most(find_max_latency_s(&scenario), 1800.0);
+    }
+}
+
+#[test]
+fn hidden_stations_that_miss_start_of_load_do_not_jam_their_relay() {
+    let mut scenario = build_relayed_net(3);
+    add_even_load(&mut scenario, 0..=7, 1.0);
+    for seed in 1..=12 {
+        let mut simulator = Simulator::new(&scenario, SimulatorOptions { seed, ..build_options() }).unwrap();
+        for time_s in [6000.0, 6420.0] {
+            run_until_second(&mut simulator, time_s);
+            let coordinator = simulator.get_status(2).unwrap().nets[0].coordinator;
+            assert!(coordinator.is_some(), "seed={seed} time_s={time_s}");
+        }
+        let get_coordinator = |node| simulator.get_status(node).unwrap().nets[0].coordinator;
+        assert_eq!(get_coordinator(2), get_coordinator(GATEWAY), "seed={seed}");
     }
 }
 

@@ -148,3 +148,15 @@ fn new_message_of_wiped_station_follows_its_old_ones_however_long_it_takes_to_jo
         );
     }
 }
+
+/// The new gateway's link is cut, and it hears a station that does not hear it.
+#[test]
+#[should_panic(expected = "exceeds the limit")]
+fn known_issue_empty_disk_holds_own_messages_while_it_hears_net_that_it_cannot_join() {
+    let mut scenario = build_office_net(&build_direwolf_1200(), 2, &[]);
+    scenario.add_cut(0.0, 3600.0, 0);
+    scenario.add_fault(0.0, Some(3600.0), FaultKind::CutLink { link: 1, from: Some(GATEWAY) });
+    scenario.add_message(1.0, GATEWAY, "first");
+    let shown_s = run_scenario(&scenario).1.find_shown_time_s(GATEWAY, "first").expect("the message is shown");
+    assert_at_most(shown_s, 155.0);
+}
