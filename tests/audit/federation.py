@@ -33,6 +33,8 @@ class Variant:
     extra_server_names: str = ""  # A chain from server c to server d.
     last_link_budget: tuple[int, int] | None = None  # Bytes and window in seconds.
     retention_days: float | None = None
+    has_budgets: bool = True
+    has_traces: bool = False
 
 
 DEFAULT_VARIANT = Variant()
@@ -64,6 +66,7 @@ class Server:
         self.name, self.binary = name, binary
         self.directory = directory / "site" / "camps" / name
         self.fault_path = self.directory.absolute() / "faults.json"
+        self.trace_path = self.directory.absolute() / "trace.jsonl"
         self.reservation = reserve_port()
         self.port = self.reservation.getsockname()[1]
         self.net_reservations = {net[0]: reserve_port() for net in NETS if name in net[1]}
@@ -145,7 +148,8 @@ def provision_federation(options, directory, record, variant):
     links, nets = [], []
     for index, ends in enumerate(BACKBONE_LINK_ENDS if options.nets else LINK_ENDS):
         bps, budget_bytes = (2000, 9000) if index % 3 == 0 else (generator.choice([600, 1200, 2000]), None)
-        links.append(Link(tuple(ends), bps, generator.choice([700, 2000, 4000]), budget_bytes, ports))
+        latency_ms = generator.choice([700, 2000, 4000])
+        links.append(Link(tuple(ends), bps, latency_ms, budget_bytes if variant.has_budgets else None, ports))
     if variant.extra_server_names:
         links[:0] = [
             Link(ends, 2000, 700, None, ports) for ends in itertools.pairwise(f"c{variant.extra_server_names}d")
@@ -159,7 +163,9 @@ def provision_federation(options, directory, record, variant):
     lines = []
     for name, port in ports.items():
         lines += ["[[camps]]", f'name = "{name}"', f'listen = "{LOOPBACK}:{port}"']
-        lines += [f'testing = {{ time_scale = {options.time_scale}, fault_file = "{servers[name].fault_path}" }}']
+        lines += [f"testing.time_scale = {options.time_scale}", f'testing.fault_file = "{servers[name].fault_path}"']
+        if variant.has_traces:
+            lines += [f'testing.trace_file = "{servers[name].trace_path}"']
         if variant.retention_days:
             lines += [f"retention.days = {variant.retention_days}"]
     for link in links:
