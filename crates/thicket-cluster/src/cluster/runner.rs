@@ -182,11 +182,13 @@ impl<'a> Runner<'a> {
             }
 
             let interval_us = self.clock.scale_duration(COLLECTION_INTERVAL);
-            (next_collection_us, collection_count) = (now_us + interval_us, collection_count + 1);
+            collection_count += 1;
             self.sample_processes(now_us, collection_count % COLLECTIONS_PER_SAMPLE)?;
             let release_us = self.collect_records()?.min(now_us).saturating_sub(interval_us);
             self.queue.push_event(release_us, Event::Host(HostEvent::Alive));
             self.release_records(sink, release_us)?;
+            // On a busy host a collection can outlast the interval, and the clients need this thread too.
+            next_collection_us = self.clock.get_now_us() + interval_us;
             progress.set_position(now_us / MICROSECONDS_PER_SECOND);
             progress.set_message(if now_us > duration_us { "draining" } else { "" });
             if now_us >= deadline_us || (self.is_schedule_over(release_us) && sink.is_delivery_complete()) {
