@@ -1,18 +1,26 @@
-# The accounts of an early image count as new after its rollback
+# The accounts of an early image counted as new after its rollback
 
-**Status.** Open.
+**Status.** Fixed for an account that a running server had seen on its first disk. Otherwise open.
 
 **Found by** the model that fixed the rollback of early images, from reading.
 
-**How it shows.** An account counts as new until its server has caught up after it was added. If an image from before that is started later, the account's roles in open rooms, and invitations that it had not answered, wait for `thicket user restore-rooms`. Nothing is lost, and nobody gains access.
+**How it showed.** An account counts as new until its server has caught up after it was added. If an image from before that was started later, the account's roles in open rooms, and invitations that it had not answered, waited for `thicket user restore-rooms`. Nothing was lost, and nobody gained access.
 
-**Why no fix is possible in general.** The server cannot tell these histories apart:
+**Cause.** A role has only a name, and the server could not tell the image's account from one that replaces an account of the lost state.
+
+**Fix.** Every start has its own log. The server records which new accounts it has seen in each, and which own logs the neighbours reveal. Once it has caught up, it gives an account the roles and
+invitations of its name if every revealed log extends or follows a log that had seen the account. No lost state can then have had another account with that name.
+
+**Why no fix is possible for an account that no running server had seen.** The server cannot tell these histories apart:
 
 1. `amina` is added and an image is taken. The server runs, she becomes an administrator, and the image is put back.
 2. An image is taken. The server runs, and an `amina` is added and becomes an administrator. The image is put back, and the operator adds another `amina` before starting it.
 
-Both databases have the same rows. The neighbours return the same records, since a role has only a name and accounts never cross the links. The first account should have the role and the second must not.
+Both databases have the same rows. The neighbours return the same records, since accounts never cross the links. The first account should have the role and the second must not.
 
-An account that the server had already seen before the image could be told apart. But such an image may be of a replacement disk, whose account must not get the roles of the disk before it either. That case was not attempted.
+**Also open.** A database that replaces a lost one, or that was restored, repaired, rolled back before or upgraded, may have had an earlier account with the name. A role that returns does not say which of the two it was for,
+so all still wait for the operator.
 
-**Test.** `known_issue_account_in_image_from_before_its_first_catch_up_counts_as_new` in the server's `tests/recovery/access.rs`.
+**Cost.** One row for each start with a new account, and a few for each lost log.
+
+**Tests.** The daemon's `early_images.rs`, with `known_issue_account_in_image_from_before_the_next_start_counts_as_new`.

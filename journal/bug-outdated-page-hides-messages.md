@@ -11,11 +11,9 @@ each repair compares the tables with these digests and with their indexes, and e
 outdated accounts revokes access. If the page of the digests is outdated too, `change-count` shows it.
 
 **Failed attempts.** The first version compared only the indexes, and missed a changed column and a table without an index. A file with
-each page's checksum was rejected: it cannot change atomically with the database, and another SQLite program's checkpoint would have made
-intact pages look damaged. CRC-32 was rejected as the rows' hash, since two equal changes cancel in its XOR.
+each page's checksum was rejected at first, and [added later](bug-outdated-page-is-served.md). CRC-32 was rejected as the rows' hash, since two equal changes cancel in its XOR.
 
-**Cost.** One more page in each transaction, and a hash of each changed row. Each pass, backup and upgrade reads the tables once more. An
-outdated page is served until the next start or the end of the pass. An outdated page of messages gives a notice of a disk loss unless
+**Cost.** One more page in each transaction, and a hash of each changed row. Each pass, backup and upgrade reads the tables once more. An outdated page of messages gives a notice of a disk loss unless
 the index names the lost ones.
 
 **Tests.** `outdated_or_misplaced_page_is_found_and_repaired`, `outdated_accounts_are_found_and_return_no_access` and

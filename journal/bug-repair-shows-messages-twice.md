@@ -6,7 +6,7 @@
 
 **Cause.** Their timeline rows were deleted, and they returned at new positions.
 
-**Fix.** Such a repair invalidates all cursors, and the messages return marked `recovered`.
+**Fix.** Such a repair invalidates all cursors, and the messages return marked `recovered`. Since a message [keeps its position](bug-damaged-message-loses-its-position.md) without its index, this applies only if its timeline row is lost too.
 
 **Cost.** Clients read their rooms again.
 

@@ -10,6 +10,6 @@
 
 **Rejected.** Revoking every token, which would sign a whole camp out for one page of old keys.
 
-**Limit.** If the repair also loses the message itself, a retry with the same token is saved again.
+A repair that loses the message too is [another bug](bug-retry-after-repair-of-its-message.md).
 
 **Tests.** `retry_with_the_same_token_is_recognized_after_a_repair_has_lost_its_key` in the daemon's `idempotency_keys.rs`.

@@ -110,6 +110,7 @@ impl Server {
         server.background_tasks.spawn(enforce_retention(node, config.retention, config.data_directory.clone()));
         server.background_tasks.spawn(log_status_changes(server.context.node.clone()));
         server.background_tasks.spawn(adapters.udp_sockets.maintain_links(server.context.node.clone()));
+        server.background_tasks.spawn(server.context.node.clone().republish_roster_updates());
         server.background_tasks.spawn(scan_database(server.context.clone()));
         match start_client_apis(server.context.clone(), listener).await {
             Ok(serve_clients) => drop(server.listener_tasks.spawn(serve_clients)),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rusqlite::{Connection, Result};
-use thicket_core::{MessageKind, ServerId, get_followed_rooms_key, parse_log_state_key};
+use thicket_core::{LogId, MessageKind, ServerId, get_followed_rooms_key, parse_log_state_key};
 
 use crate::client::accounts::advance_access_version;
 use crate::client::rooms::carry_over_rooms;
@@ -15,8 +15,9 @@ use crate::recovery;
 use crate::repair::request_state_repair;
 use crate::retention::delete_text;
 use crate::rows::{MESSAGE_COLUMNS, decode_log, decode_wire_message, encode_kind, encode_log};
-use crate::storage::parse_archive_key;
+use crate::storage::{insert_message_row, parse_archive_key};
 use crate::table_copy::TableCopy;
+use crate::timeline::GAP_ROOM;
 use crate::tombstones::replace_message;
 
 /// The tables whose rows in a later state supersede all those of the backup. The triggers of each change the later ones.
@@ -38,7 +39,12 @@ fn try_step<T>(restored: &Connection, step: impl FnOnce() -> Result<T>) -> Resul
 
 /// Returns whether `replaced` is a later state of `restored`, so that its accounts were kept. Damage is the usual reason for a
 /// restore, so a damaged table costs only what depends on it.
-pub(crate) fn carry_over_state(replaced: &Connection, restored: &Connection, server: ServerId) -> Result<bool> {
+pub(crate) fn carry_over_state(
+    replaced: &Connection,
+    restored: &Connection,
+    server: ServerId,
+    retired_servers: &[ServerId],
+) -> Result<bool> {
     let is_older = try_step(restored, || is_older_than_backup(replaced, restored))? == Some(true);
     recovery::forget_started_logs(restored)?;
     try_step(restored, || delete_expired_text(replaced, restored))?;
@@ -52,12 +58,16 @@ pub(crate) fn carry_over_state(replaced: &Connection, restored: &Connection, ser
         try_step(restored, || recovery::infer_started_log(replaced, server))?;
         for table in MERGED_TABLES {
             // The rows before any damage are kept.
-            TableCopy::new(replaced, restored, table)?
-                .copy_rows("", [])?
-                .source_error
-                .filter(is_read_error)
-                .map_or(Ok(()), Err)?;
+            match TableCopy::new(replaced, restored, table)?.copy_rows("", [])?.source_error {
+                Some(cause) if is_read_error(&cause) => return Err(cause),
+                Some(_) if table == "sent_messages" => recovery::mark_keys_lost(restored)?,
+                _ => {}
+            }
         }
+        if try_step(restored, || recovery::has_lost_keys(replaced))? != Some(false) {
+            recovery::mark_keys_lost(restored)?;
+        }
+        try_step(restored, || copy_retired_messages(replaced, restored, retired_servers))?;
         try_step(restored, || copy_followed_rooms(replaced, restored))?;
         let knows_lost_logs = try_step(restored, || copy_own_logs(replaced, restored, server))?;
         // Without the list of expected logs, the return of these would prove a rollback.
@@ -74,7 +84,10 @@ pub(crate) fn carry_over_state(replaced: &Connection, restored: &Connection, ser
         try_step(restored, || copy_disabled_users(replaced, restored))?;
         try_step(restored, || copy_ended_memberships(replaced, restored))?;
     }
-    if try_step(restored, || carry_over_rooms(Some(replaced), restored))?.is_none() {
+    // An outdated page may lack a leave.
+    if try_step(restored, || carry_over_rooms(Some(replaced), restored))?.is_none()
+        || is_outdated(replaced, "directory") == Ok(true)
+    {
         carry_over_rooms(None, restored)?;
     }
     Ok(has_accounts)
@@ -113,17 +126,48 @@ fn delete_expired_text(replaced: &Connection, restored: &Connection) -> Result<(
     if ends.is_empty() { Ok(()) } else { request_state_repair(restored, false) }
 }
 
+/// Stores the messages of `retired_servers` that follow those of the backup, as if they had just arrived. The replaced database may
+/// have their only copy. Those before any damage are kept.
+fn copy_retired_messages(replaced: &Connection, restored: &Connection, retired_servers: &[ServerId]) -> Result<()> {
+    let mut selection = replaced
+        .prepare(&format!("SELECT {MESSAGE_COLUMNS} FROM messages WHERE log BETWEEN ? AND ? ORDER BY log, sequence"))?;
+    // The protocol shows a message in one of the backup's gaps only if it is new to the store.
+    let mut lookup = restored.prepare(
+        "SELECT 1 FROM messages WHERE log = ?1 AND sequence >= ?2
+         UNION ALL SELECT 1 FROM lost_messages WHERE log = ?1 AND sequence = ?2
+         UNION ALL SELECT 1 FROM timeline WHERE room = ?3 AND gap_log = ?1 AND gap_start <= ?2 AND ?2 < gap_end",
+    )?;
+    let mut has_copies = false;
+    for &origin in retired_servers {
+        let logs = [0, u32::MAX].map(|incarnation| encode_log(LogId { origin, incarnation }));
+        for message in selection.query_map(logs, decode_wire_message)? {
+            match message {
+                Ok(message)
+                    if lookup.exists((encode_log(message.id.log), message.id.sequence, GAP_ROOM.0 as i64))? => {}
+                Ok(message) => has_copies |= insert_message_row(restored, &message)?,
+                Err(cause) if is_read_error(&cause) => return Err(cause),
+                Err(_) => {}
+            }
+        }
+    }
+    if has_copies { request_state_repair(restored, false) } else { Ok(()) }
+}
+
 /// Applies the tombstones whose withdrawal returns from the neighbours. If the restore discards a withdrawal, the text is valid at
-/// every other server, and its user has to be able to withdraw it again. A damaged page costs only the tombstones from there on.
+/// every other server, and its user has to be able to withdraw it again. A shown tombstone without a withdrawal is from an earlier
+/// restore, or has arrived as such. A damaged page costs only the tombstones from there on.
 fn delete_withdrawn_text(replaced: &Connection, restored: &Connection, server: ServerId) -> Result<()> {
     let mut statement = replaced.prepare(&format!(
         "WITH targets AS MATERIALIZED (
-             SELECT target_log, target_sequence FROM relations JOIN messages ON id = message
-             WHERE relations.kind = ?1 AND (log >> 32 != ?2 OR EXISTS (
-                 SELECT 1 FROM sent_messages WHERE log = messages.log AND sequence = messages.sequence AND is_forwarded)))
-         SELECT {MESSAGE_COLUMNS} FROM messages WHERE kind = ?3 AND id IN (
-             SELECT id FROM targets JOIN messages ON log = target_log AND sequence = target_sequence
-             UNION SELECT message FROM targets JOIN relations USING (target_log, target_sequence) WHERE kind = ?4)"
+             SELECT target_log, target_sequence, max(log >> 32 != ?2 OR EXISTS (
+                 SELECT 1 FROM sent_messages WHERE log = messages.log AND sequence = messages.sequence AND is_forwarded)) AS will_return
+             FROM relations JOIN messages ON id = message WHERE relations.kind = ?1 GROUP BY target_log, target_sequence),
+         withdrawn AS MATERIALIZED (
+             SELECT id, will_return FROM targets JOIN messages ON log = target_log AND sequence = target_sequence
+             UNION SELECT message, will_return FROM targets JOIN relations USING (target_log, target_sequence) WHERE kind = ?4)
+         SELECT {MESSAGE_COLUMNS} FROM messages WHERE kind = ?3 AND id IN (SELECT id FROM withdrawn WHERE will_return)
+         UNION ALL SELECT {MESSAGE_COLUMNS} FROM messages
+         WHERE kind = ?3 AND timeline_position NOT NULL AND id NOT IN (SELECT id FROM withdrawn)"
     ))?;
     let [withdrawal, tombstone, correction] =
         [MessageKind::WITHDRAWAL, MessageKind::TOMBSTONE, MessageKind::CORRECTION].map(encode_kind);

@@ -13,8 +13,8 @@ use rustix::fs::FallocateFlags;
 use tempfile::NamedTempFile;
 
 use crate::integrity::{
-    ChangeCount, ChangeCountFile, check_change_count, check_write_ahead_log, open_connection, reserve_log_index,
-    reserve_page_trailer,
+    ChangeCount, ChangeCountFile, PageChecksums, check_change_count, check_write_ahead_log, open_connection,
+    reserve_log_index, reserve_page_trailer, set_page_checksums,
 };
 use crate::replacement::{complete_replacement, find_replacement};
 use crate::{OpenError, compact_log, recovery, schema};
@@ -183,18 +183,18 @@ pub(crate) fn open_database(
     if find_replacement(data_directory).map_err(convert_io_error)?.is_some() {
         ensure_lock().and_then(|_lock| complete_replacement(data_directory))?;
     }
+    if compact_log::is_log_abandoned(&path) || compact_log::is_log_deleted(&path) {
+        ensure_lock().and_then(|_lock| compact_log::remove_abandoned_log(data_directory))?;
+    }
     if !has_database(data_directory).map_err(convert_io_error)? {
         ensure_lock().and_then(|_lock| create_database(&path))?;
-    }
-    if compact_log::is_log_abandoned(&path) {
-        ensure_lock().and_then(|_lock| compact_log::remove_abandoned_log(data_directory))?;
     }
     let (connection, version) = open_existing_database(data_directory)?;
     let convert_error = |cause| OpenError::from_sqlite(&path, cause);
     // A running server of an earlier release could not use the upgraded tables.
     let _lock = if version < schema::SCHEMA_VERSION { ensure_lock()? } else { None };
-    connection
-        .busy_timeout(WRITE_LOCK_TIMEOUT)
+    set_page_checksums(&connection, PageChecksums::open(&path).map_err(convert_io_error)?)
+        .and_then(|()| connection.busy_timeout(WRITE_LOCK_TIMEOUT))
         .and_then(|()| connection.execute_batch(WRITER_SETTINGS))
         .and_then(|()| schema::upgrade_schema(&connection, version))
         .and_then(|()| connection.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false))
@@ -208,6 +208,23 @@ pub(crate) fn open_database(
     reserve_log_index(&connection, compact_log::CHECKPOINT_FRAME_COUNT).ok();
     connection.set_prepared_statement_cache_capacity(64);
     Ok(connection)
+}
+
+/// Makes `connection` reject outdated pages, and returns what the readers need to do the same. On a full or damaged disk, this
+/// can return `None`, and only the digests then find such a page.
+pub(crate) fn enable_page_comparison(connection: &Connection, data_directory: &Path) -> Option<PageChecksums> {
+    let path = data_directory.join(DATABASE_FILE_NAME);
+    let database_tag = ChangeCount::query(connection).ok()?.database_tag;
+    // Other SQLite programs cannot read a compact log.
+    let may_have_checkpointed = !compact_log::get_log_path(&path).exists();
+    let trust_entries = |is_stale| {
+        let checksums = PageChecksums::open(&path).ok()??.trust_entries(database_tag, is_stale).ok()?;
+        set_page_checksums(connection, Some(checksums.clone())).ok().map(|()| checksums)
+    };
+    let checksums = trust_entries(may_have_checkpointed)?;
+    // The page of the change count is current. If it differs from its entry, the file was replaced by hand, as by a backup.
+    let result = connection.execute_batch("PRAGMA shrink_memory").and_then(|()| ChangeCount::query(connection));
+    if result.is_ok() { Some(checksums) } else { trust_entries(true).or(Some(checksums)) }
 }
 
 /// Returns a connection that does not checkpoint when it closes, and the schema version. Modifies no file.

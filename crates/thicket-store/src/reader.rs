@@ -8,7 +8,7 @@ use thicket_core::StorageError;
 
 use crate::DATABASE_FILE_NAME;
 use crate::error::convert_error;
-use crate::integrity::open_connection;
+use crate::integrity::{PageChecksums, open_connection, set_page_checksums};
 
 /// Opens one connection for each concurrent reader and reuses it. Readers never wait for the writer.
 #[derive(Clone)]
@@ -17,12 +17,23 @@ pub struct ReaderPool {
     idle_connections: Arc<Mutex<Vec<Connection>>>,
     /// The first damage that any connection has found.
     damage: Arc<OnceLock<String>>,
+    checksums: Option<PageChecksums>,
 }
 
 impl ReaderPool {
     /// Reads the database in `data_directory`, which another process may be writing.
     pub fn new(data_directory: &Path) -> Self {
-        Self { path: data_directory.join(DATABASE_FILE_NAME), idle_connections: Arc::default(), damage: Arc::default() }
+        Self::with_checksums(data_directory, None)
+    }
+
+    pub(crate) fn with_checksums(data_directory: &Path, checksums: Option<PageChecksums>) -> Self {
+        let path = data_directory.join(DATABASE_FILE_NAME);
+        Self { path, idle_connections: Arc::default(), damage: Arc::default(), checksums }
+    }
+
+    fn open_reader(&self) -> rusqlite::Result<Connection> {
+        let connection = open_read_only(&self.path)?;
+        set_page_checksums(&connection, self.checksums.clone()).map(|()| connection)
     }
 
     /// Describes the first damage that this pool or its writer has found.
@@ -48,7 +59,7 @@ impl ReaderPool {
         let convert_error = |cause| self.convert_error(cause);
         let lock_pool = || self.idle_connections.lock().unwrap_or_else(PoisonError::into_inner);
         let idle_connection = lock_pool().pop();
-        let mut connection = idle_connection.map_or_else(|| open_read_only(&self.path), Ok).map_err(convert_error)?;
+        let mut connection = idle_connection.map_or_else(|| self.open_reader(), Ok).map_err(convert_error)?;
         let result = connection.transaction().and_then(|transaction| query(&transaction));
         lock_pool().push(connection);
         result.map_err(convert_error)

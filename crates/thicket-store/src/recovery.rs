@@ -7,6 +7,7 @@ use thicket_core::{LogId, MessageId, ServerId};
 
 use crate::client::accounts::{advance_access_version, lock_all_passwords};
 use crate::client::rooms::carry_over_rooms;
+use crate::new_accounts::{record_revealed_log, set_whole_lineage};
 use crate::repair::RepairReport;
 use crate::rows::encode_log;
 
@@ -14,6 +15,7 @@ use crate::rows::encode_log;
 pub(crate) fn initialize_database(connection: &Connection) -> Result<()> {
     restart_access_history(connection)?;
     mark_rewritten(connection)?;
+    set_whole_lineage(connection, true)?;
     begin_recovery(connection, false)
 }
 
@@ -109,6 +111,7 @@ pub(crate) fn record_rollback(
     predecessor: LogId,
     is_covered: bool,
 ) -> Result<bool> {
+    record_revealed_log(connection, log, predecessor)?;
     let has_log = |table, log| {
         connection.prepare_cached(&format!("SELECT 1 FROM {table} WHERE log = ?"))?.exists([encode_log(log)])
     };
@@ -151,7 +154,16 @@ pub(crate) fn check_own_message(connection: &Connection, id: MessageId) -> Resul
 
 fn revoke_all_tokens(connection: &Connection) -> Result<()> {
     advance_access_version(connection)?;
-    connection.execute("DELETE FROM tokens", []).map(drop)
+    connection.execute_batch("DELETE FROM tokens; UPDATE recovery SET has_lost_keys = 0")
+}
+
+/// Returns whether a token may have outlasted both the idempotency key and the message of one of its sends.
+pub(crate) fn has_lost_keys(connection: &Connection) -> Result<bool> {
+    read_flag(connection, "has_lost_keys")
+}
+
+pub(crate) fn mark_keys_lost(connection: &Connection) -> Result<()> {
+    connection.execute("UPDATE recovery SET has_lost_keys = 1", []).map(drop)
 }
 
 /// Revokes every token and locks every password, since its user may have changed it or been disabled in a lost commit.
@@ -193,6 +205,12 @@ pub fn mark_loss_notice_sent(connection: &Connection) -> Result<()> {
 pub(crate) fn keep_roster_updates(connection: &Connection, payloads: &[Vec<u8>]) -> Result<()> {
     let mut insertion = connection.prepare("INSERT OR IGNORE INTO restored_roster_updates VALUES (?)")?;
     payloads.iter().try_for_each(|payload| insertion.execute([payload]).map(drop))
+}
+
+/// Returns the roster updates that apply here, but that no stored message carries to the other servers.
+pub fn list_lost_roster_updates(connection: &Connection) -> Result<Vec<Vec<u8>>> {
+    let sql = "SELECT payload FROM restored_roster_updates EXCEPT SELECT payload FROM messages WHERE kind = 2";
+    connection.prepare(sql)?.query_map([], |row| row.get(0))?.collect()
 }
 
 /// Stores the consequences of what a repair has lost.
@@ -241,5 +259,6 @@ pub(crate) fn secure_repaired_database(connection: &Connection, report: &RepairR
         || is_incomplete("recovery")
         || is_incomplete("expected_logs");
     mark_rewritten(connection)?;
+    set_whole_lineage(connection, false)?;
     begin_recovery(connection, !may_have_lost_logs)
 }

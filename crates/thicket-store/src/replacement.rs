@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
 
 use crate::directory::{enable_write_ahead_log, list_database_files, persist_file};
-use crate::integrity::ChangeCountFile;
+use crate::integrity::{ChangeCountFile, PageChecksums};
 use crate::{DATABASE_FILE_NAME, OpenError};
 
 const REPLACEMENT_FILE_NAME: &str = "replacement.db";
@@ -69,6 +69,7 @@ pub(crate) fn complete_replacement(data_directory: &Path) -> Result<(), OpenErro
             fs::rename(data_directory.join(&name), archive_directory.join(&name))?;
         }
         ChangeCountFile::remove(&data_directory.join(DATABASE_FILE_NAME))?;
+        PageChecksums::remove(&data_directory.join(DATABASE_FILE_NAME))?;
         sync_directories()?;
         fs::rename(archive_directory.join(REPLACEMENT_FILE_NAME), data_directory.join(DATABASE_FILE_NAME))?;
         sync_directories()

@@ -40,14 +40,26 @@ pub struct RestoreSummary {
     pub has_current_accounts: bool,
 }
 
-/// Verifies `backup_path` and installs a copy of it in `data_directory`. The previous database is kept.
-///
-/// Fails if the backup belongs to another server than `identity`.
+/// Like [`restore_backup_with_retired`], in a federation without a retired server.
 pub fn restore_backup(
     backup_path: &Path,
     data_directory: &Path,
     identity: &ServerIdentity,
     unsent_policy: UnsentPolicy,
+) -> Result<RestoreSummary, OpenError> {
+    restore_backup_with_retired(backup_path, data_directory, identity, unsent_policy, &[])
+}
+
+/// Verifies `backup_path` and installs a copy of it in `data_directory`. The previous database is kept, and its messages of
+/// `retired_servers` are added to the copy.
+///
+/// Fails if the backup belongs to another server than `identity`.
+pub fn restore_backup_with_retired(
+    backup_path: &Path,
+    data_directory: &Path,
+    identity: &ServerIdentity,
+    unsent_policy: UnsentPolicy,
+    retired_servers: &[ServerId],
 ) -> Result<RestoreSummary, OpenError> {
     let _locks = (exclude_commands(data_directory)?, lock_opening(data_directory)?, lock_directory(data_directory)?);
     complete_replacement(data_directory)?;
@@ -80,7 +92,7 @@ pub fn restore_backup(
     }
     let carry_over = |replaced| {
         let transaction = restored.unchecked_transaction()?;
-        let is_current = carry_over_state(&replaced, &transaction, identity.id)?;
+        let is_current = carry_over_state(&replaced, &transaction, identity.id, retired_servers)?;
         transaction.commit().map(|()| is_current)
     };
     let has_current_accounts = match replaced.map_or(Ok(false), carry_over) {
@@ -125,6 +137,7 @@ fn secure_restored_database(
         recovery::request_loss_notice(restored)?;
     }
     ChangeCount::restart(restored)?;
+    crate::new_accounts::set_whole_lineage(restored, false)?;
     recovery::mark_rewritten(restored)
 }
 

@@ -14,7 +14,8 @@ use thicket_core::{
 
 use crate::client::{accounts, room_requests, rooms};
 use crate::directory::{
-    DirectoryLock, WRITE_LOCK_TIMEOUT, lock_directory, lock_opening, open_database, use_reserved_space,
+    DirectoryLock, WRITE_LOCK_TIMEOUT, enable_page_comparison, lock_directory, lock_opening, open_database,
+    use_reserved_space,
 };
 use crate::history::get_last_rank;
 use crate::identity::claim_database;
@@ -58,6 +59,8 @@ pub struct SqliteStorage {
     /// `None` if it cannot be created, as on a full disk.
     change_count_file: Option<ChangeCountFile>,
     change_count: ChangeCount,
+    /// The log that this process has started last.
+    own_log: Option<LogId>,
     /// Set by a write that no other server can repeat, until [`Self::sync_change_count`].
     needs_count_sync: bool,
     /// Declared last, so that the lock is released after the connection closes.
@@ -76,11 +79,12 @@ impl SqliteStorage {
             server: None,
             change_count_file: ChangeCountFile::open(&data_directory.join(DATABASE_FILE_NAME)).ok(),
             change_count: ChangeCount::default(),
+            own_log: None,
             needs_count_sync: false,
+            readers: ReaderPool::with_checksums(data_directory, enable_page_comparison(&connection, data_directory)),
             connection,
             data_directory: data_directory.to_owned(),
             write_error: None,
-            readers: ReaderPool::new(data_directory),
             has_found_damage: false,
             rollback_count: 0,
             truncate_at: None,
@@ -105,6 +109,12 @@ impl SqliteStorage {
             // The commits are durable whether or not this succeeds.
             drop(self.change_count_file.as_ref().map(ChangeCountFile::sync));
         }
+    }
+
+    /// See [`crate::new_accounts`].
+    pub fn record_seen_accounts(&mut self) -> Result<(), StorageError> {
+        let Some(log) = self.own_log else { return Ok(()) };
+        self.write(|connection| crate::new_accounts::record_seen_accounts(connection, log))
     }
 
     fn record_change_count(&mut self) {
@@ -248,6 +258,33 @@ impl SqliteStorage {
     }
 }
 
+/// Returns `false` if a message with the same ID is stored.
+pub(crate) fn insert_message_row(connection: &Connection, message: &Message) -> rusqlite::Result<bool> {
+    let mut statement = connection.prepare_cached(
+        "INSERT INTO messages
+         (log, sequence, room, kind, is_urgent, user, sent_minute, text_model, bit_count, payload, checksum,
+          addressing, room_clock)
+         VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
+    )?;
+    let addressing = encode_addressing(message, None);
+    let row_count = statement.execute(params![
+        encode_log(message.id.log),
+        message.id.sequence,
+        message.room.0 as i64,
+        encode_kind(message.kind),
+        message.priority == Priority::Urgent,
+        message.user,
+        message.sent_minute,
+        message.text_model,
+        message.payload.bit_count as i64,
+        message.payload.bytes,
+        compute_checksum(message, addressing.as_deref()),
+        addressing,
+        message.room_clock,
+    ])?;
+    Ok(row_count == 1)
+}
+
 /// Starts an epoch at `position` unless the last epoch already has `tag`.
 fn record_epoch(connection: &Connection, position: i64, tag: i64) -> rusqlite::Result<()> {
     let sql = "INSERT INTO timeline_epochs SELECT ?1, ?2
@@ -314,8 +351,9 @@ fn append_to_timeline(
     let (room, is_urgent) = (room.0 as i64, message.priority == Priority::Urgent);
     let position = connection
         .prepare_cached(
-            "INSERT INTO timeline (room, shown_at_ms, message, delivery, is_urgent, preview_position, rank)
-                     VALUES (?, ?, ?, ?, ?, ?, ?)",
+            "INSERT INTO timeline
+                 (room, shown_at_ms, message, delivery, is_urgent, preview_position, rank, message_log, message_sequence)
+             VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
         )?
         .insert(params![
             room,
@@ -324,7 +362,9 @@ fn append_to_timeline(
             encode_delivery(delivery),
             is_urgent,
             preview_position,
-            rank as i64
+            rank as i64,
+            encode_log(message.id.log),
+            message.id.sequence
         ])?;
     set_position(position)?;
     record_epoch(connection, position, epoch_tag)?;
@@ -371,31 +411,7 @@ impl Storage for SqliteStorage {
             self.needs_count_sync = true;
             self.write(|connection| crate::recovery::check_own_message(connection, message.id))?;
         }
-        self.write(|connection| {
-            let mut statement = connection.prepare_cached(
-                "INSERT INTO messages
-                 (log, sequence, room, kind, is_urgent, user, sent_minute, text_model, bit_count, payload, checksum,
-                  addressing, room_clock)
-                 VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
-            )?;
-            let addressing = encode_addressing(message, None);
-            let row_count = statement.execute(params![
-                encode_log(message.id.log),
-                message.id.sequence,
-                message.room.0 as i64,
-                encode_kind(message.kind),
-                message.priority == Priority::Urgent,
-                message.user,
-                message.sent_minute,
-                message.text_model,
-                message.payload.bit_count as i64,
-                message.payload.bytes,
-                compute_checksum(message, addressing.as_deref()),
-                addressing,
-                message.room_clock,
-            ])?;
-            Ok(row_count == 1)
-        })
+        self.write(|connection| insert_message_row(connection, message))
     }
 
     fn read_messages(
@@ -538,7 +554,9 @@ impl Storage for SqliteStorage {
     }
 
     fn record_own_log(&mut self, log: LogId, previous: Option<LogId>) -> Result<(), StorageError> {
-        self.write(|connection| crate::recovery::record_own_log(connection, log, previous))
+        self.own_log = Some(log);
+        self.write(|connection| crate::recovery::record_own_log(connection, log, previous))?;
+        self.record_seen_accounts()
     }
 
     fn record_placement(&mut self, log: LogId, placement: [u8; 3]) -> Result<(), StorageError> {

@@ -44,6 +44,8 @@ pub enum AccountChange {
     Enabled,
     /// The account is given the private rooms and the roles of the earlier accounts with its name, or only the private room specified.
     Reclaimed(Option<RoomId>),
+    /// The account has turned out to be older than a rollback. It is given the roles and the unanswered invitations of its name.
+    Confirmed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -465,6 +467,9 @@ impl Directory {
                 (AccountChange::Enabled, Some(account)) if member.belongs_to(account.id) => {
                     member.marks.cancel(&[MarkKind::DISABLED])
                 }
+                (AccountChange::Confirmed, Some(account)) if is_present && !member.is_bound() => {
+                    member.bind_account(account.id)
+                }
                 (AccountChange::Reclaimed(id), Some(account)) if is_present && id.is_none_or(|id| id == room.id) => {
                     member.bind_account(account.id);
                     member.marks.cancel(&MarkKind::SUSPENSIONS[usize::from(account.is_disabled)..]);
@@ -474,7 +479,7 @@ impl Directory {
             room.apply_own_state(state);
             self.review_room(now, store, room);
         }
-        if change == AccountChange::Reclaimed(None) {
+        if matches!(change, AccountChange::Reclaimed(None) | AccountChange::Confirmed) {
             for room in self
                 .table
                 .clone()

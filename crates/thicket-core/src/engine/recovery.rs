@@ -42,12 +42,16 @@ impl Engine {
     }
 
     pub fn has_own_messages(&self) -> bool {
-        self.logs.are_earlier_logs_complete() && (!self.is_catching_up() || self.start_recovery.has_discovered_logs())
+        !self.lacks_own_messages() && (!self.is_catching_up() || self.start_recovery.has_discovered_logs())
     }
 
     pub fn is_fetching_own_messages(&self, now: Instant) -> bool {
         let may_learn_of_more = self.logs.is_rolled_back() && !self.start_recovery.has_reports;
-        (may_learn_of_more || !self.logs.are_earlier_logs_complete()) && self.is_connected(now)
+        (may_learn_of_more || self.lacks_own_messages()) && self.is_connected(now)
+    }
+
+    fn lacks_own_messages(&self) -> bool {
+        !self.logs.are_earlier_logs_complete() || self.logs.has_undeclared_gaps()
     }
 
     pub fn has_neighbor_reports(&self) -> bool {

@@ -135,6 +135,14 @@ impl Logs {
         }
     }
 
+    /// Returns whether a damaged message of this server has neither returned, nor expired, nor been declared lost.
+    pub fn has_undeclared_gaps(&self) -> bool {
+        self.undeclared_gaps.iter().any(|(&id, sequences)| {
+            self.find_log(id)
+                .is_some_and(|index| sequences.iter().any(|range| range.end > self[index].state.expired_end))
+        })
+    }
+
     fn save_undeclared_gaps(&mut self, store: &mut Store, id: LogId) {
         self.undeclared_gaps.retain(|_, undeclared| !undeclared.is_empty());
         match self.undeclared_gaps.get(&id) {

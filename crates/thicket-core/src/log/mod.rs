@@ -374,7 +374,8 @@ impl Logs {
                     end
                 }
                 LineageEntry::Gap { sequences, .. } => {
-                    let unexpired = sequences.start.max(state.expired_end)..sequences.end;
+                    // After a restore, the timeline may still have to pass text that has expired.
+                    let unexpired = sequences.start.max(state.expired_end.min(state.shown_end))..sequences.end;
                     state.gaps.extend((!unexpired.is_empty()).then_some(unexpired));
                     sequences.end
                 }

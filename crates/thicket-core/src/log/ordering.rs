@@ -246,7 +246,7 @@ impl Logs {
     }
 
     /// Returns the first stripe of log `index`, which has the lineage records and stands for its group.
-    fn mark_log_shown(&mut self, store: &mut Store, index: LogIndex) -> LogIndex {
+    pub(super) fn mark_log_shown(&mut self, store: &mut Store, index: LogIndex) -> LogIndex {
         let index = self.find_stripe(store, index, 0);
         if !self[index].state.is_last_shown {
             self.edit_state(index).is_last_shown = true;

@@ -136,7 +136,12 @@ impl Logs {
             }
             reconciled.extend(added);
         }
-        for (index, _, log) in reconciled {
+        for (index, is_new, log) in reconciled {
+            // A lost message of an earlier log then returns as recovered.
+            let last_id = MessageId { log: log.id, sequence: log.end.saturating_sub(1) };
+            if is_new && store.run_operation(|storage| storage.is_shown(last_id)) {
+                self.mark_log_shown(store, index);
+            }
             let is_own = self[index].is_own;
             let state = self.edit_state(index);
             state.lacks_header = is_own && (state.lacks_header || log.lacks_header && state.ordered_end == 0);
@@ -151,9 +156,17 @@ impl Logs {
         state.expired_end = state.expired_end.max(log.expired_end);
         state.known_end = state.known_end.max(log.end).max(state.expired_end);
         if is_new && is_own {
-            (state.text_model, state.shown_end) =
-                (log.text_model.unwrap_or(state.text_model), state.expired_end.max(log.shown_end));
+            // A restored backup has no message of a later log, whose header and records have yet to return.
+            if let Some(text_model) = log.text_model {
+                (state.text_model, state.shown_end) = (text_model, state.expired_end.max(log.shown_end));
+            }
             state.forwarded_end = log.forwarded_end.clamp(state.expired_end, state.known_end);
+        }
+        // An origin has no supplier to cover the text that has expired since a backup. The records among it are still requested.
+        let expired = state.shown_end.max(1)..state.expired_end;
+        if is_own && !expired.is_empty() {
+            state.gaps.push(expired);
+            state.forwarded_end = state.forwarded_end.max(state.expired_end);
         }
         self.cover_expired_range(index);
         self.mark_ready(index);

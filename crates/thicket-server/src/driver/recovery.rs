@@ -1,10 +1,16 @@
 //! The node's part in the recovery from a damaged or outdated database.
 
+use std::time::Duration;
+
 use anyhow::Result;
-use thicket_store::recovery::{count_locked_passwords, has_unreported_rollback, mark_rollback_reported};
+use thicket_store::recovery::{
+    count_locked_passwords, has_unreported_rollback, list_lost_roster_updates, mark_rollback_reported,
+};
 use thicket_store::repair::{ChangedRows, report_repair};
 
 use super::{Driver, NodeHandle};
+
+const REPUBLISHING_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Driver {
     /// Returns whether datagrams are ignored. Until a repair, each request for a damaged message would stop the node,
@@ -49,6 +55,26 @@ impl Driver {
 }
 
 impl NodeHandle {
+    /// Sends the roster updates again whose messages a restore or a repair has lost, unless those return. It never ends.
+    pub(crate) async fn republish_roster_updates(self) -> Result<()> {
+        while !self.publish_lost_roster_updates().await.unwrap_or(false) {
+            tokio::time::sleep(self.get_clock().convert_to_real(REPUBLISHING_INTERVAL)).await;
+        }
+        std::future::pending().await
+    }
+
+    /// Returns whether none is left.
+    async fn publish_lost_roster_updates(&self) -> Result<bool> {
+        let query =
+            self.call(|node, _| (node.get_storage_mut().read(list_lost_roster_updates), node.has_own_messages()));
+        let (payloads, has_own_messages) = query.await?;
+        let payloads = payloads?;
+        for payload in payloads.iter().filter(|_| has_own_messages) {
+            self.publish_roster_update(payload.clone()).await?;
+        }
+        Ok(payloads.is_empty())
+    }
+
     /// Also succeeds while storage fails.
     pub(crate) async fn track_changes(&self) -> Result<ChangedRows> {
         Ok(self.call_driver(|driver, _| driver.node.get_storage_mut().track_changes()).await?.0?)

@@ -9,6 +9,7 @@ use thicket_core::directory::{
 use thicket_core::{Instant, RoomId, SendError};
 use thicket_store::client::room_requests::{self, RoomAction, RoomRequest};
 use thicket_store::client::rooms;
+use thicket_store::new_accounts::is_older_than_rollback;
 use thicket_store::rusqlite::{self, Connection};
 
 use super::rooms::is_visible;
@@ -133,6 +134,11 @@ impl RoomChanges {
                     // More of the user's rooms may return. A server with an empty disk closes them only at its first contact.
                     is_finished = false;
                 } else {
+                    if request.action == RoomAction::Add
+                        && node.get_storage_mut().read(|connection| is_older_than_rollback(connection, request.id))?
+                    {
+                        node.update_account(now, &request.user, AccountChange::Confirmed);
+                    }
                     node.get_storage_mut().write(|connection| room_requests::delete_request(connection, request.id))?;
                 }
             }
@@ -223,7 +229,10 @@ fn apply_request(
     match *action {
         RoomAction::Reclaim if is_closed => return Err(RoomError::Closed.into()),
         RoomAction::Reclaim => node.update_account(now, user, AccountChange::Reclaimed(None)),
-        RoomAction::Add => node.update_account(now, user, AccountChange::Added),
+        RoomAction::Add => {
+            node.get_storage_mut().record_seen_accounts()?;
+            node.update_account(now, user, AccountChange::Added)
+        }
         RoomAction::Disable => node.update_account(now, user, AccountChange::Disabled),
         RoomAction::Enable => node.update_account(now, user, AccountChange::Enabled),
         RoomAction::OpenPrivateRooms => node.open_private_rooms(now),

@@ -28,7 +28,7 @@ pub enum KeyMode {
     /// An attempt may be from before the server lost its keys.
     #[default]
     Unknown,
-    /// Every attempt had the request's token. Only a repair loses a key and keeps its token.
+    /// Every attempt had the request's token. Only a repair or a restore loses a key and keeps its token.
     New,
     /// One may be, and the client would rather ask its user than save a second message.
     Confirm,
@@ -185,10 +185,11 @@ impl Sender {
 
     /// Keys do not cross the links, so after a disk loss only the text of a message that has come back reveals its retry. This
     /// waits for those messages. A cut-off server must accept sends, and any server urgent ones.
-    async fn wait_for_lost_messages(&self, priority: Priority) -> Result<()> {
+    async fn wait_for_lost_messages(&self, priority: Priority, is_new: bool) -> Result<()> {
+        let may_lack_keys = if is_new { messages::may_lack_keys_of_valid_tokens } else { messages::may_lack_keys };
         let timeout = self.context.node.get_clock().convert_to_real(RECOVERY_TIMEOUT);
         let deadline = Instant::now() + timeout;
-        while self.database.read(messages::may_lack_keys).await? {
+        while self.database.read(may_lack_keys).await? {
             // Until its neighbours have answered, a server cannot tell a lost disk from its first start.
             let is_starting = self.started_at.elapsed() < timeout;
             // The reports come first, since they can start the fetching.
@@ -198,9 +199,12 @@ impl Sender {
             if !is_fetching && (has_reports || !is_starting) || is_late && priority == Priority::Urgent {
                 break;
             } else if is_late {
-                let message = "this server has lost its idempotency keys, and is still fetching their messages; retry for up to 5 \
-                               minutes, or send a new message with `Idempotency-Mode: new`";
-                return Err(Error::Unavailable(message.to_owned()).with_reason("recovering"));
+                let waits_in_any_mode = self.database.read(messages::may_lack_keys_of_valid_tokens).await?;
+                let message = format!(
+                    "this server has lost its idempotency keys, and is still fetching their messages; retry for up to 5 minutes{}",
+                    if waits_in_any_mode { "" } else { ", or send a new message with `Idempotency-Mode: new`" }
+                );
+                return Err(Error::Unavailable(message).with_reason("recovering"));
             }
             tokio::time::sleep(RECOVERY_POLL_INTERVAL).await;
         }
@@ -215,7 +219,7 @@ impl Sender {
         let priority = if self.rooms.describe_joined_room(session, room)?.urgent { Priority::Urgent } else { priority };
         let (user, server_id) = (session.get_user()?.clone(), self.context.server_id);
         let (is_keyed_text, is_new) = (kind.has_text() && idempotency_key.is_some(), key_mode == KeyMode::New);
-        if (is_keyed_text && !is_new || key_mode == KeyMode::Confirm)
+        if (is_keyed_text || key_mode == KeyMode::Confirm)
             && self.find_sent_message(session, &key_scope, idempotency_key.as_deref()).await?.is_none()
         {
             if key_mode == KeyMode::Confirm {
@@ -223,7 +227,7 @@ impl Sender {
                     "this server has no message with this idempotency key, but may have lost the key with its disk";
                 return Err(Error::Conflict(message.to_owned()).with_reason("possible_duplicate"));
             }
-            self.wait_for_lost_messages(priority).await?;
+            self.wait_for_lost_messages(priority, is_new).await?;
         }
         let permit = self.coder.wait_for_sender((server_id, user.clone()), priority, &body).await?;
         // A retry must not cost another coding.
@@ -277,7 +281,7 @@ impl Sender {
         // Once the server has caught up, the message has returned or its key is deleted.
         result.map_err(|error| Error::from_send_error(error, self.context.node.get_clock()))?.ok_or_else(|| {
             let message =
-                "a restore has discarded the message of this idempotency key; retry when the server has caught up";
+                "a restore or a repair has lost the message of this idempotency key; retry when the server has caught up";
             Error::Unavailable(message.to_owned())
         })
     }

@@ -187,3 +187,19 @@ async fn tokens_are_revoked_after_disk_rollback_but_not_after_restore() {
         assert_eq!((status, has_warning), if is_restore { (200, false) } else { (401, true) });
     }
 }
+
+/// Zeroes the root pages of the tables and indexes `names`, and returns the data directory.
+pub async fn stop_and_damage_trees(server: Server, names: &[&str]) -> std::path::PathBuf {
+    let (data_directory, readers) =
+        (server.get_context().config.data_directory.clone(), server.get_context().readers.clone());
+    let sql = "SELECT rootpage FROM sqlite_schema WHERE name = ?";
+    let find_root = |name| readers.read(|connection| connection.query_row(sql, [name], |row| row.get(0))).unwrap();
+    let page_numbers: Vec<u32> = names.iter().map(find_root).collect();
+    server.stop().await.unwrap();
+
+    let database_path = data_directory.join(DATABASE_FILE_NAME);
+    let mut bytes = fs::read(&database_path).unwrap();
+    page_numbers.iter().for_each(|&number| bytes.chunks_mut(PAGE_BYTES).nth(number as usize - 1).unwrap().fill(0));
+    fs::write(database_path, bytes).unwrap();
+    data_directory
+}

@@ -4,8 +4,11 @@ use serde_json::{Value, json};
 use thicket_core::{Draft, MessageKind, Priority, RoomId};
 use thicket_server::Server;
 use thicket_server::testing::InjectedFaults;
+use thicket_store::repair::Repair;
+use thicket_store::{UnsentPolicy, create_backup, restore_backup};
 
 use crate::client::*;
+use crate::damage::stop_and_damage_trees;
 use crate::federation::{build_chain, start_chain_servers};
 use crate::matrix::{OPERATIONS, add_matrix_user};
 use crate::relations::repair_without_table;
@@ -169,6 +172,73 @@ async fn retry_with_the_same_token_is_recognized_after_a_repair_has_lost_its_key
         [send_messages(&server, "first").await, send_messages(&server, "second").await],
         [[409, 409], [201, 200]]
     );
+}
+
+/// Sends an order from `hq`, stops both servers, and damages `trees` at `hq`. Returns the sender's token and the order's ID.
+async fn damage_order(deployment: &Deployment, trees: &[&str]) -> (String, String) {
+    let [hq, relay] = [deployment.start_server("hq").await, deployment.start_server("relay").await];
+    let amina = Client::add_user(&hq, "amina");
+    create_backup(&hq.get_context().config.data_directory, &deployment.get_path("backup.db")).unwrap();
+    let id = get_string(&send_order(&amina, "first", Some("new")).await.1, "message_id");
+    wait_for_texts(&relay, &["send 40 tents"]).await;
+    relay.stop().await.unwrap();
+    stop_and_damage_trees(hq, trees).await;
+    (amina.token, id)
+}
+
+fn repair_database(deployment: &Deployment) {
+    Repair::begin(&deployment.load_config("hq").data_directory).unwrap().finish(Default::default()).unwrap();
+}
+
+/// Starts `relay` during the first retry of the order `id`, and repeats that retry until it has a final answer.
+async fn assert_retry_is_recognized(deployment: &Deployment, amina: &Client, id: &str, time_scale: f64) {
+    let mut config = deployment.load_config("relay");
+    config.testing.time_scale = time_scale;
+    let (mut reply, _relay) = tokio::join!(send_order(amina, "first", Some("new")), Server::start(config));
+    wait_until("the end of the recovery", async || {
+        if reply.0 == 503 {
+            reply = send_order(amina, "first", Some("new")).await;
+        }
+        reply.0 != 503
+    })
+    .await;
+    assert_refusal(&reply, 409, "possible_duplicate");
+    assert_contains(&reply.1["message"], &[id]);
+    assert_eq!(send_order(amina, "second", Some("new")).await.0, 201);
+}
+
+#[tokio::test]
+async fn retry_with_the_same_token_waits_for_a_message_that_was_lost_with_its_key() {
+    let run_case = async |trees: &[&str], is_restored| {
+        let deployment = Deployment::new(&build_chain(""));
+        let (token, id) = damage_order(&deployment, trees).await;
+        let mut config = deployment.load_config("hq");
+        if is_restored {
+            let (backup_path, identity) = (deployment.get_path("backup.db"), deployment.load_identity("hq"));
+            restore_backup(&backup_path, &config.data_directory, &identity, UnsentPolicy::Discard).unwrap();
+        } else {
+            repair_database(&deployment);
+        }
+        config.testing.time_scale = 3.0;
+        let hq = Server::start(config).await.unwrap();
+        assert_retry_is_recognized(&deployment, &Client::new(&hq, &token), &id, 3.0).await;
+    };
+    tokio::join!(
+        run_case(&["sent_messages", "sent_messages_by_key", "messages"], false),
+        run_case(&["sent_messages"], true)
+    );
+}
+
+#[tokio::test]
+async fn cut_off_server_recognizes_a_lost_key_by_its_index() {
+    let deployment = Deployment::new(&build_chain(""));
+    let (token, id) = damage_order(&deployment, &["sent_messages", "messages"]).await;
+    repair_database(&deployment);
+    let hq = deployment.start_server("hq").await;
+    let amina = Client::new(&hq, &token);
+    assert_eq!(send_order(&amina, "first", Some("new")).await.0, 503);
+    assert_eq!(send_order(&amina, "other", Some("new")).await.0, 201);
+    assert_retry_is_recognized(&deployment, &amina, &id, hq.get_context().config.testing.time_scale).await;
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@ mod counters;
 mod damage;
 mod delivery;
 mod delivery_queries;
+mod early_images;
 mod federation;
 mod fixture;
 mod forwarded;

@@ -162,3 +162,24 @@ async fn camp_that_learns_late_of_its_removal_shows_no_later_message_until_it_is
     let is_complete = |page: &Value| BTreeSet::from_iter(list_strings(&page["messages"], "/body")) == expected;
     assert_eq!(list_strings(&jean.wait_for_reply(path, is_complete).await["messages"], "/body").len(), 3);
 }
+
+#[tokio::test]
+async fn retirement_that_a_restore_discards_is_sent_again() {
+    let chain = build_chain("");
+    let (deployment, policy) = (Deployment::new(&chain), thicket_store::UnsentPolicy::Discard);
+    let (hq, backup_path) = (deployment.start_server("hq").await, deployment.get_path("backup.db"));
+    let config = deployment.load_config("hq");
+    thicket_store::create_backup(&config.data_directory, &backup_path).unwrap();
+    // The coordinator's new roster files must not reach the camps.
+    let relay_config = deployment.load_config("relay");
+    let rosters = [&config.roster_file, &relay_config.roster_file].map(|path| (path, std::fs::read(path).unwrap()));
+    deployment.provision_text(&chain.replace("{ name = 'field',", "{ name = 'field', retired = true,")).unwrap();
+    rosters.iter().for_each(|(path, content)| std::fs::write(path, content).unwrap());
+    apply_updates(&deployment, &hq).await;
+    hq.stop().await.unwrap();
+    thicket_store::restore_backup(&backup_path, &config.data_directory, &deployment.load_identity("hq"), policy)
+        .unwrap();
+
+    let (_hq, relay) = (deployment.start_server("hq").await, deployment.start_server("relay").await);
+    wait_until("the retirement", async || relay.get_context().node.get_roster().servers[2].retired).await;
+}

@@ -156,3 +156,12 @@ pub fn assert_contains(actual: impl std::fmt::Display, expected_parts: &[&str]) 
         assert!(actual.contains(expected), "expected {expected:?} in:\n{actual}");
     }
 }
+
+/// Replaces `target` by the files of `source`.
+pub fn copy_files(source: &std::path::Path, target: &std::path::Path) {
+    std::fs::remove_dir_all(target).ok();
+    std::fs::create_dir(target).unwrap();
+    for entry in std::fs::read_dir(source).unwrap().map(Result::unwrap).filter(|entry| entry.path().is_file()) {
+        std::fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
+    }
+}

@@ -9,7 +9,6 @@ use thicket_store::client::accounts::{
     Device, delete_tokens, find_token, find_user, insert_token, insert_user, set_disabled, unlock_all_passwords,
 };
 use thicket_store::client::open_shared_connection;
-use thicket_store::client::room_requests::{RoomAction, insert_request};
 use thicket_store::recovery::is_recovering;
 use thicket_store::{OpenError, SqliteStorage, UnsentPolicy, create_backup, restore_backup};
 
@@ -369,22 +368,4 @@ fn incomplete_log_keeps_only_the_private_rooms_of_its_origin_closed() {
     scenario.network.run_for(SETTLING_S);
     scenario.network.restart_node(FIELD);
     assert_eq!(list_usable_rooms(&mut scenario.network), [true, true]);
-}
-
-#[test]
-#[should_panic(expected = "the account has lost its role")]
-fn known_issue_account_in_image_from_before_its_first_catch_up_counts_as_new() {
-    let mut scenario = Scenario::new(true);
-    scenario.network.run_sql(FIELD, |connection| insert_request(connection, "5", RoomAction::Add));
-    scenario.run_step(Step::CopyAndRevoke, None);
-    let (now, user) = (scenario.network.now, UserId { server: get_identity(FIELD).id, name: "5".into() });
-    let description = Description { name: "water".into(), access: Access::Open, is_urgent: false };
-    let room = scenario.network.get_node(FIELD).create_room(now, &user.name, description, Vec::new()).unwrap();
-    let is_administrator = |network: &mut Network| {
-        network.get_node(FIELD).get_room_table().unwrap().get_room(room).unwrap().is_administrator(&user)
-    };
-    scenario.network.run_for(SETTLING_S);
-    assert!(is_administrator(&mut scenario.network));
-    scenario.run_step(Step::StartFirstImage, None);
-    assert!(is_administrator(&mut scenario.network), "the account has lost its role");
 }

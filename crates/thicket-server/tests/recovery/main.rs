@@ -3,6 +3,7 @@
 mod access;
 mod network;
 mod pages;
+mod restores;
 #[expect(dead_code)]
 #[path = "../daemon/support.rs"]
 mod support;

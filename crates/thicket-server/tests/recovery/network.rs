@@ -18,6 +18,7 @@ use thicket_store::timeline::{TimelineItem, TimelineQuery, read_rows};
 use thicket_store::{LogFormat, ServerIdentity, SqliteStorage, set_log_format};
 
 use crate::support::Deployment;
+pub use crate::support::copy_files;
 
 pub const HQ: usize = 0;
 pub const FIELD: usize = 1;
@@ -41,15 +42,6 @@ static CAMPS: LazyLock<[(Config, ServerIdentity); 2]> = LazyLock::new(|| {
 
 pub fn get_identity(camp: usize) -> &'static ServerIdentity {
     &CAMPS[camp].1
-}
-
-/// Replaces `target` by the files of `source`.
-pub fn copy_files(source: &Path, target: &Path) {
-    fs::remove_dir_all(target).ok();
-    fs::create_dir(target).unwrap();
-    for entry in fs::read_dir(source).unwrap().map(Result::unwrap).filter(|entry| entry.path().is_file()) {
-        fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
-    }
 }
 
 pub fn build_draft(room: RoomId, kind: MessageKind, text: &str) -> Draft {

@@ -5,9 +5,10 @@ use std::sync::LazyLock;
 
 use tempfile::TempDir;
 use thicket_core::directory::{Access, Change, Description, UserId};
-use thicket_core::{MessageId, MessageKind, RoomId, Storage};
+use thicket_core::{Delivery, MessageId, MessageKind, RoomId, Storage};
 use thicket_store::client::accounts::{insert_user, list_users};
 use thicket_store::rusqlite::Connection;
+use thicket_store::timeline::TimelineItem;
 use thicket_store::{DATABASE_FILE_NAME, create_backup};
 
 use crate::check_in_parallel;
@@ -79,6 +80,15 @@ static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
 
 fn copy_fixture() -> Network {
     Network::copy_disks(FIXTURE.disks.0.path(), FIXTURE.disks.1)
+}
+
+/// Returns the indexes of the leaf pages of `FIELD` for which the SQL `condition` on `dbstat` holds.
+pub fn find_leaves(network: &Network, condition: &str) -> Vec<usize> {
+    let connection = Connection::open(network.get_data_directory(FIELD).join(DATABASE_FILE_NAME)).unwrap();
+    let mut statement = connection
+        .prepare(&format!("SELECT pageno - 1 FROM dbstat WHERE pagetype = 'leaf' AND ({condition})"))
+        .unwrap();
+    statement.query_map([], |row| row.get::<_, u32>(0)).unwrap().map(|index| index.unwrap() as usize).collect()
 }
 
 /// Zeroes the pages with `indexes`, and returns what they held.
@@ -162,6 +172,7 @@ fn assert_repairs_lose_nothing(page_sets: &[Vec<usize>], is_cut: bool) {
     }
     let may_have_lost_messages = destroyed.contains("unsent");
     assert!(may_have_lost_messages || count_own_losses(&mut network) == 0, "{context}: a false loss is reported");
+    assert!(!network.run_sql(FIELD, thicket_store::recovery::is_recovering), "{context}");
     let relations = network.get_node(FIELD).get_storage_mut().list_relations(FIXTURE.corrected).unwrap();
     assert_eq!(relations.len(), 1, "{context}");
     create_backup(&network.get_data_directory(FIELD), &network.directory.path().join("backup.db")).unwrap();
@@ -189,6 +200,51 @@ fn every_pair_of_protocol_tables_is_repaired_without_losing_readable_facts() {
         (0..pages.len()).flat_map(|second| (0..second).map(move |first| vec![pages[first], pages[second]])),
     );
     check_in_parallel(&cases, |pages| assert_repairs_lose_nothing(std::slice::from_ref(pages), true));
+}
+
+#[test]
+fn messages_return_to_their_positions_although_their_index_is_lost() {
+    let mut network = copy_fixture();
+    network.start_node(FIELD);
+    let expected = network.read_timeline(FIELD);
+    let mut network = copy_fixture();
+    let pages = find_leaves(&network, "name = 'messages_by_log' OR name = 'messages' AND path = '/001/'");
+    assert!(zero_pages(&network, &pages).contains("report"));
+    assert_eq!(network.repair_database(FIELD).lost_message_count, None);
+    [HQ, FIELD].into_iter().for_each(|camp| network.start_node(camp));
+    assert_eq!(network.read_timeline(FIELD).len(), expected.len());
+    assert!(network.count_loss_reports(FIELD) > 10);
+    network.run_for(SETTLING_S);
+    assert_eq!(network.read_timeline(FIELD)[..expected.len()], expected);
+}
+
+#[test]
+fn earlier_log_that_a_repair_has_lost_whole_returns_as_recovered() {
+    let mut network = Network::new();
+    [HQ, FIELD].into_iter().for_each(|camp| network.start_node(camp));
+    for (text, count) in [("earlier", 3), ("later", 200)] {
+        network.restart_node(HQ);
+        network.run_for(200);
+        (0..count).for_each(|_| _ = network.send_text(HQ, ROOM, text));
+        network.run_for(60);
+    }
+    network.stop_node(FIELD);
+    let condition = "name IN ('state', 'messages_by_log') OR name IN ('messages', 'timeline') AND path = '/000/'";
+    assert!(zero_pages(&network, &find_leaves(&network, condition)).contains("earlier"));
+    network.repair_database(FIELD);
+    network.start_node(FIELD);
+    network.run_for(SETTLING_S);
+    network.send_text(HQ, ROOM, "new");
+    network.run_for(60);
+    let timeline = network.read_timeline(FIELD);
+    let list_deliveries = |text: &str| {
+        Vec::from_iter(timeline.iter().filter_map(|item| match item {
+            TimelineItem::Message(message, delivery) if *message.payload.bytes == *text.as_bytes() => Some(*delivery),
+            _ => None,
+        }))
+    };
+    assert_eq!(list_deliveries("earlier"), [Delivery::Recovered; 3]);
+    assert_eq!(list_deliveries("new"), [Delivery::InOrder]);
 }
 
 #[test]

@@ -4,6 +4,7 @@ use rusqlite::{Connection, OptionalExtension, Result, Row, params};
 use sha2::{Digest, Sha256};
 use thicket_core::{Draft, MAX_TARGET_BYTES, MessageId, MessageKind, RoomId, ServerId};
 
+use crate::recovery::{expects_any_log, has_lost_keys, is_recovering};
 use crate::relations::find_target;
 use crate::rows::{MESSAGE_COLUMNS, decode_log, decode_message, encode_log};
 
@@ -102,7 +103,12 @@ pub fn find_by_key(connection: &Connection, user: &str, key_scope: &str, key: &s
 
 /// Returns whether the database may have lost keys whose messages have not all come back.
 pub fn may_lack_keys(connection: &Connection) -> Result<bool> {
-    crate::recovery::expects_any_log(connection)
+    Ok(expects_any_log(connection)? || may_lack_keys_of_valid_tokens(connection)?)
+}
+
+/// Like [`may_lack_keys`], but only a key counts that was lost without its sender's token.
+pub fn may_lack_keys_of_valid_tokens(connection: &Connection) -> Result<bool> {
+    Ok(has_lost_keys(connection)? && is_recovering(connection)?)
 }
 
 /// Returns this server's latest message that equals `draft` with `target`, and whose idempotency key is lost. No later call

@@ -22,7 +22,7 @@ pub(crate) use methods::open_log_file;
 pub(crate) use record::read_padded;
 
 use crate::directory::{create_file_like, ignore_absence, lock_directory, lock_opening, open_database};
-use crate::integrity::{convert_log_error, open_connection, read_file_page};
+use crate::integrity::{PageChecksums, convert_log_error, open_connection, read_file_page};
 use crate::replacement::{REPLACED_PREFIX, create_archive_directory};
 use crate::{DATABASE_FILE_NAME, FIRST_SCHEMA_VERSION, OpenError, schema};
 
@@ -69,6 +69,8 @@ pub fn set_log_format(data_directory: &Path, format: LogFormat) -> Result<bool, 
     let checkpoint = connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)");
     checkpoint.map_err(|cause| OpenError::from_sqlite(&database_path, cause))?;
     let convert_log = || {
+        // Another SQLite program may have checkpointed a standard log.
+        PageChecksums::remove(&database_path)?;
         if format == LogFormat::Compact {
             // After a power cut, frames in the abandoned log must not return.
             File::open(get_standard_log_path(&database_path))?.sync_all()?;
@@ -103,6 +105,13 @@ pub(crate) fn is_log_abandoned(database_path: &Path) -> bool {
         && (has_standard_log(database_path) || is_first_version())
 }
 
+/// Returns whether the log was deleted without its guard directory, at whose path SQLite then fails to open its own log.
+pub(crate) fn is_log_deleted(database_path: &Path) -> bool {
+    get_standard_log_path(database_path).is_dir() && matches!(get_log_path(database_path).try_exists(), Ok(false))
+}
+
+/// Also removes the guard of a deleted log, after which the change count shows what was lost.
+///
 /// Keeps a log with content like the database that it belongs to. The caller holds the data directory's lock.
 pub(crate) fn remove_abandoned_log(data_directory: &Path) -> Result<(), OpenError> {
     let database_path = data_directory.join(DATABASE_FILE_NAME);
@@ -116,7 +125,9 @@ pub(crate) fn remove_abandoned_log(data_directory: &Path) -> Result<(), OpenErro
         }
         File::open(data_directory)?.sync_all()
     };
-    if is_log_abandoned(&database_path) {
+    if is_log_deleted(&database_path) {
+        fs::remove_dir(get_standard_log_path(&database_path)).map_err(|cause| OpenError::from_io(&log_path, cause))
+    } else if is_log_abandoned(&database_path) {
         remove_log().map_err(|cause| OpenError::from_io(&log_path, cause))
     } else {
         Ok(())
@@ -131,6 +142,9 @@ pub(crate) fn clear_log(database_path: &Path) -> io::Result<()> {
 /// Fails if the valid records of the log end before what a later record says was durable.
 pub(crate) fn check_log(database_path: &Path) -> Result<(), OpenError> {
     let path = get_log_path(database_path);
+    if is_log_deleted(database_path) {
+        return Err(OpenError::from_damage(database_path, format!("{} is missing", path.display())));
+    }
     let scan_log = || -> io::Result<_> {
         if has_standard_log(database_path) {
             return Ok(None);

@@ -24,7 +24,7 @@ type Content = [u8; 20];
 
 #[derive(Clone, Copy, Default)]
 pub struct ChangeCount {
-    database_tag: i64,
+    pub database_tag: i64,
     total: i64,
     /// The part of `total` that is in [`ACCESS_TABLES`].
     pub access: i64,

@@ -1,5 +1,5 @@
 //! A SQLite VFS over the default one. It writes a checksum with each page of a database or of its write-ahead log, and
-//! fails the read of a page that does not match its checksum with `SQLITE_CORRUPT`.
+//! fails the read of a page that does not match its checksum, or its entry in [`PageChecksums`], with `SQLITE_CORRUPT`.
 //!
 //! Every `unsafe` function here requires the arguments that SQLite passes to the VFS method that it implements.
 
@@ -15,6 +15,7 @@ use rusqlite::{Connection, OpenFlags};
 use rustix::io::Errno;
 
 use super::page::{PAGE_BYTES, Page, TRAILER_BYTES, has_valid_checksum, write_checksum};
+use super::page_checksums::PageChecksums;
 use super::wal::{FRAME_BYTES, FRAME_HEADER_BYTES};
 use crate::error::create_damage_error;
 use crate::{OpenError, compact_log};
@@ -63,6 +64,14 @@ pub fn reserve_page_trailer(connection: &Connection) -> rusqlite::Result<()> {
     })
 }
 
+/// Makes `connection` keep `checksums` up to date, and compare the pages that it reads with them once they are trusted.
+pub fn set_page_checksums(connection: &Connection, checksums: Option<PageChecksums>) -> rusqlite::Result<()> {
+    let file = get_database_file(connection)?.cast::<ChecksumFile>();
+    // SAFETY: `file` is open through this VFS, and none of its methods is running, since `connection` is not `Sync`.
+    unsafe { (*file).checksums = checksums };
+    Ok(())
+}
+
 /// Returns the page at `index` of the database file, or `None` if it fails its checksum. A page beyond the end of the file is
 /// zeros. Fails if the disk does.
 ///
@@ -74,7 +83,7 @@ pub fn read_file_page(connection: &Connection, index: u32) -> rusqlite::Result<O
     let code = unsafe {
         check_code(call_inner!(file, xFileSize, &raw mut length))?;
         if offset < length {
-            read_file(file, page.as_mut_ptr().cast(), PAGE_BYTES as c_int, offset)
+            read_intact_bytes(file, page.as_mut_ptr().cast(), PAGE_BYTES as c_int, offset)
         } else {
             ffi::SQLITE_OK
         }
@@ -131,6 +140,7 @@ struct ChecksumVfs {
 struct ChecksumFile {
     base: sqlite3_file,
     kind: FileKind,
+    checksums: Option<PageChecksums>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -168,6 +178,10 @@ unsafe fn get_kind(file: *mut sqlite3_file) -> FileKind {
     unsafe { (*file.cast::<ChecksumFile>()).kind }
 }
 
+unsafe fn get_checksums<'a>(file: *mut sqlite3_file) -> Option<&'a PageChecksums> {
+    unsafe { (*file.cast::<ChecksumFile>()).checksums.as_ref() }
+}
+
 /// Expands to an implementation of `$method` that only calls the default VFS.
 macro_rules! delegate_method {
     ($method:ident($($name:ident: $type:ty),*) $(-> $result:ty)?) => {{
@@ -184,9 +198,9 @@ static FILE_METHODS: sqlite3_io_methods = sqlite3_io_methods {
     xRead: Some(read_file),
     xWrite: Some(write_file),
     xDeviceCharacteristics: Some(get_device_characteristics),
-    xClose: delegate_method!(xClose() -> c_int),
+    xClose: Some(close_file),
     xTruncate: delegate_method!(xTruncate(size: i64) -> c_int),
-    xSync: delegate_method!(xSync(flags: c_int) -> c_int),
+    xSync: Some(sync_file),
     xFileSize: delegate_method!(xFileSize(size: *mut i64) -> c_int),
     xLock: delegate_method!(xLock(level: c_int) -> c_int),
     xUnlock: delegate_method!(xUnlock(level: c_int) -> c_int),
@@ -225,8 +239,25 @@ unsafe extern "C" fn open_file(
             ffi::SQLITE_OPEN_WAL => FileKind::WriteAheadLog,
             _ => FileKind::Unchecked,
         };
-        file.cast::<ChecksumFile>().write(ChecksumFile { base: sqlite3_file { pMethods: &FILE_METHODS }, kind });
+        let base = sqlite3_file { pMethods: &FILE_METHODS };
+        file.cast::<ChecksumFile>().write(ChecksumFile { base, kind, checksums: None });
         ffi::SQLITE_OK
+    }
+}
+
+unsafe extern "C" fn close_file(file: *mut sqlite3_file) -> c_int {
+    unsafe {
+        (*file.cast::<ChecksumFile>()).checksums = None;
+        call_inner!(file, xClose)
+    }
+}
+
+unsafe extern "C" fn sync_file(file: *mut sqlite3_file, flags: c_int) -> c_int {
+    unsafe {
+        if get_checksums(file).is_some_and(|checksums| checksums.sync().is_err()) {
+            return ffi::SQLITE_IOERR_FSYNC;
+        }
+        call_inner!(file, xSync, flags)
     }
 }
 
@@ -252,6 +283,18 @@ fn is_buffer_filled(read_code: c_int) -> bool {
 }
 
 unsafe extern "C" fn read_file(file: *mut sqlite3_file, buffer: *mut c_void, length: c_int, offset: i64) -> c_int {
+    unsafe {
+        let code = read_intact_bytes(file, buffer, length, offset);
+        let is_outdated = |checksums: &PageChecksums| {
+            checksums.is_outdated(offset as u64, slice::from_raw_parts(buffer.cast(), PAGE_BYTES))
+        };
+        let has_page = code == ffi::SQLITE_OK && length as usize == PAGE_BYTES;
+        if has_page && get_checksums(file).is_some_and(is_outdated) { ffi::SQLITE_CORRUPT } else { code }
+    }
+}
+
+/// Verifies a page by its own checksum only.
+unsafe fn read_intact_bytes(file: *mut sqlite3_file, buffer: *mut c_void, length: c_int, offset: i64) -> c_int {
     unsafe {
         let code = call_inner!(file, xRead, buffer, length, offset);
         // The default VFS gives `EIO` a code that SQLite turns into `SQLITE_CORRUPT`, although the next read may succeed.
@@ -300,6 +343,12 @@ unsafe extern "C" fn write_file(file: *mut sqlite3_file, buffer: *const c_void, 
             }
             (_, Ok(mut page)) => {
                 write_checksum(&mut page);
+                if let Some(Err(cause)) =
+                    get_checksums(file).map(|checksums| checksums.record_page(offset as u64, &page))
+                {
+                    let is_full = cause.kind() == std::io::ErrorKind::StorageFull;
+                    return if is_full { ffi::SQLITE_FULL } else { ffi::SQLITE_IOERR_WRITE };
+                }
                 call_inner!(file, xWrite, page.as_ptr().cast(), length, offset)
             }
         }

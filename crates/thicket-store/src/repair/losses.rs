@@ -21,6 +21,8 @@ pub(super) struct Losses {
     pub ranks: BTreeMap<i64, (i64, i64)>,
     /// Every roster update, since one that is lost must still apply.
     pub roster_payloads: Vec<Vec<u8>>,
+    /// The user, the scope, the key, the log and the sequence number of every idempotency key, if their table has lost rows.
+    pub keys: Vec<Vec<Value>>,
 }
 
 /// Compares the copies of `messages` and `timeline` with their indexes in the damaged database.
@@ -55,6 +57,9 @@ pub(super) fn find_losses(salvage: &mut PageSalvage<'_>, report: &RepairReport) 
                 losses.ranks.insert(position, (room, rank));
             }
         })?;
+    }
+    if report.incomplete_tables.contains("sent_messages") && !report.is_rolled_back {
+        salvage.read_index("sent_messages_by_key", |values| losses.keys.push(values.to_vec()))?;
     }
     Ok(losses)
 }

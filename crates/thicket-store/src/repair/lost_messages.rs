@@ -45,6 +45,17 @@ pub(super) fn record_losses(connection: &Connection, lost: &LostIds) -> Result<b
     Ok(has_deleted_rows)
 }
 
+/// Returns the shown messages that `messages` lacks. An outdated page of the timeline may also name expired ones.
+pub(super) fn list_lost_shown_messages(connection: &Connection) -> Result<LostIds> {
+    let mut statement = connection.prepare(
+        "SELECT message, message_log, message_sequence FROM timeline
+         WHERE gap_log ISNULL AND NOT EXISTS (SELECT 1 FROM messages WHERE id = message)
+             AND message_sequence >= coalesce((SELECT expired_end FROM log_ends WHERE log = message_log), 0)
+             AND NOT EXISTS (SELECT 1 FROM messages WHERE log = message_log AND sequence = message_sequence)",
+    )?;
+    statement.query_map([], |row| Ok((row.get(0)?, (row.get(1)?, row.get(2)?))))?.collect()
+}
+
 /// Deletes the messages that fail their checksum, and returns them.
 pub(super) fn delete_invalid_messages(connection: &Connection) -> Result<LostIds> {
     let mut statement = connection.prepare(&format!("SELECT {MESSAGE_COLUMNS}, id FROM messages"))?;
@@ -86,7 +97,9 @@ pub(crate) fn fill_gap(connection: &Connection, id: MessageId, row_id: i64) -> R
     let mut lookup = connection.prepare_cached("SELECT position FROM lost_messages WHERE log = ? AND sequence = ?")?;
     let Some(position) = lookup.query_row(key, |row| row.get::<_, Option<i64>>(0)).optional()? else { return Ok(None) };
     connection.prepare_cached("DELETE FROM lost_messages WHERE log = ? AND sequence = ?")?.execute(key)?;
-    let sql = "UPDATE timeline SET (message, gap_log, gap_start, gap_end) = (?, NULL, NULL, NULL) WHERE position = ?";
+    let sql = "UPDATE timeline SET (message, message_log, message_sequence) = (?, gap_log, gap_start),
+                   (gap_log, gap_start, gap_end) = (NULL, NULL, NULL)
+               WHERE position = ?";
     let row_count = connection.prepare_cached(sql)?.execute(params![row_id, position])?;
     Ok(position.filter(|_| row_count == 1))
 }

@@ -26,7 +26,7 @@ pub use changes::ChangedRows;
 use layout::Layout;
 use losses::find_losses;
 pub use lost_messages::list_unreported_losses;
-use lost_messages::{LostIds, delete_invalid_messages};
+use lost_messages::{LostIds, delete_invalid_messages, list_lost_shown_messages};
 use page_salvage::PageSalvage;
 use pages::Pages;
 pub use read_errors::{BadPages, find_bad_pages};
@@ -244,6 +244,12 @@ impl Repair {
             }
             // The index of the messages may be as outdated as their table.
             losses.has_unknown_messages |= report.outdated_tables.contains("messages") && losses.messages.is_empty();
+            // After a rollback, the timeline may have rows of the lost transactions.
+            if report.incomplete_tables.contains("messages") && !is_rolled_back {
+                for (row_id, id) in list_lost_shown_messages(&self.target)? {
+                    losses.has_unknown_messages |= losses.messages.insert(row_id, id).is_none();
+                }
+            }
             reconcile_tables(&self.target, &losses, &mut report)?;
             self.target.execute_batch("COMMIT")
         };

@@ -52,12 +52,13 @@ impl PageSalvage<'_> {
         let (target, target_path, is_large) = (self.target, self.target_path, LARGE_TABLES.contains(&&*table.name));
         let convert_error = |cause| OpenError::from_sqlite(target_path, cause);
         let (mut row_count, mut last_row_id, mut is_valid) = (0, None, true);
+        let initial_rows = if is_large { Vec::new() } else { list_rows(target, table).map_err(convert_error)? };
         let walk = walk_tree(self.pages, table.root, &mut PageSet::new(), |pages, node| {
             let row_ids = Vec::from_iter(node.cells.iter().filter_map(|cell| cell.row_id));
             // A page at the wrong offset has a valid checksum.
             is_valid &= row_ids.first().is_none_or(|&first| last_row_id < Some(first));
             last_row_id = row_ids.last().copied().or(last_row_id);
-            // The schema gives some tables an initial row.
+            // The schema gives some tables an initial row, which returns if no other is valid.
             if !is_large && row_count == 0 && !node.cells.is_empty() {
                 target.execute(&format!("DELETE FROM {}", table.name), []).map_err(convert_error)?;
             }
@@ -74,6 +75,12 @@ impl PageSalvage<'_> {
             }
             Ok(())
         })?;
+        if !initial_rows.is_empty() && list_rows(target, table).map_err(convert_error)?.is_empty() {
+            let sql = format!("INSERT INTO {} VALUES ({})", table.name, vec!["?"; initial_rows[0].len()].join(", "));
+            for values in initial_rows {
+                target.execute(&sql, params_from_iter(values)).map_err(convert_error)?;
+            }
+        }
         self.unreadable_tables.extend((!walk.is_complete).then(|| table.name.clone()));
         // So has a page whose last write the disk has lost.
         for index in self.layout.trees.iter().filter(|tree| tree.table == table.name && !tree.is_table()) {
@@ -141,6 +148,12 @@ impl PageSalvage<'_> {
         })?;
         Ok(walk.is_complete && is_valid)
     }
+}
+
+fn list_rows(target: &Connection, table: &Tree) -> Result<Vec<Vec<Value>>> {
+    let mut statement = target.prepare(&format!("SELECT * FROM {}", table.name))?;
+    let column_count = statement.column_count();
+    statement.query_map([], |row| (0..column_count).map(|index| row.get(index)).collect())?.collect()
 }
 
 /// `row_ids` are ascending.

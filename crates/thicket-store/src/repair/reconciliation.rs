@@ -1,11 +1,12 @@
 //! Ends every repair: no table of the copy may claim more than `messages` holds, and what was derived is derived again.
 
-use rusqlite::{Connection, Result, params};
+use rusqlite::{Connection, Result, params, params_from_iter};
 use thicket_core::{LogId, MessageKind, RANK_CLOCK_SHIFT, RANK_ORIGIN_SHIFT, StateRepair, StoredLog};
 
 use super::RepairReport;
 use super::losses::Losses;
 use super::lost_messages::record_losses;
+use crate::client::messages::UNCERTAIN_REQUEST_HASH;
 use crate::recovery;
 use crate::rows::{decode_log, encode_kind, encode_log};
 use crate::timeline::GAP_ROOM;
@@ -24,8 +25,11 @@ pub(super) fn reconcile_tables(connection: &Connection, losses: &Losses, report:
         let has_deleted_rows = record_losses(connection, &losses.messages)?;
         if has_deleted_rows || has_lost_messages && report.incomplete_tables.contains("timeline") {
             // A message may return at a new position, where a client that continues from its cursor would get it twice.
-            connection
-                .execute_batch("DELETE FROM timeline_epochs; INSERT INTO timeline_epochs VALUES (1, random())")?;
+            // If no position is known to have been assigned, the next row starts the first epoch.
+            connection.execute_batch(
+                "DELETE FROM timeline_epochs;
+                 INSERT INTO timeline_epochs SELECT 1, random() FROM sqlite_sequence WHERE name = 'timeline' AND seq > 0",
+            )?;
         }
         // Without its timeline row, a lost message of this server leaves no gap.
         let sql = "SELECT 1 FROM lost_messages AS lost
@@ -44,6 +48,10 @@ pub(super) fn reconcile_tables(connection: &Connection, losses: &Losses, report:
     }
     if report.outdated_tables.contains("decoded_bodies") {
         connection.execute("DELETE FROM decoded_bodies", [])?;
+    }
+    if has_lost("sent_messages") && has_missing_messages(connection, losses)? {
+        restore_keys(connection, losses)?;
+        recovery::mark_keys_lost(connection)?;
     }
     if has_lost("sent_messages") || has_lost("texts_without_key") {
         let sql = "INSERT OR IGNORE INTO texts_without_key SELECT *, ? FROM derived_texts_without_key";
@@ -65,6 +73,21 @@ pub(super) fn reconcile_tables(connection: &Connection, losses: &Losses, report:
         connection.execute(sql, [has_lost("directory")])?;
     }
     recovery::secure_repaired_database(connection, report)
+}
+
+/// Returns whether a message of this server may be absent now, and return later.
+fn has_missing_messages(connection: &Connection, losses: &Losses) -> Result<bool> {
+    let sql = "SELECT 1 FROM lost_messages WHERE log >> 32 = (SELECT server FROM owner)";
+    Ok(losses.has_unknown_messages || recovery::is_recovering(connection)? || connection.prepare(sql)?.exists([])?)
+}
+
+/// Takes the idempotency keys of absent messages from their index. A retry of such a message has no text to be compared with.
+fn restore_keys(connection: &Connection, losses: &Losses) -> Result<()> {
+    let mut insertion = connection.prepare(&format!(
+        "INSERT OR IGNORE INTO sent_messages (user, key_scope, idempotency_key, log, sequence, request_hash)
+         SELECT ?1, ?2, ?3, ?4, ?5, {UNCERTAIN_REQUEST_HASH} WHERE NOT EXISTS (SELECT 1 FROM messages WHERE log = ?4 AND sequence = ?5)"
+    ))?;
+    losses.keys.iter().try_for_each(|values| insertion.execute(params_from_iter(values)).map(drop))
 }
 
 /// A row ID or a position must not be assigned again while anything refers to it, even if its row has expired.
@@ -108,7 +131,9 @@ fn rebuild_timeline(connection: &Connection, losses: &Losses) -> Result<()> {
          DROP TABLE lost_marks;
          INSERT INTO timeline (position, room, shown_at_ms, message, delivery, is_urgent, rank)
          SELECT timeline_position, iif(kind = {disk_loss}, {gap_room}, room), sent_minute * 60000 + coalesce(shown_delay_ms, 0), id, 0, is_urgent, {rank}
-         FROM messages WHERE timeline_position NOT NULL ON CONFLICT DO NOTHING"
+         FROM messages WHERE timeline_position NOT NULL ON CONFLICT DO NOTHING;
+         UPDATE timeline SET (message_log, message_sequence) = (log, sequence) FROM messages
+         WHERE message_log ISNULL AND id = message AND timeline_position = position"
     ))?;
     let mut update = connection.prepare("UPDATE timeline SET rank = ? WHERE position = ? AND room = ?")?;
     losses.ranks.iter().try_for_each(|(position, (room, rank))| update.execute([rank, position, room]).map(drop))
@@ -152,7 +177,9 @@ pub(crate) fn request_state_repair(connection: &Connection, needs_refetch: bool)
             row.try_into()?;
         let sequences = lineage.query_map(params![log, encode_kind(MessageKind::Lineage)], |row| row.get(0))?;
         let (id, lineage_sequences) = (decode_log(log), sequences.collect::<Result<_>>()?);
-        let (lacks_header, shown_end) = (!has_header && !needs_refetch, if needs_refetch { 0 } else { shown_end });
+        // Text expires only after it was forwarded, and so after its log's header.
+        let lacks_header = !has_header && !needs_refetch && expired_end == 0;
+        let shown_end = if needs_refetch { 0 } else { shown_end };
         let placement = read_placement(connection, log)?;
         Ok(StoredLog {
             id,

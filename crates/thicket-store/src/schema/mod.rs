@@ -34,7 +34,9 @@ const MIGRATIONS: [&[&str]; 3] = [
         // One script for each subject.
         include_str!("version_4/clients.sql"),
         include_str!("version_4/integrity.sql"),
+        include_str!("version_4/new_accounts.sql"),
         include_str!("version_4/recovery.sql"),
+        include_str!("version_4/second_copies.sql"),
         include_str!("version_4/repair.sql"),
     ],
 ];

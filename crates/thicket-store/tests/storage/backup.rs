@@ -137,8 +137,9 @@ fn restore_refuses_database_with_newer_schema() {
 
 #[test]
 fn restore_refuses_database_that_cannot_be_opened() {
-    // Unlike a file mode, a directory at the path of the write-ahead log also fails for root.
-    assert_restore_is_refused(|path| fs::create_dir(path.with_extension("db-wal")).unwrap(), "unable to open");
+    // Unlike a file mode, a dangling link at the path of the write-ahead log also fails for root.
+    let create_link = |path: &Path| std::os::unix::fs::symlink("absent/log", path.with_extension("db-wal")).unwrap();
+    assert_restore_is_refused(create_link, "unable to open");
 }
 
 #[test]

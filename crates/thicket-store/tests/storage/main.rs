@@ -6,6 +6,8 @@ mod conformance;
 mod failures;
 mod identity;
 mod integrity;
+mod lost_files;
+mod outdated_pages;
 mod reconciliation;
 mod recovery;
 mod repair;

@@ -16,7 +16,7 @@ use super::*;
 const PAGE_BYTES: usize = 4096;
 
 /// Returns the offsets of the leaves of the table or index `name`, in key order.
-fn list_leaf_offsets(directory: &Path, name: &str) -> Vec<usize> {
+pub fn list_leaf_offsets(directory: &Path, name: &str) -> Vec<usize> {
     let connection = Connection::open(directory.join(DATABASE_FILE_NAME)).unwrap();
     let mut statement = connection.prepare("SELECT pgoffset FROM dbstat WHERE name = ? AND pagetype = 'leaf'").unwrap();
     statement.query_map([name], |row| row.get::<_, u32>(0)).unwrap().map(|offset| offset.unwrap() as usize).collect()
@@ -116,7 +116,8 @@ fn messages_whose_ids_were_lost_invalidate_cursors_and_return_as_recovered() {
     let (directory, mut storage) = create_storage();
     commit_messages(&mut storage, 0..200);
     let cursor = storage.read(|connection| get_cursor(connection, 200)).unwrap();
-    let mut storage = repair_leaves(directory.path(), storage, &[("messages", 0), ("messages_by_log", 0)]);
+    let leaves = [("messages", 0), ("messages_by_log", 0), ("timeline", 0)];
+    let mut storage = repair_leaves(directory.path(), storage, &leaves);
     assert!(!storage.read(|connection| is_cursor_valid(connection, cursor)).unwrap());
     commit_messages(&mut storage, 0..1);
     let last_item = read_committed_timeline(&storage).pop().unwrap().item;
