@@ -11,6 +11,8 @@ A restore over a database with damaged keys had the same effect.
 It also records that a token may have outlasted a key, until every token is revoked. Every text that returns without a key is then compared with every keyed send, and those sends wait for the missing messages
 as after a disk loss. A recovery now lasts until the server's own damaged messages have returned or are declared lost. Before, its end could delete the key of a message that was still on its way.
 
+**Failed attempts.** The first version's recovery never ended if a damaged header returned as a flag, since only messages in frames left the list of undeclared gaps.
+
 **Limit.** If the key, its index entry and the text are all destroyed, and no copy can be fetched in time, a retry and a new message are the same request to the same database. The server has to accept the
 new message, as after a [disk loss](bug-retry-after-disk-loss.md).
 

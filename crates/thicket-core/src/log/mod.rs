@@ -336,6 +336,7 @@ impl Logs {
     }
 
     pub fn store_message(&mut self, store: &mut Store, index: LogIndex, message: &Arc<Message>) -> Insertion {
+        self.remove_undeclared_gaps(store, index, &(message.id.sequence..message.id.sequence + 1).into());
         // After a repair, the timeline can pass sequence numbers again whose text it has deleted.
         let state = &self[index].state;
         if message.kind.expires() && (state.shown_end..state.expired_end).contains(&message.id.sequence) {
