@@ -99,11 +99,11 @@ async fn room_that_waits_for_a_dead_camp_opens_after_the_others_and_is_streamed_
     let missing_id = send_text(&hq, "public 2").await.unwrap();
     jean.wait_for_bodies("operations", &["public 1", "public 2"]).await;
     hq.stop().await.unwrap();
-    // `field` learns of a further message of `hq`, which no other server has.
+    // `field` learns of further messages of `hq`, which no other server has. `hq` may have written a few records itself.
     let log = StoredLog {
         id: missing_id.log,
         text_model: None,
-        end: missing_id.sequence + 2,
+        end: missing_id.sequence + 100,
         expired_end: 0,
         shown_end: 0,
         forwarded_end: 0,
