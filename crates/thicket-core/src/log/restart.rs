@@ -1,40 +1,43 @@
-//! Tells a restart that interrupted the traffic only briefly from an outage.
+//! Estimates the age of a message without comparing two servers' clocks.
 //!
-//! The backlog of an outage is recognized by the send times of its messages, and so by the difference of two clocks. The length of
-//! a stop needs only this server's own.
+//! The least difference between the arrival and the send time of an origin's live messages stands for the offset of its clock.
 
-use crate::storage::{StateKey, StorageError, Store, StoredState};
+use rustc_hash::FxHashMap;
+
+use crate::message::{Message, ServerId};
+use crate::storage::{StorageError, StoredState};
 use crate::time::Instant;
 
-const SHORT_RESTART_MINUTES: u32 = 3;
+/// A smaller difference from the wall clock's result may be the delay of the fastest message.
+const MAX_CLOCK_ERROR_MINUTES: u32 = 2;
+/// An offset rises by this in each second, so that it follows a clock that runs slow.
+const OFFSET_DRIFT: f64 = 0.001;
 
-pub struct RestartRecord {
-    /// The wall clock at the last live message.
-    traffic_minute: Option<u32>,
-    has_traffic: bool,
-    /// When the first live message of this run arrived, if it soon followed the last of the previous run.
-    resumed_at: Option<Instant>,
+fn compute_offset_s(now: Instant, message: &Message) -> f64 {
+    now.as_seconds() * (1.0 - OFFSET_DRIFT) - 60.0 * f64::from(message.sent_minute)
 }
 
+#[derive(Default)]
+pub struct RestartRecord(FxHashMap<ServerId, f64>);
+
 impl RestartRecord {
-    pub fn load(stored: &StoredState) -> Result<Self, StorageError> {
-        Ok(Self { traffic_minute: stored.get_value(StateKey::TrafficMinute)?, has_traffic: false, resumed_at: None })
+    pub fn load(_: &StoredState) -> Result<Self, StorageError> {
+        Ok(Self::default())
     }
 
-    /// Records a live message of another server at `minute` of this server's wall clock.
-    pub fn record_traffic(&mut self, now: Instant, store: &mut Store, minute: u32) {
-        let previous = self.traffic_minute.replace(minute);
-        if !std::mem::replace(&mut self.has_traffic, true) {
-            self.resumed_at = previous.filter(|last| last.abs_diff(minute) < SHORT_RESTART_MINUTES).map(|_| now);
-        }
-        if previous != Some(minute) {
-            store.put_value(StateKey::TrafficMinute, &minute);
+    /// Records the arrival of a live `message` of another server.
+    pub fn record_message(&mut self, now: Instant, message: &Message) {
+        // A lineage record has no send time.
+        if message.sent_minute > 0 {
+            let least_offset_s = self.0.entry(message.id.log.origin).or_insert(f64::INFINITY);
+            *least_offset_s = least_offset_s.min(compute_offset_s(now, message));
         }
     }
 
-    /// Returns whether a link that has been up for `uptime_s` at `now` came up at the end of a short restart.
-    pub fn has_resumed_link(&self, now: Instant, uptime_s: f64) -> bool {
-        self.resumed_at
-            .is_some_and(|time| now.get_seconds_since(time) - uptime_s < f64::from(60 * SHORT_RESTART_MINUTES))
+    /// Returns the minute of this server's wall clock, or an earlier one if the clock of the origin of `message` is clearly behind that.
+    pub fn estimate_origin_minute(&self, now: Instant, minute: u32, message: &Message) -> u32 {
+        let age_s = self.0.get(&message.id.log.origin).map(|least_s| compute_offset_s(now, message) - least_s);
+        let estimate = age_s.map(|age_s| (f64::from(message.sent_minute) + age_s / 60.0) as u32);
+        estimate.filter(|estimate| minute.saturating_sub(*estimate) > MAX_CLOCK_ERROR_MINUTES).unwrap_or(minute)
     }
 }

@@ -51,8 +51,8 @@ impl Peer {
             if channel.subscriptions[replica].pending.contains(message.id.sequence)
                 && channel.get_filter(view, replica).is_some_and(|rooms| rooms.matches(message))
             {
-                let is_live = is_live && (view.is_resumed(channel.link) || !view.predates_link(channel.link, message))
-                    || view.is_recent(channel.link, message);
+                let is_live =
+                    is_live && !view.predates_link(channel.link, message) || view.is_recent(channel.link, message);
                 // A leaf would only hold this message, while its shared modem is needed for an urgent backlog.
                 let is_held = (self.scheduler.has_urgent_backlog || self.subscriptions.is_paused)
                     && message.priority == Priority::Normal

@@ -91,25 +91,27 @@ impl View<'_> {
     /// A lineage record has no send time. One that follows the header counts as recent, since it holds all later messages.
     pub fn is_recent(&self, link: LinkId, message: &Message) -> bool {
         message.kind == MessageKind::Lineage && message.id.sequence > 0
-            || message.sent_minute.abs_diff(self.minute) < RECENT_MINUTES && !self.predates_link(link, message)
+            || message.sent_minute.abs_diff(self.get_origin_minute(message)) < RECENT_MINUTES
+                && !self.predates_link(link, message)
     }
 
-    /// Returns whether `link` came up at the end of a short restart of this node, which leaves no backlog to speak of.
-    pub fn is_resumed(&self, link: LinkId) -> bool {
-        self.logs.restart.has_resumed_link(self.now, self.forest.get_uptime_s(self.now, link))
+    /// Returns the present minute on the clock that `message` has its send time from.
+    fn get_origin_minute(&self, message: &Message) -> u32 {
+        self.logs.restart.estimate_origin_minute(self.now, self.minute, message)
     }
 
     /// Returns whether `message` is recent for other links, but is part of the backlog of an outage for `link`.
     pub fn predates_link(&self, link: LinkId, message: &Message) -> bool {
         // After a long partition, its last messages would fill the live queues only to be held behind the backlog.
         let has_rejoined = self.forest.has_rejoined(self.now, f64::from(2 * RECENT_MINUTES) * 60.0);
-        self.minute.saturating_sub(message.sent_minute) < 2 * RECENT_MINUTES
+        self.get_origin_minute(message).saturating_sub(message.sent_minute) < 2 * RECENT_MINUTES
             && self.is_older_than_link(link, message, if has_rejoined { 0 } else { SHORT_OUTAGE_MINUTES })
     }
 
     /// Returns whether `message` was sent more than `margin_minutes` before `link` came up.
     pub fn is_older_than_link(&self, link: LinkId, message: &Message, margin_minutes: u32) -> bool {
-        let excess_minutes = self.minute.saturating_sub(message.sent_minute).saturating_sub(margin_minutes);
+        let excess_minutes =
+            self.get_origin_minute(message).saturating_sub(message.sent_minute).saturating_sub(margin_minutes);
         excess_minutes > 0 && f64::from(excess_minutes) * 60.0 > self.forest.get_uptime_s(self.now, link)
     }
 }
