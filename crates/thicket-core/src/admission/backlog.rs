@@ -222,17 +222,19 @@ impl Backlog {
         self.all_bits.total >= MAX_BACKLOG_BITS / 2
     }
 
-    /// Urgent messages have a quarter of the limit that nothing else can take. Short or urgent records have space beyond that.
+    /// Urgent messages have a quarter of the limit that nothing else can take. Records have space beyond that, and short or urgent
+    /// ones, such as a removal, beyond all long ones.
     pub fn has_space(&self, draft: &Draft) -> bool {
         let is_short = draft.payload.bytes.len() <= MAX_RESERVED_RECORD_BYTES;
         match (draft.kind.expires(), draft.priority) {
             (true, Priority::Urgent) => {
                 self.all_bits.has_space(&draft.user, 5) || self.urgent_bits.has_space(&draft.user, 1)
             }
+            (true, Priority::Normal) => self.all_bits.has_space(&draft.user, 4),
             (false, priority) if priority == Priority::Urgent || is_short || draft.kind != MessageKind::Directory => {
-                self.all_bits.has_space(&draft.user, 6)
+                self.all_bits.has_space(&draft.user, 7)
             }
-            _ => self.all_bits.has_space(&draft.user, 4),
+            (false, _) => self.all_bits.has_space(&draft.user, 6),
         }
     }
 }
@@ -253,13 +255,15 @@ mod tests {
     }
 
     #[test]
-    fn room_changes_of_one_user_leave_half_of_limit_to_others() {
+    fn room_changes_of_one_user_fill_half_of_their_limit_and_leave_space_for_others() {
         let mut backlog = Backlog { requesting_user: Some("amina".into()), ..Backlog::default() };
         while backlog.has_space(&build_draft(MessageKind::Directory, Priority::Normal, "amina")) {
             add_record(&mut backlog);
         }
-        assert!(backlog.all_bits.total < MAX_BACKLOG_BITS / 2 + 70_000, "total={}", backlog.all_bits.total);
+        let size_kib = backlog.all_bits.total / 8 / 1024;
+        assert!((384..393).contains(&size_kib), "size_kib={size_kib}");
         assert!(backlog.has_space(&build_draft(MessageKind::Directory, Priority::Urgent, "amina")));
+        assert!(backlog.has_space(&build_draft(MessageKind::Text, Priority::Normal, "jean")));
     }
 
     #[test]

@@ -3,6 +3,9 @@
 //! The root of the signal's tree computes both, since the list of delayed servers reaches thin camps minutes late. They are
 //! multiples of the interval at which servers sent before the overload, so they suit a federation of any capacity.
 
+use std::ops::Range;
+
+use super::signal::BEHIND_DELAY_S;
 use super::traffic::Traffic;
 use super::tuning::*;
 use crate::time::Instant;
@@ -26,6 +29,8 @@ pub struct GeneralPrice {
     received_base_rate: f64,
     /// The price, and the interval of the urgent quota.
     prices_s: [f64; 2],
+    /// The number of servers that are behind for another reason than the overload.
+    chronic_count: usize,
     smoothed_delay_s: f64,
     smoothed_rate: f64,
     /// The mean share of the servers that are delayed, and the mean rate, outside surges and overloads.
@@ -43,9 +48,9 @@ impl GeneralPrice {
 
     /// Returns the price and the interval of the urgent quota.
     ///
-    /// `delays_s` has one entry for each of `server_count` servers that is delayed and has not fallen behind. `link_bps` is the
-    /// rate of this server's fastest link.
+    /// `delays_s` has one entry for each of `server_count` servers that is delayed. `link_bps` is the rate of this server's fastest link.
     pub fn update_prices(&mut self, now: Instant, delays_s: Vec<f64>, server_count: usize, link_bps: f64) -> [f64; 2] {
+        let delays_s = self.remove_chronic_delays(now, delays_s);
         let elapsed_s = now.get_seconds_since(std::mem::replace(&mut self.updated_at, now));
         self.traffic.update_rates(elapsed_s);
         let share = delays_s.len() as f64 / server_count.max(MIN_SERVER_COUNT) as f64;
@@ -56,6 +61,7 @@ impl GeneralPrice {
         let price_factor = price_factor.max(if is_surge { SURGE_PRICE_FACTOR } else { 0.0 });
         let urgent_ratio = self.traffic.recent_urgent_rate / self.received_base_rate.max(MIN_URGENT_BASE_RATE);
         let urgent_factor = (urgent_ratio / URGENT_RATE_RATIO).powf(URGENT_EXPONENT).min(MAX_URGENT_FACTOR);
+        let urgent_factor = urgent_factor.max(self.compute_urgent_delay_factor());
         let base_interval_s = if now < self.general_until {
             (server_count as f64 / self.base_rate).min(MAX_BASE_INTERVAL_S)
         } else {
@@ -66,6 +72,24 @@ impl GeneralPrice {
             *price_s = (factor * base_interval_s).max(floor_s).min(decode_price_s(LEVEL_COUNT - 1));
         }
         self.prices_s
+    }
+
+    /// Leaves out the servers that have fallen behind, except for as many as have done so during the overload.
+    fn remove_chronic_delays(&mut self, now: Instant, mut delays_s: Vec<f64>) -> Vec<f64> {
+        let behind_count = delays_s.iter().filter(|&&delay_s| delay_s >= BEHIND_DELAY_S).count();
+        self.chronic_count = if now < self.general_until { self.chronic_count.min(behind_count) } else { behind_count };
+        delays_s.sort_unstable_by(f64::total_cmp);
+        delays_s.truncate(delays_s.len() - self.chronic_count);
+        delays_s
+    }
+
+    /// Returns the interval of the urgent quota, in base intervals, for long delays that refusals of normal messages cannot end. The
+    /// base rate then was above the capacity, so a comparison with it does not show that urgent messages are too many.
+    fn compute_urgent_delay_factor(&self) -> f64 {
+        let Range { start, end } = URGENT_SHARE_RANGE;
+        let share = self.traffic.recent_urgent_rate / self.traffic.recent_rate.max(f64::MIN_POSITIVE);
+        let factor = ((self.smoothed_delay_s / URGENT_ONSET_DELAY_S).powi(2) - 1.0).clamp(0.0, MAX_URGENT_DELAY_FACTOR);
+        factor * ((share - start) / (end - start)).clamp(0.0, 1.0)
     }
 
     /// Starts or prolongs the overload, given the `share` of servers that are delayed. Returns whether traffic is surging beyond
@@ -200,6 +224,19 @@ mod tests {
                 [_, interval_s] = price.update_prices(price.updated_at.add_seconds(1.0), Vec::new(), 300, 2000.0);
             }
             assert_eq!(interval_s > SERVER_QUOTA_INTERVAL_S, is_reduced, "interval_s={interval_s}");
+        }
+    }
+
+    #[test]
+    fn overload_lasts_while_servers_are_behind_only_if_they_fell_behind_during_it() {
+        for (earlier_count, has_price) in [(0, true), (60, false)] {
+            let mut price = GeneralPrice::default();
+            assert_eq!(run_period(&mut price, 900, 5, earlier_count, BEHIND_DELAY_S), 0.0);
+            (0..500).for_each(|origin| price.traffic.record_message(ServerId(origin), Priority::Normal, 1, 0.0));
+            let delays_s = vec![BEHIND_DELAY_S; earlier_count];
+            assert!(price.update_prices(price.updated_at.add_seconds(10.0), delays_s, 300, 2000.0)[0] > 0.0);
+            let price_s = run_period(&mut price, 1800, 5, 60, BEHIND_DELAY_S);
+            assert_eq!(encode_price(7, price_s) > 0, has_price, "earlier_count={earlier_count}");
         }
     }
 

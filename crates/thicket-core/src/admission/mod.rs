@@ -190,13 +190,14 @@ impl Admission {
         let (price_s, member_count) =
             (self.prices.get_price_s(federation, draft.room), self.prices.count_members(federation, draft.room));
         let wait_s = if member_count >= WIDE_ROOM_SIZE { self.slow_start.get_wait_s(now, &draft.user) } else { 0.0 };
-        let is_limited = wait_s > 0.0 || price_s >= MIN_PRICE_S;
+        let exceeds_length = is_too_long(draft, price_s.max(self.prices.get_min_length_price_s(now, draft.room)));
+        let is_limited = wait_s > 0.0 || price_s >= MIN_PRICE_S || exceeds_length;
         let quota_result = match draft.priority {
             Priority::Urgent if is_limited => self.limiter.charge_urgent_quota(now, draft),
             _ => Err(f64::INFINITY),
         };
         if let Err(quota_wait_s) = quota_result {
-            let result = if is_too_long(draft, price_s.max(self.prices.get_min_length_price_s(now, draft.room))) {
+            let result = if exceeds_length {
                 Err(f64::INFINITY)
             } else if wait_s > 0.0 {
                 Err(wait_s)

@@ -78,6 +78,8 @@ pub struct RateLimiter {
     pub urgent_interval_s: f64,
     priced_sends: SendHistory,
     quota_sends: SendHistory,
+    /// The urgent messages that are too long for the quotas.
+    long_urgent_debt: TokenBucket,
     quota_debts_by_user: FxHashMap<Arc<str>, TokenBucket>,
 }
 
@@ -127,7 +129,7 @@ impl RateLimiter {
     pub fn charge_urgent_quota(&mut self, now: Instant, draft: &Draft) -> Result<(), f64> {
         let interval_s = self.urgent_interval_s.max(SERVER_QUOTA_INTERVAL_S);
         if is_too_long(draft, interval_s) {
-            return Err(f64::INFINITY);
+            return self.charge_long_urgent_draft(now, draft, interval_s);
         }
         self.quota_debts_by_user.retain(|_, debt| debt.get_deficit_s(now) > 0.0);
         let user_debt = self.quota_debts_by_user.entry(draft.user.clone()).or_default();
@@ -138,6 +140,18 @@ impl RateLimiter {
         }
         user_debt.spend_seconds(now, (compute_weight(draft) * USER_QUOTA_INTERVAL_S).min(USER_QUOTA_BURST_S));
         self.quota_sends.record_send(now, draft, f64::INFINITY);
+        Ok(())
+    }
+
+    /// A `draft` that would spend a whole quota has one of its own, without a burst, so that it leaves the others to short messages.
+    /// An `interval_s` above the usual one means that urgent messages alone overload the federation.
+    fn charge_long_urgent_draft(&mut self, now: Instant, draft: &Draft, interval_s: f64) -> Result<(), f64> {
+        let wait_s =
+            if interval_s > SERVER_QUOTA_INTERVAL_S { f64::INFINITY } else { self.long_urgent_debt.get_deficit_s(now) };
+        if wait_s > 0.0 {
+            return Err(wait_s);
+        }
+        self.long_urgent_debt.spend_seconds(now, compute_weight(draft) * interval_s);
         Ok(())
     }
 }
@@ -201,7 +215,7 @@ mod tests {
         let (mut limiter, now) = (RateLimiter::default(), get_time(0));
         let mut charge_quota =
             |user, byte_count| limiter.charge_urgent_quota(now, &build_draft(CHEAP_ROOM, user, byte_count));
-        assert!(charge_quota("reporter", 8192).is_err());
+        assert_eq!([8192; 2].map(|byte_count| charge_quota("reporter", byte_count).is_ok()), [true, false]);
         assert_eq!([charge_quota("reporter", 600), charge_quota("commander", TYPICAL_BYTES)], [Ok(()); 2]);
     }
 }

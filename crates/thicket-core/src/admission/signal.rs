@@ -194,9 +194,10 @@ impl Signal {
         self.add_attached_reports(view, &nets.attached_delays, &mut reports);
         self.server_levels.0.clear();
         reports.iter().for_each(|&(index, level, _)| self.server_levels.set_level(index, level));
-        let levels = reports.iter().map(|&(_, level, _)| level).filter(|&level| level < BEHIND_LEVEL);
+        let levels = reports.iter().map(|&(_, level, _)| level);
         let server_count = count_servers(view);
-        let share = levels.clone().count() as f64 / server_count.max(MIN_SERVER_COUNT) as f64;
+        let share = levels.clone().filter(|&level| level < BEHIND_LEVEL).count() as f64
+            / server_count.max(MIN_SERVER_COUNT) as f64;
         // The root of a small partition takes the backlog of its healing for a surge.
         let is_root =
             view.forest.get_parent(SIGNAL_TREE).is_none() && !view.forest.has_uplink() && !view.forest.is_in_minority();

@@ -16,7 +16,7 @@ pub const MAX_RETRY_AFTER_S: f64 = 120.0;
 /// A normal message is accepted while the backlog plus its user's part of it is below this, so one user can fill half.
 /// It holds about 28,000 typical messages.
 pub const MAX_BACKLOG_BITS: usize = 8 * (512 << 10);
-/// A longer room change has the limit of normal messages, unless it is urgent.
+/// A longer room change cannot use the last part of the limit for records, unless it is urgent.
 pub const MAX_RESERVED_RECORD_BYTES: usize = 256;
 pub const READ_BATCH: usize = 256;
 
@@ -144,6 +144,11 @@ pub const LASTING_SHARE: f64 = 0.15;
 pub const URGENT_RATE_RATIO: f64 = 1.3;
 pub const URGENT_EXPONENT: f64 = 4.0;
 pub const MAX_URGENT_FACTOR: f64 = 4.0;
+/// The interval also grows with the square of a delay beyond this, up to this multiple of the base interval. That takes effect as the
+/// urgent share of the accepted messages passes through this range.
+pub const URGENT_ONSET_DELAY_S: f64 = 100.0;
+pub const MAX_URGENT_DELAY_FACTOR: f64 = 16.0;
+pub const URGENT_SHARE_RANGE: Range<f64> = 0.5..0.7;
 /// A lower earlier rate counts as this, since a few messages would otherwise exceed it by chance.
 pub const MIN_URGENT_BASE_RATE: f64 = 1.5;
 /// At this delay the price is this multiple of the base interval, and it grows with this power of a shorter delay and in

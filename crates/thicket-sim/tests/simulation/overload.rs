@@ -125,10 +125,8 @@ fn pasted_report_is_refused_under_congestion_and_delays_no_order() {
     let mut scenario = build_bottleneck();
     (1..6).for_each(|node| drop(add_user_load(&mut scenario, BURST_S, 1.2, node, "amina", Priority::Normal)));
     let (report_s, report) = (START_S + 900.0, "x".repeat(8192));
-    for (index, priority) in [Priority::Normal, Priority::Urgent].into_iter().enumerate() {
-        let kind = ActionKind::Message { room: ALL_NODES_ROOM, priority, body: report.clone() };
-        scenario.add_action(report_s + index as f64, 0, "reporter", kind);
-    }
+    let kind = ActionKind::Message { room: ALL_NODES_ROOM, priority: Priority::Normal, body: report.clone() };
+    scenario.add_action(report_s, 0, "reporter", kind);
     scenario.add_room_message(report_s + 10.0, 0, ALL_NODES_ROOM, Priority::Urgent, "evacuate");
     scenario.add_message(report_s + 20.0, 0, "roads are open");
     let (_, events) = run_scenario(&scenario);
@@ -313,4 +311,67 @@ fn relay_with_wrong_clock_still_reports_its_queue_after_restart() {
     scenario.add_node_fault(0.0, None, 0, NodeFault::ClockJump { offset_s: 900.0 });
     scenario.add_node_fault(START_S + 900.0, Some(10.0), 0, NodeFault::Kill);
     assert_at_most(run_scenario(&scenario).0.latency.all.p99, 600.0);
+}
+
+#[test]
+fn relay_with_wrong_clock_still_reports_its_queue_after_long_outage_of_itself_or_its_link() {
+    for is_cut in [false, true] {
+        let mut scenario = build_bottleneck();
+        // The load starts after the outage, which therefore leaves no backlog.
+        for node in 1..6 {
+            add_user_load(&mut scenario, START_S + 700.0..START_S + 2500.0, 1.2, node, "amina", Priority::Normal);
+        }
+        scenario.add_node_fault(0.0, None, 0, NodeFault::ClockJump { offset_s: 1080.0 });
+        match is_cut {
+            true => scenario.add_cut(START_S - 300.0, 900.0, 0),
+            false => scenario.add_node_fault(START_S - 300.0, Some(900.0), 0, NodeFault::Kill),
+        }
+        assert_at_most(run_scenario(&scenario).0.latency.all.p99, 600.0);
+    }
+}
+
+#[test]
+fn long_urgent_messages_are_refused_under_congestion_only_if_they_are_too_many() {
+    let mut scenario = build_bottleneck();
+    (1..6).for_each(|node| drop(add_user_load(&mut scenario, BURST_S, 1.2, node, "amina", Priority::Normal)));
+    let (report_s, reports) = (START_S + 900.0, ["x", "y"].map(|character| character.repeat(3000)));
+    // Node 0 has no load of its own, so its room's price can have ended while the limit on length lasts.
+    for (node, sent_at_s) in [(0, report_s), (1, report_s + 600.0)] {
+        for (index, body) in [&reports[0], &reports[1], "evacuate"].into_iter().enumerate() {
+            let (priority, body) = (Priority::Urgent, format!("{node} {body}"));
+            let kind = ActionKind::Message { room: ALL_NODES_ROOM, priority, body };
+            scenario.add_action(sent_at_s + index as f64, node, "commander", kind);
+        }
+    }
+    let (result, events) = run_scenario(&scenario);
+
+    for node in [0, 1] {
+        let is_shown = |body: &str| events.find_shown_time_s(11, &format!("{node} {body}")).is_some();
+        assert_eq!([&reports[0], &reports[1], "evacuate"].map(is_shown), [true, false, true], "node={node}");
+    }
+    // The report alone needs 80 s of the bottleneck.
+    assert_at_most(result.latency.urgent_or_held.max, 180.0);
+}
+
+#[test]
+fn urgent_quota_shrinks_if_urgent_messages_exceeded_the_capacity_from_the_start() {
+    const SERVER_COUNT: usize = 48;
+    // Each link carries about half of the load, and each server stays within its usual quota.
+    let mut scenario = build_network(200, (1..SERVER_COUNT).map(|leaf| (0, leaf)));
+    for index in 0..5400 {
+        let (at_s, node) = (START_S + index as f64 / 1.5, index * 7 % SERVER_COUNT);
+        scenario.add_room_message(at_s, node, ALL_NODES_ROOM, Priority::Urgent, &format!("casualties: {index:012}"));
+    }
+    let (result, _) = run_scenario(&scenario);
+    assert!(result.replies.ack > 1500, "{:?}", result.replies);
+    assert_at_most(result.latency.all.p99, 900.0);
+}
+
+#[test]
+#[should_panic(expected = "one slow member made the room busy")]
+fn known_issue_slow_member_makes_room_of_four_servers_busy() {
+    let mut scenario = build_network(2000, (1..4).map(|leaf| (0, leaf)));
+    scenario.links[2].bps = 100;
+    scenario.add_load(BURST_S, 0.6, 0..1);
+    assert!(run_scenario(&scenario).0.replies.busy == 0, "one slow member made the room busy");
 }
