@@ -184,3 +184,15 @@ async def test_direct_message_that_was_withdrawn_during_its_recipients_absence_i
     await open_room(page, "amina")
     await expect(page.locator("#timeline")).to_contain_text("welcome back")
     await expect(page.locator("#timeline")).not_to_contain_text("Okoro")
+
+
+async def test_open_list_of_acknowledgements_drops_a_withdrawn_text(colleagues, open_page):
+    amina, jean = colleagues
+    order_id = amina.send_message("operations", "Convoy leaves at 06:00", "urgent")
+    page = await open_page(jean)
+    await open_room(page, "operations")
+    await click_button(find_row_by_id(page, order_id), "Who acknowledged?")
+    quotation = page.locator("#acknowledgements-dialog .quotation")
+    await expect(quotation).to_have_text("Convoy leaves at 06:00")
+    post_relation(amina, order_id, "withdrawal")
+    await expect(quotation).to_contain_text("withdrawn")

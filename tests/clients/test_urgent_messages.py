@@ -2,6 +2,7 @@
 
 import secrets
 
+from page_support import Proxy
 from playwright.async_api import expect
 from support import PHONE, open_room, send_from_page, wait_until
 
@@ -57,6 +58,23 @@ async def test_phone_signals_a_held_urgent_message_of_another_room_and_shows_it_
     await expect(page.locator("#timeline .body")).to_have_text([long_body, "evacuate"])
     await expect(page.get_by_text("evacuate")).to_have_count(1)
     assert (await page.evaluate("soundCount"), jean.count_unread("operations")[1]) == (1, 0)
+
+
+async def test_urgent_message_of_a_new_room_sounds_after_an_interruption_of_the_event_stream(colleagues, open_page):
+    amina, jean = colleagues
+    async with Proxy(jean) as proxy:
+        page = await open_page(proxy.camp)
+        await page.evaluate(f"() => {{ {COUNT_SOUNDS} }}")
+        await open_room(page, "operations")
+        amina.send_message("operations", "connected")
+        await expect(page.locator("#timeline .body")).to_have_text(["connected"])
+        proxy.silence_event_streams()
+        await page.context.set_offline(True)
+        room = amina.call_api("rooms", {"access": "direct", "invite": ["jean@hq"]})["room"]
+        amina.send_message(room, "evacuate", "urgent")
+        await page.context.set_offline(False)
+        await expect(page.locator("#urgent-alert")).to_be_visible()
+        assert await page.evaluate("soundCount") == 1
 
 
 async def test_eight_tabs_send_and_receive_also_after_the_last_one_closes(start_federation, open_page):

@@ -25,10 +25,12 @@ export async function loadRooms() {
   /** @type {{rooms: Room[]}} */
   const { rooms } = await callApi("GET", "rooms");
   if (requestNumber < appliedRequestNumber) return;
+  // The first list sounds no alert, but a room that is new in a later one can.
+  const initialCount = appliedRequestNumber === 0 ? Infinity : 0;
   appliedRequestNumber = requestNumber;
   rooms.sort((first, second) => first.name.localeCompare(second.name));
   // This also reports the urgent messages that arrived while the event stream was closed.
-  if (rooms.some((room) => room.unread_urgent_count > (store.rooms.get(room.room)?.unread_urgent_count ?? Infinity)))
+  if (rooms.some((room) => room.unread_urgent_count > (store.rooms.get(room.room)?.unread_urgent_count ?? initialCount)))
     playUrgentAlert();
   store.rooms = new Map(rooms.map((room) => [room.room, room]));
   updateSelection();

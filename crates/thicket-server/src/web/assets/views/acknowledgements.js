@@ -40,9 +40,11 @@ function renderReport(report, message) {
   const rows = [...acknowledged]
     .sort((first, second) => first.server.localeCompare(second.server))
     .map((entry) => html`<li>${renderUser(entry)} <small>${formatTime(entry.sent_at_ms)}</small></li>`);
+  const cache = store.timeline?.cache;
+  const isWithdrawn = cache?.withdrawals.has(message.message_id) || cache?.findMessage(message.message_id)?.withdrawn;
   return html`<h2 id="dialog-title">${title}</h2>
     <p class="quotation">
-      <span class="line"><bdi>${message.body}</bdi></span>
+      <span class="line"><bdi>${isWithdrawn ? getText("relation.withdrawn") : message.body}</bdi></span>
     </p>
     <p class="muted">${notes.filter(Boolean).join(" ")}</p>
     <div id="unacknowledged">${renderNameSection("acknowledgement.missing", missing ?? [])}</div>
