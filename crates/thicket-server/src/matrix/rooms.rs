@@ -167,7 +167,7 @@ async fn remove_user(
     apply_change(&service, session, &room_id, change).await.map(build_empty_reply)
 }
 
-/// A private room needs no unban, since its next invitation ends a removal.
+/// A user who has left a private room needs an invitation just as a removed one does, and an unban must not grant that.
 async fn unban_user(
     state: ServiceState,
     client: Client,
@@ -177,8 +177,10 @@ async fn unban_user(
     let room = state.rooms.describe_joined_room(&client.0, parse_room_id(&state, &client.0, &room_id.0)?)?;
     if room.access == Access::Open {
         invite_user(state, client, room_id, request).await
-    } else {
+    } else if room.administrator {
         Ok(build_empty_reply(()))
+    } else {
+        Err(Error::Forbidden(format!("only an administrator of room {:?} can end a removal", room.name)))
     }
 }
 

@@ -33,6 +33,11 @@ pub struct PaginationToken {
 }
 
 impl PaginationToken {
+    /// Returns the token before a timeline that omits what arrived after `start`, up to `end`.
+    fn from_gap(start: Cursor, end: Cursor) -> Self {
+        Self { cursor: convert_cursor(end), gap_start: Some(start).filter(|start| start.position < end.position) }
+    }
+
     /// Also accepts a sync token.
     pub fn parse(text: &str) -> Result<Self> {
         let gap_start = text.split_once('-').filter(|_| !text.contains('.')).map(|(_, start)| start.parse::<Cursor>());
@@ -102,6 +107,35 @@ pub async fn read_covering_timeline(
     }
 }
 
+/// Returns a timeline without events, on which a client discards what it has of the room, and reads the history as of `end` again.
+pub fn build_reset_timeline(end: Cursor) -> SyncTimeline {
+    SyncTimeline { entries: Vec::new(), is_limited: true, previous: convert_cursor(end).into() }
+}
+
+/// Returns the last arrivals up to `end` for a client that may still have `room` up to `left`. It takes an event that it knows as proof
+/// that it has all earlier ones, so the history's order would hide a late arrival. The result has at least `limit` entries after
+/// `left` if there are that many, and all after `due`.
+pub async fn read_rejoined_timeline(
+    service: &Service,
+    session: &Session,
+    room: RoomId,
+    [left, due, end]: [Cursor; 3],
+    limit: usize,
+) -> Result<SyncTimeline> {
+    let (mut entries, mut previous) = (Vec::new(), end);
+    while previous.position > left.position && (previous.position > due.position || entries.len() < limit) {
+        let query = PageQuery::new(Some(previous), true, limit.max(DEFAULT_PAGE_LIMIT));
+        let page = service.history.read_room_page(session, room, query).await?;
+        entries.extend(page.entries.into_iter().filter(|entry| entry.cursor.position > left.position));
+        previous = if page.has_more && page.end.position > left.position { page.end } else { left };
+    }
+    let count = entries.partition_point(|entry| entry.cursor.position > due.position).max(limit);
+    previous = entries.get(count).map_or(previous, |entry| entry.cursor);
+    entries.truncate(count);
+    entries.reverse();
+    Ok(SyncTimeline { entries, is_limited: true, previous: PaginationToken::from_gap(left, previous) })
+}
+
 /// Returns the last `limit` entries of `room` between the two `cursors`, or all of them if there is no limit. `updates`
 /// has the first entries after `cursors.0`.
 pub async fn read_incremental_timeline(
@@ -112,10 +146,7 @@ pub async fn read_incremental_timeline(
     (since, end): (Cursor, Cursor),
     limit: Option<usize>,
 ) -> Result<SyncTimeline> {
-    let build_token = |arrival: Cursor| PaginationToken {
-        cursor: convert_cursor(arrival),
-        gap_start: Some(since).filter(|since| since.position < arrival.position),
-    };
+    let build_token = |arrival| PaginationToken::from_gap(since, arrival);
     let mut entries = match limit.filter(|_| updates.unreached_end.is_some()) {
         Some(limit) => {
             let page =

@@ -30,6 +30,76 @@ async fn sync_without_a_limit_has_every_message_of_a_new_direct_room() {
 }
 
 #[tokio::test]
+async fn timeline_after_a_rejoin_has_only_what_arrived_since_the_leave() {
+    for (late_count, expected_count) in [(1, 1), (12, 10)] {
+        let deployment = Deployment::new(SINGLE_CAMP);
+        let server = deployment.start_server("hq").await;
+        let jean = add_matrix_user(&server, "jean");
+        show_message(&server, &build_message(&server, 100, Priority::Normal, "known")).await;
+        wait_for_feed(&jean).await;
+        let mut response = jean.fetch_json("/sync").await;
+        jean.call_api(&format!("POST /rooms/{OPERATIONS}/leave"), json!({})).await;
+        response = fetch_next_sync(&jean, &response).await;
+        let bodies = Vec::from_iter((1..=late_count).map(|clock| format!("late {clock}")));
+        for (clock, body) in (1..).zip(&bodies) {
+            show_message(&server, &build_message(&server, clock, Priority::Normal, body)).await;
+        }
+        response = fetch_next_sync(&jean, &response).await;
+        jean.call_api(&format!("POST /join/{OPERATIONS}"), json!({})).await;
+        wait_for_feed(&jean).await;
+        response = fetch_next_sync(&jean, &response).await;
+
+        let timeline = &response["rooms"]["join"][OPERATIONS]["timeline"];
+        let (skipped, sent) = bodies.split_at(bodies.len() - expected_count);
+        assert_eq!(list_strings(&timeline["events"], "/content/body"), sent);
+        let from = get_string(timeline, "prev_batch");
+        let page = jean.fetch_json(&format!("/rooms/{OPERATIONS}/messages?dir=b&from={from}")).await;
+        assert_eq!(page["chunk"][0]["content"]["body"], skipped.last().map_or("known", String::as_str));
+    }
+}
+
+#[tokio::test]
+async fn second_sync_after_a_lost_disk_makes_the_client_read_its_timelines_again() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let jean = add_matrix_user(&server, "jean");
+    send_event(&jean, OPERATIONS, "1", "known").await;
+    let token = get_string(&jean.fetch_json("/sync").await, "next_batch");
+    // The timeline has no such position.
+    let mut response = json!({"next_batch": format!("99{token}")});
+    let mut timelines = Vec::new();
+    for index in 2..5 {
+        response = fetch_next_sync(&jean, &response).await;
+        timelines.push(response["rooms"]["join"][OPERATIONS]["timeline"].clone());
+        send_event(&jean, OPERATIONS, &index.to_string(), &index.to_string()).await;
+    }
+    let summarize_timeline =
+        |timeline: &Value| json!([timeline["limited"], list_strings(&timeline["events"], "/content/body")]);
+    assert_eq!(
+        Value::from_iter(timelines.iter().map(summarize_timeline)),
+        json!([[true, ["known"]], [true, []], [false, ["2", "3"]]])
+    );
+    let from = get_string(&timelines[1], "prev_batch");
+    let page = jean.fetch_json(&format!("/rooms/{OPERATIONS}/messages?dir=b&from={from}")).await;
+    assert_eq!(list_strings(&page["chunk"], "/content/body"), ["known"]);
+}
+
+#[tokio::test]
+async fn only_an_administrator_can_unban_in_a_private_room() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let [amina, jean, _] = ["amina", "jean", "omar"].map(|name| add_matrix_user(&server, name));
+    let request = json!({"name": "medical", "invite": ["@jean:hq", "@omar:hq"]});
+    let room = get_string(&amina.call_api("POST /createRoom", request).await, "room_id");
+    jean.call_api(&format!("POST /join/{room}"), json!({})).await;
+    amina.call_api(&format!("POST /rooms/{room}/ban"), json!({"user_id": "@omar:hq"})).await;
+    for (client, expected_status) in [(jean, 403), (amina, 200)] {
+        let reply = client.send_request(&format!("POST /rooms/{room}/unban"), json!({"user_id": "@omar:hq"})).await;
+        assert_eq!(reply.0, expected_status);
+    }
+}
+
+#[tokio::test]
 async fn urgent_message_notifies_a_client_that_was_offline_during_its_preview() {
     let deployment = Deployment::new(SINGLE_CAMP);
     let server = deployment.start_server("hq").await;

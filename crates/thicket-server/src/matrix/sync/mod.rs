@@ -79,7 +79,7 @@ async fn synchronize_client(
     if let status @ (Presence::Online | Presence::Unavailable) = parameters.set_presence.unwrap_or(Presence::Online) {
         service.hints.report_activity(&session, status).await?;
     }
-    let (mut increment, mut known_rooms) = (None, Some(KnownRooms::new()));
+    let (mut increment, mut known_rooms, mut is_stale) = (None, Some(KnownRooms::new()), false);
     if !parameters.since.is_empty() {
         let mut since = SyncToken::parse(&parameters.since)?;
         known_rooms =
@@ -91,9 +91,13 @@ async fn synchronize_client(
             if is_same_process { since.position } else { FeedPosition { notice_count: 0, ..since.position } };
         let timeout =
             Duration::from_millis(if is_current && !parameters.full_state { parameters.timeout_ms } else { 0 });
-        let updates = collect_updates(&service, &mut session, &mut position, timeout.min(MAX_TIMEOUT)).await;
+        let updates = match since.needs_reset {
+            true => service.feed.open_feed(Some(position.cursor)).await.map(|_| Updates::default()),
+            false => collect_updates(&service, &mut session, &mut position, timeout.min(MAX_TIMEOUT)).await,
+        };
         // After a lost disk the client gets an initial sync, whose `limited` timelines replace those that it has.
-        if matches!(updates, Err(Error::StaleCursor(_))) {
+        is_stale = matches!(updates, Err(Error::StaleCursor(_)));
+        if is_stale {
             service.devices.set_synced_position(&session, 0, OmittedPositions::default());
         } else {
             increment = Some((Some(since), position, updates?));
@@ -110,8 +114,17 @@ async fn synchronize_client(
     let timeline_limit = get_timeline_limit(&parameters.filter.parse().unwrap_or_default());
     // A client that sets a limit gets the latest events, and one that sets none gets all of them, over several syncs.
     position.cursor = timeline_limit.and(updates.unreached_end).unwrap_or(position.cursor);
-    let builder =
-        ResponseBuilder { service, session, connection, since, known_rooms, position, updates, timeline_limit };
+    let builder = ResponseBuilder {
+        service,
+        session,
+        connection,
+        since,
+        is_stale,
+        known_rooms,
+        position,
+        updates,
+        timeline_limit,
+    };
     // Boxed, so that a waiting request does not hold the memory of this future.
     Box::pin(builder.build_response(&state, parameters.full_state)).await.map(Json)
 }

@@ -8,8 +8,9 @@ use serde_json::{Value, json};
 use thicket_core::RoomId;
 use thicket_core::directory::{Access, Membership};
 use thicket_store::client::previews::OpenPreview;
+use thicket_store::timeline::Cursor;
 
-use super::token::{KnownRooms, MAX_TOKEN_ROOM_COUNT, SyncToken};
+use super::token::{KnownRooms, MAX_LEFT_ROOM_COUNT, MAX_TOKEN_ROOM_COUNT, SyncToken};
 use super::{Snapshot, SyncState};
 use crate::matrix::events::{self, compute_hash};
 use crate::matrix::ids::{format_address, format_room_id, parse_address};
@@ -18,7 +19,10 @@ use crate::matrix::responses::{
     EphemeralEvent, Event, EventList, JoinedRoom, KEY_COUNTS, Rooms, SyncResponse, Timeline, UnreadCounts,
 };
 use crate::matrix::shown_texts::{DirectConnection, list_revisions};
-use crate::matrix::timeline::{SyncTimeline, read_covering_timeline, read_incremental_timeline, read_initial_timeline};
+use crate::matrix::timeline::{
+    SyncTimeline, build_reset_timeline, read_covering_timeline, read_incremental_timeline, read_initial_timeline,
+    read_rejoined_timeline,
+};
 use crate::service::{
     Entry, FeedPosition, MemberView, Notice, OmittedPositions, PresenceView, Result, RoomView, Service, Session,
     Updates, lock_mutex,
@@ -37,6 +41,8 @@ pub struct ResponseBuilder {
     pub connection: DirectConnection,
     /// `None` for an initial sync.
     pub since: Option<SyncToken>,
+    /// Whether this initial sync answers a token from before a lost disk.
+    pub is_stale: bool,
     /// `None` if neither the client's token nor a snapshot lists them.
     pub known_rooms: Option<KnownRooms>,
     pub position: FeedPosition,
@@ -74,6 +80,8 @@ impl ResponseBuilder {
         let mut token = SyncToken {
             omitted_previews: OmittedPositions::default(),
             omitted_revisions: OmittedPositions::default(),
+            left_rooms: self.list_left_rooms(),
+            needs_reset: self.is_stale,
             private_cursor: self.session.are_private_rooms_closed().then(|| {
                 self.since
                     .as_ref()
@@ -97,7 +105,7 @@ impl ResponseBuilder {
                 let timeline = self.read_timeline(id, is_new).await?;
                 let joined_room = self.format_joined_room(&room, state_events, &timeline, is_new).await?;
                 rooms.join.insert(format_room_id(id), joined_room);
-                if timeline.is_limited {
+                if timeline.is_limited && (is_new || !self.needs_reset()) {
                     let since = self.since.as_ref().filter(|_| !is_new);
                     gap_starts.insert(id, since.map_or(0, |since| since.position.cursor.position));
                 }
@@ -124,6 +132,20 @@ impl ResponseBuilder {
             rooms,
             device_one_time_keys_count: KEY_COUNTS,
         })
+    }
+
+    fn needs_reset(&self) -> bool {
+        self.since.as_ref().is_some_and(|since| since.needs_reset)
+    }
+
+    /// Returns [`SyncToken::left_rooms`] after this response.
+    fn list_left_rooms(&self) -> Vec<(RoomId, Cursor)> {
+        let Some(since) = &self.since else { return Vec::new() };
+        let joined_rooms = self.known_rooms.iter().flatten().filter(|&(_, &is_joined)| is_joined);
+        let rooms =
+            since.left_rooms.iter().copied().chain(joined_rooms.map(|(&room, _)| (room, since.position.cursor)));
+        let mut rooms = Vec::from_iter(rooms.filter(|&(room, _)| !self.session.has_joined(room)));
+        rooms.split_off(rooms.len().saturating_sub(MAX_LEFT_ROOM_COUNT))
     }
 
     /// Returns [`SyncToken::omitted_previews`] after a response with `sent_entries`. A timeline omits a preview if it is
@@ -181,28 +203,37 @@ impl ResponseBuilder {
 
     async fn read_timeline(&self, room: RoomId, is_new: bool) -> Result<SyncTimeline> {
         let (Self { service, session, updates, .. }, end) = (self, self.position.cursor);
-        match (&self.since, self.timeline_limit) {
-            (Some(since), limit) if !is_new => {
-                read_incremental_timeline(service, session, room, updates, (since.position.cursor, end), limit).await
-            }
-            // A direct room, or one that was closed, appears without the user's doing, and with any number of messages.
-            (Some(since), None) if session.is_private_room(room) => {
-                read_covering_timeline(
+        // A direct room, or one that was closed, appears without the user's doing, and with any number of messages.
+        let due_since = self.since.as_ref().filter(|_| self.timeline_limit.is_none() && session.is_private_room(room));
+        let due = due_since.map(|since| since.private_cursor.unwrap_or(since.position.cursor));
+        let left = self.since.iter().flat_map(|since| &since.left_rooms).find(|&&(id, _)| id == room);
+        let limit = self.timeline_limit.unwrap_or(DEFAULT_PAGE_LIMIT);
+        match (&self.since, left, due) {
+            (Some(since), ..) if !is_new && since.needs_reset => Ok(build_reset_timeline(end)),
+            (Some(since), ..) if !is_new => {
+                read_incremental_timeline(
                     service,
                     session,
                     room,
-                    (since.private_cursor.unwrap_or(since.position.cursor), end),
+                    updates,
+                    (since.position.cursor, end),
+                    self.timeline_limit,
                 )
                 .await
             }
-            (_, limit) => read_initial_timeline(service, session, room, end, limit.unwrap_or(DEFAULT_PAGE_LIMIT)).await,
+            (_, Some(&(_, left)), _) => {
+                read_rejoined_timeline(service, session, room, [left, due.unwrap_or(end), end], limit).await
+            }
+            (_, None, Some(due)) => read_covering_timeline(service, session, room, (due, end)).await,
+            (_, None, None) => read_initial_timeline(service, session, room, end, limit).await,
         }
     }
 
     fn has_updates(&self, id: RoomId) -> bool {
         let concerns_room =
             |notice: &Notice| matches!(notice, Notice::Typing(room) | Notice::Read { room, .. } if *room == id);
-        self.updates.notices.iter().any(concerns_room)
+        self.needs_reset()
+            || self.updates.notices.iter().any(concerns_room)
             || self.timeline_limit.and(self.updates.unreached_end).is_some()
             || self.updates.entries.iter().any(|entry| self.service.history.is_entry_in_room(entry, id))
     }

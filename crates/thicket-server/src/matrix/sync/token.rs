@@ -11,12 +11,16 @@ use crate::service::{Error, FeedPosition, OmittedPositions, Result};
 /// Keeps a sync token below 8 kB, since it is sent in a URL.
 pub const MAX_TOKEN_ROOM_COUNT: usize = 500;
 
+/// A token lists the rooms that the client has left last, up to this many.
+pub const MAX_LEFT_ROOM_COUNT: usize = 16;
+
 /// For each room that a client knows, whether it is joined rather than invited.
 pub type KnownRooms = BTreeMap<RoomId, bool>;
 
 /// Its text form is a cursor, followed by the other fields in hexadecimal, separated by dots. `rooms` is written as
 /// its length and, for each room, twice its ID plus 1 if it is joined. `-`, `omitted_previews`, `r` and
-/// `omitted_revisions` follow, and then `-` and `private_cursor` if that is set.
+/// `omitted_revisions` follow. Then come `l`, the ID, `.` and the cursor for each of `left_rooms`, `x` if `needs_reset`, and `-` and
+/// `private_cursor` if that is set.
 pub struct SyncToken {
     pub position: FeedPosition,
     pub process_tag: u64,
@@ -29,6 +33,10 @@ pub struct SyncToken {
     pub omitted_previews: OmittedPositions,
     /// The corrections and withdrawals that syncs have passed without sending them, and that no other response has had.
     pub omitted_revisions: OmittedPositions,
+    /// The rooms that the client has left, oldest first, and how far each was sent. It may have kept their timelines.
+    pub left_rooms: Vec<(RoomId, Cursor)>,
+    /// Whether the next sync has to make the client discard its timelines, which are from before a lost disk.
+    pub needs_reset: bool,
     /// While the private rooms are closed: how far they were sent.
     pub private_cursor: Option<Cursor>,
 }
@@ -51,6 +59,14 @@ impl SyncToken {
             _ => return Err(describe_error()),
         };
         let position = FeedPosition { cursor: parse_token_cursor(text)?.arrival, notice_count };
+        let (omissions, needs_reset) = omissions.strip_suffix('x').map_or((omissions, false), |rest| (rest, true));
+        let mut sections = omissions.split('l');
+        let omissions = sections.next().unwrap_or_default();
+        let parse_left_room = |text: &str| {
+            let (room, cursor) = text.split_once('.')?;
+            Some((RoomId(u64::from_str_radix(room, 16).ok()?), cursor.parse().ok()?))
+        };
+        let left_rooms = sections.map(parse_left_room).collect::<Option<_>>().ok_or_else(describe_error)?;
         let parse_positions = |text| OmittedPositions::parse(text).ok_or_else(describe_error);
         let (omitted_previews, omitted_revisions) = match omissions.split_once('r') {
             Some((previews, revisions)) => (parse_positions(previews)?, parse_positions(revisions)?),
@@ -66,6 +82,8 @@ impl SyncToken {
             rooms,
             omitted_previews,
             omitted_revisions,
+            left_rooms,
+            needs_reset,
             private_cursor,
         })
     }
@@ -89,6 +107,8 @@ impl std::fmt::Display for SyncToken {
                 .try_for_each(|(room, &is_joined)| write!(formatter, ".{:x}", room.0 << 1 | u64::from(is_joined)))?;
         }
         write!(formatter, "-{}r{}", self.omitted_previews, self.omitted_revisions)?;
+        self.left_rooms.iter().try_for_each(|(room, cursor)| write!(formatter, "l{:x}.{cursor}", room.0))?;
+        formatter.write_str(if self.needs_reset { "x" } else { "" })?;
         self.private_cursor.map_or(Ok(()), |cursor| write!(formatter, "-{cursor}"))
     }
 }
