@@ -43,4 +43,14 @@ No receiver can refuse these. An unmodified server that is cut off when the rest
 that the modified server sends: the same sequence numbers, times and signatures, and no sign of the change. A frontier in the change, with a refusal of all that follows it, would thus discard confirmed messages and
 removals of a camp that was merely cut off. The reversal above needs the author's mark, which a modified server leaves out. The remedy is to remove that camp's users from a private room, or to retire the camp.
 
+**Failed attempts.** Both were written and run.
+
+| Attempt | The modified server | Unmodified servers |
+|---|---|---|
+| A receiver withholds a text whose author may not post by its own state | Is stopped | 10 of the first 100 `--rooms` seeds lose a confirmed message, which was written before its server knew of the restriction |
+| A server has authority only while it has an administrator | Is stopped | A confirmed removal is void at the servers that got the demotion first, and stands at the others |
+
+`cut_off_server_sends_the_same_messages_as_a_modified_one` runs both histories and asserts that their messages are equal, so every rule for receivers fails in one of them. A record by which a server
+confirms its demotion would not help: an unmodified server that starts from an earlier disk image during a cut writes after such a record without knowing of it.
+
 **Tests.** `known_issue_modified_server_posts_in_restricted_room` and `known_issue_modified_server_keeps_authority_after_demotion` in `directory/tests/signed.rs`.

@@ -18,4 +18,7 @@ Looking for the text in the room's history failed on real processes, since a ser
 a restart are the same bytes until a neighbour answers, so it would have to refuse every join and every new direct room after each restart during a cut, for as long as the cut lasts. The user sees the room
 disappear and a notice of the disk loss. A direct room can be opened again, and an invite-only room needs the new invitation that it would have needed anyway.
 
+**Failed attempt for what remains.** A server kept each join of its present disk, and cancelled that user's returning leave of an invite-only room. The join then stands, but the confirmed leave is undone without
+a new invitation, as the fuzzer reported on `--rooms` seeds 45, 280, 416 and 535. That is what the promise above rules out, so the attempt was dropped.
+
 **Tests.** `recovered_leave_of_direct_room_overrides_an_opening_and_earlier_texts_but_no_later_text` in `directory/tests/recovery.rs`, and `known_issue_recovered_leave_undoes_later_join_of_invite_only_room` for what remains.

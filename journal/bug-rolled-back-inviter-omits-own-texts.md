@@ -8,4 +8,6 @@
 
 **Fix.** It treats its own recovered invitation like any other server's.
 
+**Failed attempts.** At first such a text was still left out if it ranked below the inviter's oldest message and was not among the room's last 100. The fuzzer found that once it had a history limit of 3 (`--rooms` seed 300000620).
+
 **Tests.** `inviter_sends_text_that_it_wrote_while_its_invitation_was_on_a_lost_disk` in `directory/tests/invitations.rs`.

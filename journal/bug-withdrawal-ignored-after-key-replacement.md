@@ -16,4 +16,9 @@ A thief's withdrawal that reaches an administrator's server before the roster up
 server then has exactly the bytes that it would have if the thief of that key had written the withdrawal, which must not apply. The word of another member does not tell the two apart,
 since the thief needs a modified server anyway. The withdrawal is reported as a gap after 6 hours.
 
+**Failed attempt for what remains.** Accepting the replaced key's signature made that case pass, and let the thief erase an order (`thief_of_replaced_key_withdraws_nothing`).
+
+**Confirmed forgeries.** The promise that a replaced key's withdrawals no longer apply holds for its signature. It cannot also hold for a withdrawal that an administrator's server has applied before the update. That server has the same bytes whether
+the thief wrote it or the camp did so just before it lost its disk and key, and in the second case the text has to be erased everywhere. It has also replaced the text by a tombstone already.
+
 **Tests.** `directory/tests/confirmations.rs`, with `known_issue_withdrawal_is_ignored_if_only_administering_server_loses_disk_and_key` for what remains.

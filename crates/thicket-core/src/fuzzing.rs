@@ -184,6 +184,7 @@ pub(crate) fn build_config(node: usize, federation: &Arc<Federation>) -> Config 
         server: ServerId(node as u16),
         private_key: get_private_key(node),
         previous_private_key: None,
+        history_limit: None,
         roster: Default::default(),
         accepts_any_user: true,
         federation: federation.clone(),

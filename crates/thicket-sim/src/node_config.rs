@@ -71,6 +71,7 @@ pub fn build_node_configs(
             server: ServerId(node as u16),
             private_key: private_keys[node],
             previous_private_key: None,
+            history_limit: None,
             roster: roster.clone(),
             accepts_any_user: true,
             federation: federation.clone(),

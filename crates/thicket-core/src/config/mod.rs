@@ -132,6 +132,8 @@ pub struct Config {
     pub roster: Arc<Roster>,
     /// Whether a user needs no account, as on a server that another chat system uses as its transport.
     pub accepts_any_user: bool,
+    /// Replaces the number of earlier messages that an invitee is sent. It lets a short test exceed that limit.
+    pub history_limit: Option<usize>,
     pub links: Vec<LinkConfig>,
     pub modems: Vec<ModemConfig>,
     pub nets: Vec<NetConfig>,

@@ -5,14 +5,16 @@
 //! room since. The inviter also forwards those, since their origin may never hear of the invitation.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::frontier::Frontier;
 use super::log_ends::CompareMessages;
+use super::reconciliation::MAX_ADDRESSED_SERVERS;
 use super::record::{Attachment, Invitation, encode_value};
+use super::splitting::MAX_PART_BYTES;
 use super::state::RoomState;
 use super::{Access, Directory, Room};
 use crate::message::{Message, MessageKind, ServerId};
@@ -20,7 +22,7 @@ use crate::storage::Store;
 use crate::time::Instant;
 
 /// A server that is invited to an invite-only room is sent at most this many of its latest messages, and this many bytes.
-const HISTORY_MESSAGE_COUNT: usize = 100;
+pub(super) const HISTORY_MESSAGE_COUNT: usize = 100;
 const HISTORY_BYTES: usize = 8000;
 /// A larger frontier may not fit in a record, and is left out.
 const MAX_FRONTIER_ORIGINS: usize = 440;
@@ -73,7 +75,7 @@ fn read_history(store: &mut Store, room: &Room) -> Vec<Arc<Message>> {
 
 /// Sorts `history` by descending rank, and returns how many of its first messages `server` is entitled to. A message thus
 /// comes with all that refer to it.
-fn count_latest_messages(room: &Room, server: ServerId, history: &mut [Arc<Message>]) -> usize {
+fn count_latest_messages(room: &Room, server: ServerId, history: &mut [Arc<Message>], limit: usize) -> usize {
     history.sort_by_key(|message| Reverse(message.get_rank()));
     if room.get_access() == Some(Access::Direct) {
         return history.len();
@@ -83,7 +85,7 @@ fn count_latest_messages(room: &Room, server: ServerId, history: &mut [Arc<Messa
         byte_count += if is_addressed(server, message) { 0 } else { encode_value(message).len() };
         byte_count <= HISTORY_BYTES
     };
-    history.iter().take(HISTORY_MESSAGE_COUNT).take_while(is_within_limit).count()
+    history.iter().take(limit).take_while(is_within_limit).count()
 }
 
 /// Returns whether an enclosure that this server has sent or received has brought `message` to `server`.
@@ -140,10 +142,10 @@ impl Room {
     /// Returns whether `message`, which a subscription has brought, is from before this server's first invitation. Such a message
     /// is shown only as part of the inviter's history, which has a limit and includes the withdrawals.
     pub(super) fn precedes_entry(&self, own_server: ServerId, message: &Message) -> bool {
-        // After its origin's disk loss, a later message can have a lower rank.
+        // After its origin's disk loss, a later message can have a lower rank. Its minute is compared with one of its own clock.
         let is_earlier = |(frontier, minute): &(Frontier, u32)| {
             (1..=frontier.get_rank(message.id.log.origin)).contains(&message.get_rank())
-                && message.sent_minute <= *minute
+                && message.sent_minute <= *self.extension.entry_minutes.get(&message.id.log.origin).unwrap_or(minute)
         };
         !is_addressed(own_server, message) && self.extension.entry.as_ref().is_some_and(is_earlier)
     }
@@ -163,6 +165,9 @@ impl Room {
             if is_first {
                 let entry = self.extension.entry.get_or_insert_with(|| (frontier.clone(), record.sent_minute));
                 entry.0.intersect(frontier);
+                for (&origin, &minute) in &invitation.last_minutes {
+                    self.extension.entry_minutes.entry(origin).or_insert(minute);
+                }
             }
             self.extension.inherited_frontier.merge(frontier);
             self.extension.is_history_truncated |= is_truncated;
@@ -192,12 +197,22 @@ impl Directory {
             oldest_rank: oldest_rank.unwrap_or_else(|| store.run_operation(|storage| storage.get_last_rank(room.id))),
             is_truncated: false,
             is_first: room.state.list_server_members(server).next().is_none(),
+            last_minutes: BTreeMap::new(),
         };
+        if invitation.is_first && room.list_past_servers().len() >= MAX_ADDRESSED_SERVERS {
+            for message in &history {
+                let minute = invitation.last_minutes.entry(message.id.log.origin).or_default();
+                *minute = message.sent_minute.max(*minute);
+            }
+            if encode_value(&invitation).len() > MAX_PART_BYTES {
+                invitation.last_minutes.clear();
+            }
+        }
         if room.has_server(server) {
             return Some(PlannedHistory { invitation, messages: Vec::new() });
         }
         invitation.exit_count = room.state.count_exits(server);
-        let latest_count = count_latest_messages(room, server, &mut history);
+        let latest_count = count_latest_messages(room, server, &mut history, self.history_limit);
         let mut messages = Vec::new();
         for (index, message) in history.into_iter().enumerate().rev() {
             if is_addressed(server, &message) {
@@ -267,7 +282,7 @@ impl Directory {
             }
             for server in servers {
                 // The frontier may be lost, and the server is entitled to the latest messages in any case.
-                let latest_count = count_latest_messages(&room, server, &mut history);
+                let latest_count = count_latest_messages(&room, server, &mut history, self.history_limit);
                 let has_returned = room.extension.exit_ranks.contains_key(&server);
                 let is_due = |&(index, message): &(usize, &Arc<Message>)| {
                     let is_responsible = match message.id.log.origin == self.server {
@@ -298,20 +313,20 @@ impl Directory {
         compare_messages: CompareMessages,
     ) -> Vec<Arc<Message>> {
         let (UnservedInvitee { frontier_rank: rank, oldest_rank, .. }, mut sorted) = (invitee, history.to_vec());
-        let latest_count = count_latest_messages(room, server, &mut sorted);
+        let latest_count = count_latest_messages(room, server, &mut sorted, self.history_limit);
         let latest_ids = BTreeSet::from_iter(sorted[..latest_count].iter().map(|message| message.id));
         let last = history.iter().enumerate().find(|(_, message)| rank > 0 && message.get_rank() == rank);
         let mut messages = Vec::new();
         for (index, message) in history.iter().enumerate().rev() {
-            // After a disk loss, a later message can have a lower rank.
-            // A message of wire version 6 has none, so the frontier cannot name it.
-            let is_later = message.get_rank() > rank
-                || message.get_rank() == 0
-                || last.is_some_and(|(last_index, last)| {
-                    // The clock may have been ahead, so it counts only among the messages that were shown last.
-                    let is_sent_later = index < HISTORY_MESSAGE_COUNT && message.sent_minute > last.sent_minute;
-                    message.id.log != last.id.log && (index < last_index || is_sent_later)
-                });
+            // A message of wire version 6 has no rank, so the frontier cannot name it.
+            let is_above_frontier = (message.get_rank() > rank || message.get_rank() == 0)
+                && (message.get_rank() > oldest_rank || latest_ids.contains(&message.id));
+            // After a disk loss, a later message can have a lower rank, even below the inviter's oldest.
+            let is_later = last.filter(|_| message.get_rank() > 0).is_some_and(|(last_index, last)| {
+                // The clock may have been ahead, so it counts only among the messages that were shown last.
+                let is_sent_later = index < HISTORY_MESSAGE_COUNT && message.sent_minute > last.sent_minute;
+                message.id.log != last.id.log && (index < last_index || is_sent_later)
+            });
             // The lost disk knew which of these the server's subscription has brought it.
             let is_subscribed = (1..=room.extension.recovered_rank).contains(&message.get_rank())
                 && message.room == room.id
@@ -319,7 +334,8 @@ impl Directory {
             if message.id.log.origin == self.server
                 && !is_addressed(server, message)
                 && !is_subscribed
-                && (is_later && (message.get_rank() > oldest_rank || latest_ids.contains(&message.id))
+                && (is_above_frontier
+                    || is_later
                     || room.extension.exit_ranks.contains_key(&server)
                         && self.is_missed_revision(store, room, server, message))
                 && !is_enclosed(store, server, message)

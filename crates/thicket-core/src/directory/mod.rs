@@ -105,6 +105,7 @@ pub(crate) struct Directory {
     federation: Arc<Federation>,
     roster: Arc<Roster>,
     accepts_any_user: bool,
+    history_limit: usize,
     private_keys: Vec<Key>,
     pairwise_keys: keys::PairwiseKeys,
     rng: ChaCha12Rng,

@@ -7,6 +7,7 @@ use rand_chacha::ChaCha12Rng;
 use serde::{Deserialize, Serialize};
 
 use super::confirmations::SentConfirmations;
+use super::history::HISTORY_MESSAGE_COUNT;
 use super::keys::PairwiseKeys;
 use super::log_ends::LogEnds;
 use super::marks::MarkKind;
@@ -158,6 +159,7 @@ pub fn carry_over_entries(
         room.extension.verified_withdrawals.extend(&later.extension.verified_withdrawals);
         room.extension.lost_roles.extend(later.extension.lost_roles.iter().cloned());
         room.extension.inherited_frontier.merge(&later.extension.inherited_frontier);
+        room.extension.entry_minutes.extend(&later.extension.entry_minutes);
         room.extension.entry = later.extension.entry.clone().or(room.extension.entry.take());
         // A comparison spreads the other changes of a private room. Open rooms are never compared.
         if later.get_access() != Some(Access::Open) {
@@ -217,6 +219,7 @@ impl Directory {
             federation: config.federation.clone(),
             roster: config.roster.clone(),
             accepts_any_user: config.accepts_any_user,
+            history_limit: config.history_limit.unwrap_or(HISTORY_MESSAGE_COUNT),
             private_keys,
             pairwise_keys,
             rng,

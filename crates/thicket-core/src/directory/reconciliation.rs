@@ -14,7 +14,7 @@ use crate::time::Instant;
 
 /// The servers of a private room subscribe to it once it has had more than this many. A list of recipients costs about 7 bits
 /// for each in every message, and a subscription costs a record in every tree and memory at every relay.
-const MAX_ADDRESSED_SERVERS: usize = 12;
+pub(super) const MAX_ADDRESSED_SERVERS: usize = 12;
 /// A server that joins an open room examines this many recent messages, divided among the room's servers.
 const RECENT_HISTORY_COUNT: usize = 2000;
 /// Each request for more history reaches this many times as far back.

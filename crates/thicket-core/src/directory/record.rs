@@ -3,6 +3,7 @@
 //! A server ignores a type that it does not know, and any bytes after the fields and attachments that it knows. Type bytes
 //! below 0x40 are those of wire version 6; see `legacy`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
@@ -65,6 +66,8 @@ pub(super) struct Invitation {
     pub is_truncated: bool,
     /// Whether `server` has never been in the room.
     pub is_first: bool,
+    /// For a first invitation to a large room, the last minute of each origin's messages in the frontier, by that origin's clock.
+    pub last_minutes: BTreeMap<ServerId, u32>,
 }
 
 /// Any number of these follow the fields of a record.

@@ -108,6 +108,8 @@ pub(super) struct RoomExtension {
     pub first_invitations: BTreeMap<ServerId, Invitation>,
     /// The ranks of the peer's texts that had a preview when the local user left a direct room.
     pub previewed_ranks: BTreeSet<u64>,
+    /// The minutes that replace that of `entry` for these origins.
+    pub entry_minutes: BTreeMap<ServerId, u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -73,6 +73,10 @@ const ROSTER_CHANGE_PERIOD: u64 = 4;
 const DEAD_RECIPIENT_PERIOD: u64 = 8;
 const DEAD_RECIPIENT_REMAINDER: u64 = 2;
 
+/// From this seed on, every other case of [`FuzzMode::Rooms`] has a history limit that its rooms exceed.
+const FIRST_SHORT_HISTORY_SEED: u64 = 300_000_000;
+const SHORT_HISTORY_LIMIT: usize = 3;
+
 fn has_roster_changes(seed: u64, mode: FuzzMode) -> bool {
     seed >= FIRST_ROSTER_SEED
         && seed.is_multiple_of(ROSTER_CHANGE_PERIOD)
@@ -150,7 +154,12 @@ impl FuzzCase {
     /// Runs the case and returns its first failure. Writes the history and the frames to `output_directory`, if given.
     pub fn run_case(&self, output_directory: Option<&Path>) -> Result<(), FuzzFailure> {
         let run_simulator = || {
-            let mut simulator = Simulator::new(&self.scenario, self.options)?;
+            let seed = self.options.seed;
+            let has_short_history =
+                self.mode == FuzzMode::Rooms && seed >= FIRST_SHORT_HISTORY_SEED && seed.is_multiple_of(2);
+            let mut simulator = Simulator::with_config_override(&self.scenario, self.options, |config| {
+                config.history_limit = has_short_history.then_some(SHORT_HISTORY_LIMIT)
+            })?;
             if self.options.seed >= FIRST_ROSTER_SEED {
                 simulator.enable_status_checks();
             }

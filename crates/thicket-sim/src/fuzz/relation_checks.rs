@@ -2,10 +2,12 @@
 //! and no other text is, a shown text gets its corrections, and each acknowledgement reaches its order's origin and is never made up.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use thicket_core::directory::UserId;
-use thicket_core::{MemoryStorage, MessageId, MessageKind, Order, RoomId, ServerId, Storage};
+use thicket_core::{MemoryStorage, Message, MessageId, MessageKind, Order, RoomId, ServerId, Storage};
 
+use super::convergence::count_disk_losses;
 use super::room_checks::{Losses, find_room, is_destroyed, list_servers, list_shown_messages};
 use crate::simulator::Simulator;
 
@@ -35,8 +37,12 @@ pub(super) struct RelationChecker {
     pub acknowledgements: BTreeMap<MessageId, SentAcknowledgement>,
 }
 
+fn find_stored_message(disk: &mut MemoryStorage, id: MessageId) -> Option<Arc<Message>> {
+    disk.read_messages(id.log, id.sequence..id.sequence + 1, 1).ok()?.pop()
+}
+
 fn find_stored_kind(disk: &mut MemoryStorage, id: MessageId) -> Option<MessageKind> {
-    Some(disk.read_messages(id.log, id.sequence..id.sequence + 1, 1).ok()?.pop()?.kind)
+    Some(find_stored_message(disk, id)?.kind)
 }
 
 fn list_acknowledging_users(disk: &mut MemoryStorage, order: Order) -> Vec<UserId> {
@@ -47,6 +53,29 @@ fn list_acknowledging_users(disk: &mut MemoryStorage, order: Order) -> Vec<UserI
 /// Returns whether lost disks may have destroyed the key with which `reader` decrypts or verifies the message `id`.
 fn may_lack_key(losses: &Losses, id: MessageId, reader: ServerId) -> bool {
     losses.has_gap(id.log.origin) || losses.has_lost_key(id.log.origin) || losses.has_lost_key(reader)
+}
+
+/// Checks that a server encloses each of `text_ids` once for a recipient, and once more for each of its lost disks. An enclosure
+/// that a withdrawal has erased does not count.
+pub(super) fn check_enclosures(simulator: &Simulator, text_ids: &[MessageId]) -> Result<(), String> {
+    for server in list_servers(simulator) {
+        let mut disk = simulator.get_disk(server.0.into()).contents.clone();
+        let limit = 1 + count_disk_losses(simulator.get_scenario(), server.0.into());
+        for &id in text_ids {
+            let mut counts = BTreeMap::<ServerId, usize>::new();
+            for relation in disk.list_relations(id).unwrap_or_default() {
+                let enclosure = find_stored_message(&mut disk, relation.message)
+                    .filter(|message| message.kind == MessageKind::ROOM_HISTORY && message.id.log.origin == server);
+                for &recipient in enclosure.iter().flat_map(|enclosure| &enclosure.addressing.recipients) {
+                    *counts.entry(recipient).or_default() += 1;
+                }
+            }
+            if let Some((recipient, count)) = counts.into_iter().find(|&(_, count)| count > limit) {
+                return Err(format!("{server:?} has enclosed message {id} for {recipient:?} {count} times"));
+            }
+        }
+    }
+    Ok(())
 }
 
 impl RelationChecker {

@@ -13,7 +13,7 @@ use thicket_core::{
 use super::FuzzFailure;
 use super::convergence::{POLL_INTERVAL_US, PROGRESS_TIMEOUT_US, has_permanent_outage};
 use super::random::{FuzzRng, choose_value};
-use super::relation_checks::RelationChecker;
+use super::relation_checks::{RelationChecker, check_enclosures};
 use super::room_checks::{PRIVATE_TEXT_BYTE, RoomChecker};
 use crate::scenario::{Fault, FaultKind, MICROSECONDS_PER_SECOND, NodeFault};
 use crate::simulator::{Disk, SimulationError, Simulator};
@@ -86,6 +86,7 @@ pub(super) fn run_room_changes(simulator: &mut Simulator, seed: u64) -> Result<(
     }
     let text_ids = Vec::from_iter(driver.sent_texts.iter().map(|(order, _)| order.id));
     driver.relations.check_disks(driver.simulator, &text_ids).map_err(FuzzFailure::Rooms)?;
+    check_enclosures(driver.simulator, &text_ids).map_err(FuzzFailure::Rooms)?;
     driver.checker.check_history(driver.simulator, &driver.relations.list_withdrawn_ids()).map_err(FuzzFailure::Rooms)
 }
 

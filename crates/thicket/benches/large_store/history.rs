@@ -164,6 +164,7 @@ pub fn write_history(data_directory: &Path, roster: &Roster, message_count: usiz
             server: ServerId(index),
             private_key: generate_secret(),
             previous_private_key: None,
+            history_limit: None,
             roster: Default::default(),
             accepts_any_user: true,
             federation: federation.clone(),

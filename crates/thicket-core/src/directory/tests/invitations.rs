@@ -279,14 +279,19 @@ fn inviter_sends_text_that_it_wrote_while_its_invitation_was_on_a_lost_disk() {
     let mut cluster = Cluster::new();
     let room = cluster.create_joined_room(&["jean@1"]);
     let snapshot = cluster.servers[0].store.storage.clone();
+    // The later text ranks below all of these, and below the history's limit.
+    (0..100).for_each(|_| drop(cluster.send_text("jean@1", room, "report")));
+    cluster.synchronize_all();
+    cluster.send_text("amina@0", room, "earlier").unwrap();
+    cluster.synchronize_all();
     cluster.invite_user("amina@0", room, "jean@2");
     cluster.servers[0] = cluster.start_server(0, cluster.servers[0].private_key, snapshot);
     cluster.send_text("amina@0", room, "later").unwrap();
     cluster.call_directory(0, |directory, _, store| directory.handle_rollback(store));
-    cluster.pass_whole_log(0, 0);
+    [1, 0].into_iter().for_each(|origin| cluster.pass_whole_log(0, origin));
     cluster.call_directory(0, |directory, now, store| directory.finish_recovery(now, store));
     cluster.synchronize_servers(&[0, 2]);
-    assert_eq!(cluster.list_texts(2), ["later"]);
+    assert_eq!(cluster.list_texts(2)[99..], ["earlier", "later"]);
 }
 
 /// Without a frontier, the server cannot tell these texts from those that a cut-off origin wrote as early and that were due here.
@@ -404,4 +409,50 @@ fn second_inviter_repeats_the_frontier_of_the_first_invitation() {
     }
     cluster.pass_whole_log(15, 1);
     assert_eq!(cluster.list_texts(15).len(), 100);
+}
+
+#[test]
+fn history_of_large_room_does_not_depend_on_the_inviters_clock() {
+    for inviter_clock_s in [0, 200_000] {
+        let mut cluster = Cluster::new();
+        let room = create_large_room(&mut cluster);
+        cluster.synchronize_all();
+        cluster.unix_time_s = 100_000;
+        let snapshot = cluster.servers[1].store.storage.clone();
+        for _ in 0..55 {
+            ["jean@1", "jean@2"].into_iter().for_each(|author| drop(cluster.send_text(author, room, "report")));
+            cluster.synchronize_all();
+        }
+        cluster.unix_time_s = inviter_clock_s;
+        cluster.invite_user("amina@0", room, "jean@15");
+        cluster.synchronize_all();
+        assert_eq!(cluster.list_texts(15).len(), 100, "inviter_clock_s={inviter_clock_s}");
+
+        // After a rollback, the origin's text has a rank below the frontier.
+        cluster.unix_time_s = 100_060;
+        cluster.servers[1] = cluster.start_server(1, cluster.servers[1].private_key, snapshot);
+        cluster.send_text("jean@1", room, "later").unwrap();
+        cluster.pass_whole_log(15, 1);
+        assert_eq!(cluster.list_texts(15).last(), Some(&"later"), "inviter_clock_s={inviter_clock_s}");
+    }
+}
+
+#[test]
+fn invitee_of_an_earlier_release_gets_a_cut_off_origins_text_again_after_a_disk_loss() {
+    let mut cluster = Cluster::new();
+    let room = create_large_room(&mut cluster);
+    cluster.send_text("jean@1", room, "concurrent").unwrap();
+    cluster.unix_time_s += 600;
+    cluster.call_directory(0, |directory, now, store| {
+        let mut room = directory.copy_room(room);
+        room.state.edit_member(&get_user("jean@15")).marks.add(marks::MarkKind::INVITED, 0);
+        directory.send_whole_state(&mut room, &[ServerId(15)], &[], Priority::Normal);
+        directory.save_room(now, store, room);
+    });
+    for _ in 0..2 {
+        [0, 1].into_iter().for_each(|origin| cluster.pass_whole_log(15, origin));
+        assert_eq!(cluster.list_texts(15), ["concurrent"]);
+        cluster.wipe_server(15);
+        cluster.call_directory(15, |directory, _, store| directory.handle_rollback(store));
+    }
 }

@@ -311,3 +311,29 @@ fn known_issue_modified_server_keeps_authority_after_demotion() {
     cluster.synchronize_all();
     assert!(!cluster.get_room(0, room).is_restricted(), "the change of a former administrator takes effect");
 }
+
+/// No receiver can therefore refuse what a modified server sends in the two tests above.
+#[test]
+fn cut_off_server_sends_the_same_messages_as_a_modified_one() {
+    let [unmodified, modified] = [false, true].map(|is_modified| {
+        let mut cluster = Cluster::new();
+        let room = cluster.create_signed_room(Access::Open, &["jean@1"]);
+        cluster.appoint_administrator("amina@0", room, "jean@1");
+        cluster.synchronize_all();
+        let earlier_room = cluster.get_room(1, room).clone();
+        let demotion = Change::SetRole { user: get_user("jean@1"), role: Role::Administrator, is_granted: false };
+        cluster.change_room("amina@0", room, demotion).unwrap();
+        cluster.change_room("amina@0", room, Change::SetRestricted(true)).unwrap();
+        if is_modified {
+            cluster.pass_whole_log(1, 0);
+            cluster.call_directory(1, |directory, now, store| directory.save_room(now, store, earlier_room));
+        }
+        cluster.send_text("amina@1", room, "report").unwrap();
+        cluster.change_room("jean@1", room, Change::Remove(get_user("jean@2"))).unwrap();
+        cluster.pass_whole_log(0, 1);
+        assert_eq!(cluster.list_texts(0), ["report"], "a confirmed text is lost");
+        assert!(cluster.get_room(0, room).is_removed(&get_user("jean@2")), "a confirmed removal is void");
+        cluster.messages
+    });
+    assert_eq!(unmodified, modified);
+}
