@@ -65,7 +65,7 @@ impl Engine {
 
     /// Checks in a new session that `peer`, which lies in `direction`, still has the copies that it has confirmed.
     fn probe_holder(&mut self, peer: NetPeer, direction: Direction) {
-        if let Some(probe) = self.replicator.copies.find_probe(self.get_station_server(peer)) {
+        for probe in self.replicator.copies.list_unrequested_probes(self.get_station_server(peer)) {
             self.broadcaster.send_probe(StreamId { net: peer.net, direction }, peer.station, probe);
         }
     }

@@ -142,6 +142,14 @@ impl Entry {
         Self { presence: self.presence, timers, ..Self::new(self.audience.clone(), span) }
     }
 
+    /// Iterates over the messages that show whether the holder still has all. A disk loses its latest writes first, and a backup
+    /// from before an earlier disk loss lacks the highest numbers.
+    fn list_probes(&self) -> impl Iterator<Item = u32> + use<> {
+        let older =
+            Some(self.last_sequence).filter(|&sequence| self.span.contains(&sequence) && sequence + 1 < self.span.end);
+        older.into_iter().chain(self.span.clone().next_back())
+    }
+
     fn remove_below(&mut self, end: u32) {
         self.span.start = self.span.start.max(end);
         self.unconfirmed.iter_mut().for_each(|unconfirmed| unconfirmed.sequences.remove(0..end));
@@ -239,7 +247,7 @@ impl SecondCopies {
         }
         copies.revision = copies.groups.values().flatten().map(|entry| entry.revision).max().unwrap_or(0);
         for holder in BTreeSet::from_iter(copies.groups.keys().filter_map(|&(holder, _)| holder)) {
-            copies.find_probe(holder).map(|(log, _)| logs.find_or_load_log(store, log));
+            copies.list_unrequested_probes(holder).for_each(|(log, _)| _ = logs.find_or_load_log(store, log));
         }
         Ok(copies)
     }
@@ -315,32 +323,35 @@ impl SecondCopies {
         renewed.into_iter().for_each(|entry| self.add_entry((Some(holder), log), entry));
     }
 
-    /// Returns the message that `holder` confirmed last, of those that no recipient requests. A disk loses its latest writes
-    /// first, so a holder that still has this one has all.
-    pub fn find_probe(&self, holder: ServerId) -> Option<(LogId, u32)> {
-        let mut entries = self.list_newest_entries(holder);
-        entries.find(|(_, entry)| entry.presence != Presence::Reachable).map(|(log, entry)| (log, entry.last_sequence))
+    /// Returns the probes of the entry that `holder` confirmed last, of those that no recipient requests.
+    pub fn list_unrequested_probes(&self, holder: ServerId) -> impl Iterator<Item = (LogId, u32)> + use<> {
+        let entry = self.list_newest_entries(holder).find(|(_, entry)| entry.presence != Presence::Reachable);
+        Vec::from_iter(
+            entry.into_iter().flat_map(|(log, entry)| entry.list_probes().map(move |sequence| (log, sequence))),
+        )
+        .into_iter()
     }
 
-    /// Adds to [`Self::find_probe`] the last message of each of the latest audiences, which may become unreachable before they have it.
+    /// Adds to [`Self::list_unrequested_probes`] those of each of the latest audiences, which may become unreachable before they have it.
     pub fn list_probes(&self, holder: ServerId) -> impl Iterator<Item = (LogId, u32)> {
         let newest = self.list_newest_entries(holder).take(MAX_RECENT_PROBES);
-        newest.map(|(log, entry)| (log, entry.last_sequence)).chain(self.find_probe(holder))
+        newest
+            .flat_map(|(log, entry)| entry.list_probes().map(move |sequence| (log, sequence)))
+            .chain(self.list_unrequested_probes(holder))
     }
 
-    /// Iterates over the entries of `holder` that still include their last message, from the one that it confirmed last.
+    /// Iterates over the entries of `holder`, from the one that it confirmed last.
     fn list_newest_entries(&self, holder: ServerId) -> impl Iterator<Item = (LogId, &Entry)> {
         let groups = self.groups.iter().filter(|(key, _)| key.0 == Some(holder));
         let entries = groups.flat_map(|(key, entries)| entries.iter().map(|entry| (key.1, entry)));
-        let mut entries = Vec::from_iter(entries.filter(|(_, entry)| entry.span.contains(&entry.last_sequence)));
+        let mut entries = Vec::from_iter(entries.filter(|(_, entry)| !entry.span.is_empty()));
         entries.sort_unstable_by_key(|(_, entry)| entry.revision);
         entries.into_iter().rev()
     }
 
     /// Records that `holder` lacks `sequences` of `log`. If it has confirmed one of them, it may have lost the others too.
     pub fn record_fetch(&mut self, holder: ServerId, log: LogId, sequences: &RangeSet) {
-        let is_lost =
-            |entry: &Entry| entry.span.contains(&entry.last_sequence) && sequences.contains(entry.last_sequence);
+        let is_lost = |entry: &Entry| entry.list_probes().any(|sequence| sequences.contains(sequence));
         if self.groups.get(&(Some(holder), log)).is_some_and(|entries| entries.iter().any(is_lost)) {
             self.mark_lost(holder);
         }
@@ -504,5 +515,23 @@ impl SecondCopies {
     /// Counts the messages whose only known copy was lost, or at a neighbour that was gone, at the last review.
     pub fn count_unsent(&self) -> u64 {
         self.unsent_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::{Draft, MessageId};
+
+    #[test]
+    fn holder_that_has_only_the_message_which_it_confirmed_last_counts_as_lost() {
+        let (mut copies, holder, log) = (SecondCopies::default(), ServerId(1), MessageId::MIN.log);
+        for sequence in [20, 3] {
+            let message = Draft::from_lineage(Default::default()).into_message(MessageId { log, sequence }, 0, 0);
+            copies.add_message(holder, &message);
+        }
+        assert_eq!(Vec::from_iter(copies.list_probes(holder)), [(log, 3), (log, 20)]);
+        copies.record_fetch(holder, log, &(20..21).into());
+        assert_eq!(Vec::from_iter(copies.groups.keys().copied()), [(None, log)]);
     }
 }
