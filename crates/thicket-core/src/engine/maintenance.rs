@@ -14,6 +14,9 @@ use crate::wire::descriptor::Placement;
 /// to logs by index until they end, and their stream numbers grow longer with each log, so only new sessions free all of that.
 const ARCHIVED_LOGS_PER_SERVER: usize = 64;
 const MIN_ARCHIVED_LOG_LIMIT: usize = 1024;
+/// A start that has sent nothing announces its log after this time, so that requests are waiting for its first message. A crash loop
+/// of shorter runs costs the other servers nothing.
+const IDLE_ANNOUNCEMENT_DELAY_S: f64 = 180.0;
 
 impl Engine {
     pub(super) fn run_timers(&mut self, now: Instant, store: &mut Store) {
@@ -61,6 +64,7 @@ impl Engine {
                 self.apply_replication_actions(now, store);
             }
             Timer::Spread => {
+                self.announce_idle_log(now, store);
                 let last_stripe = (self.spreading.choose_stripe_count(now, &self.config) - 1) as u8;
                 let placement = self.logs[self.logs.get_current()].extension.placement;
                 if last_stripe != placement.last_stripe && self.logs.has_header() {
@@ -74,6 +78,18 @@ impl Engine {
                 self.call_replicator(now, store, |replicator, view| replicator.audit_requests(view, |_| true));
             }
             Timer::Compact => self.compact_logs(now, store),
+        }
+    }
+
+    fn announce_idle_log(&mut self, now: Instant, store: &mut Store) {
+        let is_due = now.get_seconds_since(self.start_recovery.started_at) >= IDLE_ANNOUNCEMENT_DELAY_S;
+        if is_due
+            && !self.logs.has_header()
+            && self.start_recovery.has_reports
+            && self.is_connected(now)
+            && !self.catch_up.is_active()
+        {
+            self.logs.write_header(store, self.logs.get_current());
         }
     }
 

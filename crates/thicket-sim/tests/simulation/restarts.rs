@@ -143,8 +143,7 @@ fn only_a_rolled_back_disk_is_reported() {
 }
 
 #[test]
-#[should_panic(expected = "the first message waits for the announcement of its log")]
-fn known_issue_first_message_after_restart_takes_another_round_trip() {
+fn first_message_after_restart_takes_no_further_round_trip() {
     let mut scenario = build_chain(2, 1200);
     scenario.links[0].jitter = 0.0;
     scenario.add_node_fault(START_S, Some(5.0), 0, NodeFault::Kill);
