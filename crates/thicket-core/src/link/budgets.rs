@@ -4,10 +4,11 @@
 //! and sends messages only while the bound that the peer has acknowledged covers all that it has spent.
 
 use super::Links;
+use super::connection::build_path;
 use super::ledger_indexes::LedgerIndexes;
 use super::medium::allowance::{Allowance, AllowanceTimes, Announcement, Ledger, StopRecord};
 use crate::config::Config;
-use crate::link::tuning::PROMPT_DIAL_COUNT;
+use crate::link::tuning::{EXPEDITED_BUDGET_SHARE, PROMPT_DIAL_COUNT, UPKEEP_BUDGET_SHARE};
 use crate::message::LinkId;
 use crate::storage::{StateKey, StorageError, Store, StoredState};
 use crate::time::Instant;
@@ -19,7 +20,7 @@ impl Links {
         [self[link].pacer.allowance.as_deref(), self.get_modem(link).and_then(|modem| modem.pacer.allowance.as_deref())]
     }
 
-    fn list_allowances_mut(&mut self, link: LinkId) -> [Option<&mut Allowance>; 2] {
+    pub(super) fn list_allowances_mut(&mut self, link: LinkId) -> [Option<&mut Allowance>; 2] {
         let (link, modem) = self.split_link(link);
         [link.pacer.allowance.as_deref_mut(), modem.and_then(|modem| modem.pacer.allowance.as_deref_mut())]
     }
@@ -40,6 +41,7 @@ impl Links {
     ) -> Result<(), StorageError> {
         let returned_ledgers;
         (self.ledger_indexes, returned_ledgers) = LedgerIndexes::load(config, stored, store)?;
+        let is_upgrade = stored.get_value::<u32>(StateKey::Version)?.is_some_and(|version| version <= 4);
         for link in (0..self.links.len()).map(LinkId) {
             let (ledger_keys, peer_key) = self.list_state_keys(link);
             self[link].exchange.peer_spending = stored.get_value(peer_key)?.unwrap_or_default();
@@ -50,10 +52,19 @@ impl Links {
                     let normal_allowed_s = stored.get_value::<(Ledger, f64)>(key).ok().flatten().map(|value| value.1);
                     let stop_record =
                         stored.get_value::<(Ledger, f64, StopRecord)>(key).ok().flatten().map(|value| value.2);
-                    let ledger = returned_ledgers.get(&key).cloned().or(stored.get_value(key)?).unwrap_or_default();
+                    let ledger = returned_ledgers.get(&key).cloned().or(stored.get_value(key)?);
+                    if is_upgrade && ledger.is_none() {
+                        store.put_value(key, &Ledger::default());
+                    }
+                    let ledger =
+                        ledger.or((!is_upgrade).then(|| allowance.build_complete_ledger())).unwrap_or_default();
                     allowance.load_ledger(now, ledger, normal_allowed_s, stop_record.unwrap_or_default());
                 }
             }
+            let (link, mut modem) = self.split_link(link);
+            link.pacer.limit_unrecorded_spending();
+            modem.iter_mut().for_each(|modem| modem.pacer.limit_unrecorded_spending());
+            link.path = build_path(link.path.get_config().clone(), &link.pacer, modem.as_deref());
         }
         Ok(())
     }
@@ -90,7 +101,12 @@ impl Links {
 
     /// Returns the bound on spending that the peer is known to have stored.
     fn get_acknowledged(&self, link: LinkId, announcement: Announcement) -> Spending {
-        if self.is_processed(link, announcement.position) { announcement.sent } else { announcement.acknowledged }
+        let candidates = [Some((announcement.sent, announcement.position)), announcement.previous];
+        candidates
+            .into_iter()
+            .flatten()
+            .find(|&(_, position)| self.is_processed(link, position))
+            .map_or(announcement.acknowledged, |(spending, _)| spending)
     }
 
     fn announce_spending(&mut self, link: LinkId) {
@@ -109,6 +125,8 @@ impl Links {
             let acknowledged = self.get_acknowledged(link, *announcement);
             *announcement = Announcement {
                 acknowledged,
+                // A modem that spent its whole reserve at once would lose the sessions of all its links.
+                previous: (!record.is_modem).then_some((announcement.sent, announcement.position)),
                 sent: spending,
                 position: self.enqueue_record(link, Record::Spending(record)),
             };
@@ -184,6 +202,7 @@ impl Links {
                 dial_at: times.dial_at.max(own.dial_at),
                 redial_at: times.redial_at.max(own.redial_at),
                 session_start_at: times.session_start_at.max(own.session_start_at),
+                expedited_at: times.expedited_at.max(own.expedited_at),
                 urgent_at: times.urgent_at.max(own.urgent_at).max(covered_at),
                 normal_at: times.normal_at.max(own.normal_at).max(covered_at),
                 piggyback_at: times.piggyback_at.max(own.piggyback_at).max(covered_at),
@@ -200,6 +219,11 @@ impl Links {
         let times = self.get_allowance_times(link);
         now < times.upkeep_at.max(times.frame_at)
             || self[link].path.is_peer_paced.contains(&true) && !self.is_processed(link, self.get_last_position(link))
+    }
+
+    /// Returns whether an allowance of `link` may soon have no bytes even for an expedited record.
+    pub fn is_allowance_spent(&self, link: LinkId) -> bool {
+        self.get_spent_share(link).is_some_and(|share| share >= UPKEEP_BUDGET_SHARE - EXPEDITED_BUDGET_SHARE)
     }
 
     /// Returns the larger spent share of the allowances of `link` and its modem, if either has one.

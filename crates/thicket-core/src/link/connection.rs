@@ -62,6 +62,8 @@ pub struct Link {
     session_started_at: Instant,
     /// See [`Self::expedite_records`].
     expedited_position: u64,
+    /// Whether the frame that is being built has such records.
+    pub(super) is_frame_expedited: bool,
     pub(super) dial_at: Instant,
     pub dial_count: u32,
     /// The peer's shared modem needs data to wait this long after a frame that was not full.
@@ -72,17 +74,22 @@ pub struct Link {
     pub backlog_lead_s: f64,
 }
 
+pub(super) fn build_path(config: LinkConfig, pacer: &Pacer, modem: Option<&Modem>) -> PathEstimate {
+    let modem_line_bps = modem.map_or(f64::INFINITY, |modem| modem.bps);
+    let modem_bps = modem.map_or(f64::INFINITY, |modem| modem.pacer.get_sustained_bps());
+    let mut path = PathEstimate::new(config, pacer.get_sustained_bps(), modem_line_bps, modem_bps);
+    path.mean_bps = [pacer.get_mean_bps(), modem.map_or(f64::INFINITY, |modem| modem.pacer.get_mean_bps())];
+    path
+}
+
 impl Link {
     pub fn new(now: Instant, config: &LinkConfig, private_keys: Vec<Key>, modem: Option<&Modem>) -> Self {
         let config = LinkConfig { mtu_bytes: config.mtu_bytes.min(MAX_DATAGRAM_BYTES), ..config.clone() };
         let (min_frame_bytes, max_frame_bytes) =
             (config.get_wire_bytes(MIN_MTU_BYTES), config.get_wire_bytes(config.mtu_bytes));
         let pacer = Pacer::with_allowance(now, config.bps, config.budget, min_frame_bytes, max_frame_bytes);
-        let modem_line_bps = modem.map_or(f64::INFINITY, |modem| modem.bps);
-        let modem_bps = modem.map_or(f64::INFINITY, |modem| modem.pacer.get_sustained_bps());
         let handshaker = Handshaker::new(private_keys, config.peer_public_key);
-        let mut path = PathEstimate::new(config, pacer.get_sustained_bps(), modem_line_bps, modem_bps);
-        path.mean_bps = [pacer.get_mean_bps(), modem.map_or(f64::INFINITY, |modem| modem.pacer.get_mean_bps())];
+        let path = build_path(config, &pacer, modem);
         Self {
             handshaker,
             path,
@@ -101,6 +108,7 @@ impl Link {
             session_ended_at: now,
             session_started_at: now,
             expedited_position: 0,
+            is_frame_expedited: false,
             dial_at: now,
             dial_count: 0,
             frame_interval_s: 0.0,
@@ -207,7 +215,7 @@ impl Link {
             || self.session.is_some() && time.get_seconds_since(self.session_started_at) < SESSION_START_S
     }
 
-    /// Exempts the session's records up to `position` from the pacing of upkeep.
+    /// Exempts the session's records up to `position` from the pacing of upkeep, and from the delay of advisory records.
     pub fn expedite_records(&mut self, position: u64) {
         self.expedited_position = self.expedited_position.max(position);
     }
@@ -315,7 +323,7 @@ impl Link {
             Some(session) => {
                 let control_at = match session.control.can_send() {
                     false => Instant::NEVER,
-                    true if session.control.can_defer() => {
+                    true if session.control.can_defer() && !self.has_expedited_records() => {
                         self.turns.offered_at.add_seconds(self.path.get_advisory_delay_s())
                     }
                     true => served_at,

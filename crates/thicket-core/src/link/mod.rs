@@ -157,9 +157,13 @@ impl Links {
                 data_at = data_at.min(get_urgent_time(link).max(allowed.urgent_at));
             }
             let CachedTurn { modem, turn: (send_at, rank), .. } = self.get_turn(link, data_at);
-            let is_exempt = self.has_budget
-                && (self[link].is_new_session_at(send_at.max(now)) || self[link].has_expedited_records());
-            let upkeep_at = if is_exempt { allowed.session_start_at } else { allowed.upkeep_at };
+            let upkeep_at = if self.has_budget && self[link].has_expedited_records() {
+                allowed.expedited_at
+            } else if self.has_budget && self[link].is_new_session_at(send_at.max(now)) {
+                allowed.session_start_at
+            } else {
+                allowed.upkeep_at
+            };
             let send_at = match upkeep_at > send_at.max(now) {
                 true => upkeep_at.min(get_urgent_time(link).max(allowed.urgent_at)).max(send_at),
                 false => send_at,
@@ -229,6 +233,7 @@ impl Links {
     pub fn begin_frame(&mut self, now: Instant, link: LinkId, tree_count: usize) -> Option<FrameBuilder> {
         let allowed = self.get_allowance_times(link);
         let (link, modem) = self.split_link(link);
+        link.is_frame_expedited = link.has_expedited_records();
         let mut frame = link.begin_frame(now, modem.as_deref(), tree_count)?;
         frame.is_urgent_only = now < allowed.piggyback_at;
         if now < allowed.urgent_at {
@@ -238,6 +243,13 @@ impl Links {
     }
 
     pub fn record_offer(&mut self, now: Instant, link: LinkId, datagram: &[u8]) {
+        if std::mem::take(&mut self[link].is_frame_expedited) {
+            let wire_bytes = self[link].path.get_config().get_wire_bytes(datagram.len());
+            self.list_allowances_mut(link)
+                .into_iter()
+                .flatten()
+                .for_each(|allowance| allowance.record_expedited_offer(now, wire_bytes));
+        }
         let (link, modem) = self.split_link(link);
         link.record_offer(now, datagram, modem);
     }

@@ -147,7 +147,8 @@ pub const MAX_BACKOFF_TURNS: f64 = 2.0;
 
 // Allowances. A share is one of the budget's bytes.
 
-/// A budget is an allowance if its window is longer than this, and it holds this many full frames.
+/// A budget is an allowance if its window is longer than this, and it holds this many frames. They are shortened for that, but not
+/// below [`FULL_FRAME_BYTES`], since the margin for lost disks has to hold the start of a session.
 pub const MAX_STEADY_WINDOW_S: f64 = 3600.0;
 pub const MIN_ALLOWANCE_FRAMES: u64 = 40;
 /// The ledger divides the window into this many slots.
@@ -170,6 +171,8 @@ pub const MAX_EARLIER_ANNOUNCEMENTS: usize = 8;
 /// Once messages are paced, acknowledgements and records are paced to stay below this share, after a burst of this share.
 pub const UPKEEP_BUDGET_SHARE: f64 = 0.83;
 pub const UPKEEP_BURST_SHARE: f64 = 0.02;
+/// Beyond that share, expedited records may take this much in each window.
+pub const EXPEDITED_BUDGET_SHARE: f64 = 0.01;
 /// Timeouts for a peer that does so are longer by this many frames at its mean rate, or the trees would take it for dead.
 pub const PACED_PEER_INTERVALS: f64 = 8.0;
 /// Paced messages get at least this multiple of the budget's mean rate.

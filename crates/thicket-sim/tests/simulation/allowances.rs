@@ -1,6 +1,6 @@
 //! Budgets with long windows: they are spent when needed, and hold across crashes and lost disks.
 
-use thicket_core::LinkState;
+use thicket_core::{LinkState, Storage};
 use thicket_sim::scenario::{Budget, Modem, NodeFault, Priority, Scenario};
 use thicket_sim::simulator::Simulator;
 
@@ -204,6 +204,27 @@ fn urgent_messages_are_not_paced_with_normal_ones() {
     orders.iter().for_each(|(at_s, body)| assert_at_most(find_arrival_time_s(&events, 1, body), at_s + 30.0));
 }
 
+fn assert_urgent_burst_is_not_paced(peer_count: usize) {
+    let mut scenario = build_metered_star(peer_count);
+    scenario.add_orders(START_S, 0, ALL_NODES_ROOM, 95_000 / peer_count);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 900.0);
+    let spent_bytes = get_spent_bytes(&simulator);
+    assert!(spent_bytes > 65_000, "pacing has not begun: spent_bytes={spent_bytes}");
+    assert!(spent_bytes > 87_000, "urgent messages wait for an announcement: spent_bytes={spent_bytes}");
+}
+
+#[test]
+fn burst_of_urgent_messages_does_not_wait_for_paced_announcement() {
+    assert_urgent_burst_is_not_paced(1);
+}
+
+#[test]
+#[should_panic(expected = "urgent messages wait for an announcement")]
+fn known_issue_burst_of_urgent_messages_on_shared_modem_waits_for_paced_announcement() {
+    assert_urgent_burst_is_not_paced(2);
+}
+
 #[test]
 fn urgent_catch_up_is_not_paced_with_normal_messages() {
     let (mut scenario, start_s) = build_paced_link();
@@ -320,4 +341,94 @@ fn fully_spent_allowance_renews_without_power() {
     scenario.add_room_message(1.51 * DAY_S, 0, ALL_NODES_ROOM, Priority::Urgent, "order");
     let arrival_s = find_arrival_time_s(&run_scenario(&scenario).1, 1, "order").unwrap();
     assert!(arrival_s <= 1.51 * DAY_S + 900.0, "the time without power is not credited: arrival_s={arrival_s}");
+}
+
+/// Node 0 spends its allowance on urgent messages and `restart_count` restarts. It is then off for over a day, and its clock stops.
+fn assert_credit_with_stopped_clock(restart_count: u32) {
+    let (mut scenario, start_s) = (build_metered_star(1), START_S + 3600.0);
+    scenario.add_orders(START_S, 0, ALL_NODES_ROOM, 95_000);
+    (0..restart_count)
+        .for_each(|index| scenario.add_node_fault(start_s + f64::from(index) * 60.0, Some(1.0), 0, NodeFault::Kill));
+    scenario.add_node_fault(0.2 * DAY_S, Some(1.3 * DAY_S), 0, NodeFault::Kill);
+    scenario.add_node_fault(0.3 * DAY_S, None, 0, NodeFault::ClockJump { offset_s: -1.3 * DAY_S });
+    let mut simulator = start_simulator(&scenario);
+    let [before_bytes, after_bytes] = [0.19, 1.51].map(|day| {
+        run_until_second(&mut simulator, day * DAY_S);
+        get_link_status(&simulator, 0, 1).remaining_budget_bytes.unwrap()
+    });
+    assert!(before_bytes < 3000, "the allowance is not spent: before_bytes={before_bytes}");
+    assert!(
+        after_bytes > 20_000 || get_spent_bytes(&simulator) > 95_000,
+        "the time without power is not credited: after_bytes={after_bytes}"
+    );
+}
+
+#[test]
+fn spent_allowance_renews_without_power_although_clock_stands_still() {
+    assert_credit_with_stopped_clock(0);
+}
+
+#[test]
+#[should_panic(expected = "the time without power is not credited")]
+fn known_issue_allowance_that_a_crash_loop_has_spent_gets_no_credit_while_clock_stands_still() {
+    assert_credit_with_stopped_clock(60);
+}
+
+/// Returns when node 1 shows a burst of half of a daily budget of `budget_bytes`, which has to hold across two disk losses.
+fn measure_burst_delay_s(budget_bytes: u64, mtu_bytes: u32, peer_count: usize) -> f64 {
+    let mut scenario = build_metered_star(peer_count);
+    let budget = Some(Budget { bytes: budget_bytes, window_s: DAY_S });
+    scenario.nodes[0].modems.iter_mut().for_each(|modem| modem.budget = budget);
+    scenario.links.iter_mut().for_each(|link| (link.budget, link.mtu_bytes) = (link.budget.and(budget), mtu_bytes));
+    let body = "x".repeat(budget_bytes as usize / 10 / peer_count);
+    (0..3).for_each(|_| scenario.add_message(START_S, 0, &body));
+    scenario.add_message(START_S, 0, "last");
+    (0..8).for_each(|_| scenario.add_room_message(0.3 * DAY_S, 0, ALL_NODES_ROOM, Priority::Urgent, &body));
+    [0.4, 0.5].into_iter().for_each(|day| scenario.add_node_fault(day * DAY_S, Some(5.0), 0, NodeFault::Wipe));
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, 2.0 * DAY_S);
+    assert_no_violation(&mut simulator);
+    events.find_shown_time_s(1, "last").unwrap_or(f64::INFINITY) - START_S
+}
+
+#[test]
+fn budget_of_few_long_frames_can_be_spent_at_once() {
+    for peer_count in [1, 2] {
+        assert_at_most(measure_burst_delay_s(40_000, 1400, peer_count), 600.0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the burst is spent at a steady rate")]
+fn known_issue_budget_of_under_11_kb_is_spent_at_steady_rate() {
+    let delay_s = measure_burst_delay_s(5000, 240, 1);
+    assert!(delay_s < 600.0, "the burst is spent at a steady rate: delay_s={delay_s}");
+}
+
+#[test]
+fn budget_of_few_long_frames_stays_steady_for_one_window_after_upgrade() {
+    let mut scenario = build_metered_star(1);
+    (scenario.links[0].budget, scenario.links[0].mtu_bytes) = (Some(Budget { bytes: 40_000, window_s: DAY_S }), 1400);
+    for start_s in [START_S, 0.2 * DAY_S, 2.5 * DAY_S] {
+        scenario.add_node_fault(start_s, Some(5.0), 0, NodeFault::Kill);
+    }
+    [0.2, 2.5].into_iter().for_each(|day| add_reports(&mut scenario, day * DAY_S + 600.0, 14_000));
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S - 0.01);
+    // State version 4 has no ledger of this budget. Key 0 is the version, and the keys of links' ledgers start with 8.
+    let downgrade_state = |disk: &mut dyn Storage| {
+        let keys = disk.load_state().unwrap().into_iter().map(|(key, _)| key);
+        keys.filter(|key| key[0] == 8).for_each(|key| disk.delete_state(&key).unwrap());
+        disk.put_state(&[0], &[4]).and_then(|()| disk.commit()).unwrap();
+    };
+    simulator.call_node(0, |core, _| downgrade_state(core.get_storage_mut())).unwrap();
+    let [first_bytes, second_bytes] = [0.2, 2.5].map(|day| {
+        run_until_second(&mut simulator, day * DAY_S);
+        let initial_bytes = get_spent_bytes(&simulator);
+        run_until_second(&mut simulator, day * DAY_S + 3600.0);
+        get_spent_bytes(&simulator) - initial_bytes
+    });
+    assert!(first_bytes < 2000 && second_bytes > 14_000, "first_bytes={first_bytes} second_bytes={second_bytes}");
+    assert_no_violation(&mut simulator);
 }

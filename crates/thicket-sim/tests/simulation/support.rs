@@ -84,6 +84,14 @@ pub trait ScenarioBuilder {
         }
     }
 
+    /// Adds urgent messages with `byte_count` bytes in all, each from another user so that no quota refuses it.
+    fn add_orders(&mut self, at_s: f64, node: usize, room: usize, byte_count: usize) {
+        for index in 0..byte_count / 1000 {
+            let kind = ActionKind::Message { room, priority: Priority::Urgent, body: format!("{index:01000}") };
+            self.add_action(at_s, node, &format!("user{index}"), kind);
+        }
+    }
+
     fn add_cut(&mut self, at_s: f64, duration_s: f64, link: usize) {
         self.add_fault(at_s, Some(duration_s), FaultKind::CutLink { link, from: None });
     }

@@ -93,9 +93,10 @@ pub struct AllowanceTimes {
     pub dial_at: Instant,
     /// An initiation after [`PROMPT_DIAL_COUNT`] unanswered ones.
     pub redial_at: Instant,
-    /// Replaces `upkeep_at` for the frames that start a session, without which no urgent message could cross, and for
-    /// expedited records.
+    /// Replaces `upkeep_at` for the frames that start a session, without which no urgent message could cross.
     pub session_start_at: Instant,
+    /// Replaces it for expedited records.
+    pub expedited_at: Instant,
     pub urgent_at: Instant,
     pub normal_at: Instant,
     /// From this time, which is at most `normal_at`, a frame that is sent anyway may carry normal messages.
@@ -109,6 +110,8 @@ pub struct Announcement {
     pub sent: Spending,
     /// The position of `sent` in the control stream.
     pub position: u64,
+    /// The announcement before `sent` and its position. At the line rate, it may be replaced before its acknowledgement arrives.
+    pub previous: Option<(Spending, u64)>,
 }
 
 /// What the two ends of a link know of each other's spending. The arrays have the link's budget, then the modem's.
@@ -127,6 +130,8 @@ pub struct Allowance {
     budget_bytes: f64,
     window_s: f64,
     max_frame_bytes: f64,
+    /// Whether `max_frame_bytes` is less than a full frame. State version 4 kept no ledger of such a budget.
+    shortens_frames: bool,
     /// How far an announced bound is ahead of the spending.
     lead_bytes: f64,
     ledger: Ledger,
@@ -149,6 +154,8 @@ pub struct Allowance {
     may_have_stopped: bool,
     margin: TokenBucket,
     next_dial_at: Instant,
+    /// Limits the expedited records that are sent beyond [`UPKEEP_BUDGET_SHARE`].
+    expedited: TokenBucket,
     /// Paces normal messages at `paced_bps` once most of the budget is spent.
     pacing: TokenBucket,
     paced_bps: f64,
@@ -164,12 +171,14 @@ pub struct Allowance {
 impl Allowance {
     /// Returns `None` if `budget` has so short a window, or so few bytes, that it is spent at a steady rate instead.
     pub fn new(now: Instant, budget: Budget, min_frame_bytes: usize, max_frame_bytes: usize) -> Option<Self> {
+        let limit_bytes = (budget.bytes / MIN_ALLOWANCE_FRAMES).min(max_frame_bytes as u64) as usize;
         let is_allowance = budget.window.as_secs_f64() > MAX_STEADY_WINDOW_S
-            && budget.bytes >= MIN_ALLOWANCE_FRAMES * max_frame_bytes as u64;
+            && limit_bytes >= FULL_FRAME_BYTES.clamp(min_frame_bytes, max_frame_bytes);
         is_allowance.then(|| Self {
             budget_bytes: budget.bytes as f64,
             window_s: budget.window.as_secs_f64() / RATE_MARGIN,
-            max_frame_bytes: max_frame_bytes as f64,
+            max_frame_bytes: limit_bytes as f64,
+            shortens_frames: limit_bytes < max_frame_bytes,
             lead_bytes: (MIN_LEAD_FRAMES * min_frame_bytes as f64)
                 .clamp(ANNOUNCED_LEAD_SHARE * budget.bytes as f64, MAX_LEAD_SHARE * budget.bytes as f64),
             ledger: Ledger::default(),
@@ -186,6 +195,7 @@ impl Allowance {
             may_have_stopped: false,
             margin: TokenBucket::default(),
             next_dial_at: now,
+            expedited: TokenBucket::default(),
             pacing: TokenBucket::default(),
             paced_bps: f64::INFINITY,
             upkeep_debt_bytes: 0.0,
@@ -198,6 +208,20 @@ impl Allowance {
     /// Announces less often if an announcement to each of `link_count` neighbours would spend much of the lead.
     pub fn set_link_count(&mut self, link_count: usize) {
         self.lead_bytes = self.lead_bytes.max(MIN_LEAD_BYTES_PER_LINK * link_count as f64);
+    }
+
+    pub fn get_max_frame_bytes(&self) -> usize {
+        self.max_frame_bytes as usize
+    }
+
+    /// Returns the first ledger of a budget that no earlier release has spent.
+    pub fn build_complete_ledger(&self) -> Ledger {
+        Ledger { clock_s: if self.shortens_frames { self.window_s } else { 0.0 }, ..Ledger::default() }
+    }
+
+    /// Returns whether an earlier release may have spent this budget within the window, at a steady rate and without a record.
+    pub fn has_unrecorded_spending(&self) -> bool {
+        self.shortens_frames && self.ledger.clock_s < self.window_s
     }
 
     /// Continues from the ledger of an earlier run. Call it before the first offer.
@@ -323,6 +347,14 @@ impl Allowance {
         self.update_times(now);
     }
 
+    /// Call it before [`Self::record_offer`] if the frame has expedited records.
+    pub fn record_expedited_offer(&mut self, now: Instant, wire_bytes: usize) {
+        if now < self.times.session_start_at {
+            self.expedited
+                .spend_seconds(now, self.window_s * wire_bytes as f64 / (EXPEDITED_BUDGET_SHARE * self.budget_bytes));
+        }
+    }
+
     fn count_max_prepaid_bytes(&self) -> u64 {
         (PREPAID_BUDGET_SHARE * self.budget_bytes) as u64
     }
@@ -415,12 +447,14 @@ impl Allowance {
         let normal_at = find_time(NORMAL_BUDGET_SHARE).max(self.pacing.get_refill_time(0.0));
         // `UPKEEP_BUDGET_SHARE` exceeds `NORMAL_BUDGET_SHARE`, so the records that a backlog causes can block it indefinitely.
         let is_starved = self.ledger.clock_s - self.normal_allowed_s > self.window_s;
+        let session_start_at = upkeep_at.min(find_time(UPKEEP_BUDGET_SHARE));
         self.times = AllowanceTimes {
             frame_at: if asks_for_credit { find_time(FRAME_BUDGET_SHARE) } else { spent_at }.max(get_margin_time(1.0)),
             upkeep_at,
             dial_at: get_margin_time(UNCONFIRMED_DIAL_SHARE),
             redial_at: self.next_dial_at.min(complete_at).max(spent_at),
-            session_start_at: upkeep_at.min(find_time(UPKEEP_BUDGET_SHARE)),
+            session_start_at,
+            expedited_at: session_start_at.min(self.expedited.get_refill_time(self.window_s)),
             urgent_at: find_time(URGENT_BUDGET_SHARE),
             normal_at,
             piggyback_at: if is_starved { normal_at.min(upkeep_at) } else { normal_at },
