@@ -34,7 +34,7 @@ use peer::{Peer, Peers, collect_needs};
 use rustc_hash::FxHashMap;
 pub use scheduler::FrameContents;
 use scheduler::FrameFiller;
-use search::Searches;
+use search::{RetiredWaits, Searches};
 use second_copies::SecondCopies;
 pub use second_copies::{Audience, CopyReview, Presence, RenewalScope, UrgentOnlyServers};
 use session::StreamTarget;
@@ -49,6 +49,7 @@ use crate::log::{Log, LogIndex, Logs};
 use crate::message::{LinkId, Message, MessageId, RoomId};
 use crate::range_set::RangeSet;
 use crate::room_set::RoomSet;
+use crate::status::Lag;
 use crate::storage::{StorageError, Store, StoredState};
 use crate::time::Instant;
 use crate::wire::control::LogRecord;
@@ -78,6 +79,7 @@ impl Replicator {
             urgent_only_servers: UrgentOnlyServers::load(stored)?,
             ..Self::default()
         };
+        replicator.searches.retired_waits = RetiredWaits::load(stored)?;
         for ((peer, index), mut reassembler) in Reassembler::load_all(stored)? {
             let link = (0..config.links.len()).filter(|&link| config.links[link].peer == peer).nth(index);
             reassembler.end_session();
@@ -91,6 +93,7 @@ impl Replicator {
     /// Writes the changed state into the open transaction.
     pub fn save_state(&mut self, config: &Config, store: &mut Store) {
         self.copies.save_entries(store);
+        self.searches.retired_waits.save_waits(store);
         for (link, reassembler) in self.list_reassemblers() {
             let peer = config.links[link.0].peer;
             reassembler.save_partials(store, || {
@@ -413,6 +416,20 @@ impl Replicator {
     /// Describes the catch-up that waits for the peer on `link`.
     pub fn describe_catch_up(&self, view: &View, link: LinkId) -> Backlog {
         self.peers.get(&link).map(|peer| peer.subscriptions.describe_catch_up(view)).unwrap_or_default()
+    }
+
+    /// Describes everything that the peer on `link` has requested and not acknowledged. It all counts as unannounced, since the
+    /// records that announce it may be waiting too.
+    pub fn describe_paced_backlog(&self, view: &View, link: LinkId) -> Backlog {
+        let mut backlog = self.describe_catch_up(view, link);
+        backlog.unannounced_count = self.count_backlog(view.logs, link).min(Lag::MAX_VALUE.into()) as u32;
+        for key in self.peers.get(&link).into_iter().flat_map(|peer| peer.scheduler.list_queued_keys()) {
+            let tree = view.get_tree(key.log, key.replica);
+            let is_relayed =
+                view.forest.get_child_rooms(tree, link).is_some() && !view.forest.is_leaf_child(tree, link);
+            backlog.add_tree_count(tree, 1, 0, is_relayed);
+        }
+        backlog
     }
 
     /// Returns the time that `link` needs for its queued live messages. It shows an overload sooner than their age does.

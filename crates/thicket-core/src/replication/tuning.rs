@@ -157,6 +157,8 @@ pub const GAP_TIMEOUT_S: f64 = 270.0;
 pub const EXPIRY_REPORT_DELAY_S: f64 = 600.0;
 /// [`GAP_TIMEOUT_S`] at the root, for a retired origin. No user of that server waits, so a slow branch gets more time.
 pub const RETIRED_GAP_TIMEOUT_S: f64 = 3600.0;
+/// If restarts and changes of root interrupt that time, it is added up, and only this much of it has to be in one piece.
+pub const RESUMED_GAP_TIMEOUT_S: f64 = 600.0;
 /// After this part of [`GAP_TIMEOUT_S`], an origin also queries the neighbours outside its tree, which may be broken or slow.
 pub const TREE_SEARCH_TIMEOUT_S: f64 = 60.0;
 /// A neighbour that connects within this time is also asked for expired or damaged messages.

@@ -200,6 +200,43 @@ fn origin_waits_for_holder_behind_paced_link() {
 }
 
 #[test]
+fn origin_waits_for_holder_whose_allowance_stops_urgent_messages() {
+    let wipe_s = START_S + 4000.0;
+    let mut scenario = build_single_holder_scenario(wipe_s);
+    scenario.links[2].budget = Some(Budget { bytes: 50_000, window_s: DAY_S });
+    scenario.rooms.push(Room::new("supply".to_owned(), vec![1, 2]));
+    [1, 2].into_iter().for_each(|node| scenario.add_orders(START_S + 1000.0, node, 2, 43_000));
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, wipe_s);
+    let remaining_bytes = get_link_status(&simulator, 2, 1).remaining_budget_bytes.unwrap();
+    assert!(remaining_bytes < 2500, "under 85% is spent: remaining_bytes={remaining_bytes}");
+    run_until_second(&mut simulator, wipe_s + 900.0);
+    assert_eq!(list_gaps(&simulator, 0), []);
+}
+
+#[test]
+fn gap_of_retired_origin_is_declared_although_every_server_restarts_within_each_hour() {
+    let mut scenario = build_network(1200, (1..5).map(|leaf| (0, leaf)));
+    scenario.links[0].bps = 300;
+    scenario.add_message(START_S, 1, &"x".repeat(8000));
+    scenario.add_room_message(START_S + 1.0, 1, ALL_NODES_ROOM, Priority::Urgent, "successor");
+    scenario.add_node_fault(START_S + 70.0, None, 1, NodeFault::Kill);
+    for (index, node) in (1..8).flat_map(|index| [0, 2, 3, 4].map(|node| (index, node))) {
+        scenario.add_node_fault(START_S + 1800.0 * f64::from(index), Some(10.0), node, NodeFault::Kill);
+    }
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, START_S + 100.0);
+    for node in [0, 2, 3, 4] {
+        simulator.call_node(node, |core, _| core.retire_server(ServerId(1))).unwrap();
+    }
+    run_until_second(&mut simulator, START_S + 3600.0);
+    assert!(events.find_held_time_s(2, "successor").is_some() && list_gaps(&simulator, 2).is_empty());
+    run_until_second(&mut simulator, START_S + 7200.0);
+    assert!(events.find_shown_time_s(2, "successor").is_some(), "the successor is still held");
+}
+
+#[test]
 fn root_passes_expired_text_of_absent_origin_after_disk_loss() {
     let mut scenario = build_network(1200, (1..5).map(|leaf| (0, leaf)));
     scenario.add_message(START_S, 1, "old");

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 
 use exchange::Exchange;
 use wait::GapWait;
+pub use wait::RetiredWaits;
 
 use super::peer::{Peer, Peers, collect_needs};
 use super::subscriptions::SubscriptionKey;
@@ -48,6 +49,7 @@ struct Search {
 #[derive(Default)]
 pub struct Searches {
     by_log: BTreeMap<LogIndex, Search>,
+    pub retired_waits: RetiredWaits,
     advanced_at: Instant,
     /// No search for an absent origin starts before this time.
     next_start_at: Instant,
@@ -203,9 +205,12 @@ impl Searches {
                     view.logs[log].get_unavailable()
                 });
                 let timeout_s = if is_own { GAP_TIMEOUT_S } else { RETIRED_GAP_TIMEOUT_S };
-                let expired = search.wait.advance_time(elapsed_s, &unlocated, timeout_s + self.net_delay_s);
+                let mut expired = search.wait.advance_time(elapsed_s, &unlocated, timeout_s + self.net_delay_s);
                 if is_own {
                     search.overdue.union_with(&search.wait.list_overdue(TREE_SEARCH_TIMEOUT_S));
+                } else {
+                    let id = view.logs[log].id;
+                    expired.union_with(&self.retired_waits.advance_time(elapsed_s, id, &unlocated, &search.wait));
                 }
                 lost.extend((!expired.is_empty()).then_some((log, expired)));
             }
