@@ -25,7 +25,11 @@ impl StatusReport {
             (false, true) => "more than a link carries",
             (false, false) => "normal",
         };
-        let unsent = self.node.unsent_count.map(|count| format!("{count} messages wait for a neighbour"));
+        let doubt = match self.node.is_connected || self.server_names.len() <= self.retired_servers.len() + 1 {
+            true => "",
+            false => "; while cut off, this camp cannot check that others still have its earlier ones",
+        };
+        let unsent = self.node.unsent_count.map(|count| format!("{count} messages wait for a neighbour{doubt}"));
         let format_if_running = |text: String| format_optional(self.node.storage_error.is_none().then_some(text));
         let (server_count, retired_count) = (self.server_names.len(), self.retired_servers.len());
         [

@@ -330,6 +330,20 @@ fn cut_off_origin_counts_only_copies_whose_recipients_were_unreachable() {
 }
 
 #[test]
+#[should_panic(expected = "the only copy is not counted")]
+fn known_issue_cut_off_origin_does_not_count_message_whose_only_neighbor_is_destroyed() {
+    let mut scenario = build_chain(3, 1200);
+    scenario.links[1].bps = 100;
+    scenario.add_message(SEND_S, 0, &"x".repeat(2000));
+    scenario.add_node_fault(SEND_S + 90.0, None, 1, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, SEND_S + 7200.0);
+    assert!(events.find_shown_id(1).is_some() && events.find_shown_id(2).is_none());
+    assert_eq!(get_unsent_count(&simulator, 0), 1, "the only copy is not counted");
+}
+
+#[test]
 fn rollback_of_holder_is_noticed_although_recipient_seemed_reachable() {
     assert_seeds_pass(100_770_027..100_770_028, FuzzMode::Faults);
     // Node 1 stores the order for node 2, which has died unnoticed, and returns on an older disk while node 0 restarts.
