@@ -96,10 +96,12 @@ impl Engine {
         !self.is_connected(now) || self.forest.is_in_minority()
     }
 
-    /// Lists the backlogs that suppliers have reported. Another supplier replaces a silent one, if there is any.
+    /// Lists the backlogs that suppliers have reported. A silent one counts until another has replaced it.
     fn list_reported_counts(&self, now: Instant) -> impl Iterator<Item = u64> {
         let is_current = move |peer| match peer {
-            ReportPeer::Link(link) => self.is_link_up(now, link) || !self.is_connected(now),
+            ReportPeer::Link(link) => {
+                self.is_link_up(now, link) || self.forest.is_parent(link) || !self.is_connected(now)
+            }
             ReportPeer::NetParent(_) | ReportPeer::NetChildren(_) => self.get_uplink_peer() == Some(peer),
         };
         let reports = self.backlog_reports.list_received().filter(move |&(peer, _)| is_current(peer));

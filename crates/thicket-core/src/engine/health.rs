@@ -1,7 +1,7 @@
 //! Gives `health` its view of the trees and queues, and sends its reports.
 
 use super::Engine;
-use crate::health::{ReportPeer, Route};
+use crate::health::{ReportPeer, Route, round_paced_count};
 use crate::message::{LinkId, Neighbor, NetId, Payload, ServerId};
 use crate::status::Lag;
 use crate::storage::Store;
@@ -110,10 +110,16 @@ impl Engine {
         let inherited_counts = Vec::from_iter((0..self.config.federation.tree_count).map(count_inherited).enumerate());
         for &link in heard_links {
             let mut inherited = Backlog::default();
-            for &(tree, count) in &inherited_counts {
+            // An allowance that is about to permit no frame may not carry the report of the next message.
+            let min_count = u32::from(self.links.is_allowance_spent(link));
+            for (tree, count) in inherited_counts.iter().map(|&(tree, count)| (tree, count.max(min_count))) {
                 if count > 0 && self.forest.get_child_rooms(tree, link).is_some() {
                     inherited.add_tree_count(tree, count, count, !self.forest.is_leaf_child(tree, link));
                 }
+            }
+            if self.links[link].path.paced_bps.is_finite() {
+                self.report_paced_backlog(now, store, link, inherited);
+                continue;
             }
             let stored = self.replicator.describe_catch_up(&build_view!(self, now, store), link);
             if let Some(backlog) = self.backlog_reports.poll_report(now, ReportPeer::Link(link), stored, inherited) {
@@ -126,6 +132,25 @@ impl Engine {
             inherited_counts.iter().for_each(|&(tree, count)| inherited.add_tree_count(tree, count, count, true));
             if let Some(backlog) = self.backlog_reports.poll_report(now, peer, Backlog::default(), inherited) {
                 self.send_report(peer, HealthRecord::Backlog(backlog));
+            }
+        }
+    }
+
+    /// An allowance paces the reports of lag and of backlogs along with the messages. So a coarse report covers the live messages too,
+    /// and each rise is exempt from that pacing.
+    fn report_paced_backlog(&mut self, now: Instant, store: &mut Store, link: LinkId, mut waiting: Backlog) {
+        waiting
+            .add_counts(&self.replicator.describe_paced_backlog(&build_view!(self, now, store), link), |count| count);
+        let (peer, mut rounded) = (ReportPeer::Link(link), Backlog::default());
+        rounded.add_counts(&waiting, round_paced_count);
+        let sent_count = self.backlog_reports.get_sent_count(peer);
+        if let Some(backlog) = self.backlog_reports.poll_report(now, peer, rounded, Backlog::default()) {
+            let has_risen = backlog.unannounced_count > sent_count;
+            self.send_report(peer, HealthRecord::Backlog(backlog));
+            if has_risen {
+                let position = self.links.get_last_position(link);
+                self.links[link].expedite_records(position);
+                self.links[link].session.iter_mut().for_each(|session| session.request_acknowledgement());
             }
         }
     }

@@ -28,7 +28,17 @@ fn round_count(count: u32) -> u32 {
     count.checked_next_multiple_of(1 << count.checked_ilog2().unwrap_or(0).saturating_sub(2)).unwrap_or(count)
 }
 
+/// Rounds `count` up to a power of 4, for a link on which each report takes minutes of the rate that an allowance leaves.
+pub fn round_paced_count(count: u32) -> u32 {
+    if count == 0 { 0 } else { 4u32.saturating_pow((count - 1).checked_ilog(4).unwrap_or(0) + 1) }
+}
+
 impl BacklogReports {
+    /// Returns the number of unannounced messages that `peer` was last told.
+    pub fn get_sent_count(&self, peer: ReportPeer) -> u32 {
+        self.sent.get(&peer).map_or(0, |(backlog, _)| backlog.unannounced_count)
+    }
+
     pub fn list_received(&self) -> impl Iterator<Item = (ReportPeer, &Backlog)> {
         self.received.iter().map(|(&peer, backlog)| (peer, backlog))
     }

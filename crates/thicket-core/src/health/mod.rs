@@ -8,7 +8,7 @@ mod lag;
 mod reachability;
 mod survey;
 
-pub(crate) use backlog::{BACKLOG_DELAY_S, BacklogReports};
+pub(crate) use backlog::{BACKLOG_DELAY_S, BacklogReports, round_paced_count};
 pub(crate) use delays::DelayReports;
 pub(crate) use lag::LagReports;
 pub(crate) use reachability::{Reachability, Route};

@@ -3,7 +3,7 @@
 use thicket_core::{ServerId, Status, TimelineEntry};
 use thicket_sim::checker::ViolationKind;
 use thicket_sim::fuzz::{FIRST_ROSTER_SEED, FuzzMode};
-use thicket_sim::scenario::{Budget, FaultKind, NodeFault, Scenario};
+use thicket_sim::scenario::{Budget, FaultKind, NodeFault, Priority, Scenario};
 use thicket_sim::simulator::Simulator;
 
 use crate::support::*;
@@ -168,8 +168,7 @@ fn server_is_behind_while_a_long_message_takes_minutes_to_reach_it() {
 }
 
 #[test]
-#[should_panic(expected = "missing_count is too low")]
-fn known_issue_server_behind_a_paced_allowance_undercounts_the_messages_that_wait_for_it() {
+fn server_behind_a_paced_allowance_counts_the_messages_that_wait_for_it() {
     let mut scenario = build_chain(3, 1200);
     scenario.links[1].budget = Some(Budget { bytes: 30_000, window_s: 86_400.0 });
     scenario.links[1].frame_overhead_bytes = 28;
@@ -186,6 +185,42 @@ fn known_issue_server_behind_a_paced_allowance_undercounts_the_messages_that_wai
         "missing_count is too low: {} of {missing_count}",
         status.missing_count
     );
+}
+
+#[test]
+fn servers_behind_a_paced_allowance_are_up_to_date_only_while_nothing_waits() {
+    for priority in [Priority::Normal, Priority::Urgent] {
+        let mut scenario = build_chain(4, 1200);
+        scenario.links[1].budget = Some(Budget { bytes: 30_000, window_s: 86_400.0 });
+        scenario.links[1].frame_overhead_bytes = 28;
+        for index in 0..100 {
+            scenario.add_room_message(
+                HEALED_S + 60.0 * f64::from(index),
+                0,
+                ALL_NODES_ROOM,
+                priority,
+                &format!("{index:0200}"),
+            );
+        }
+        scenario.add_message(HEALED_S + 8000.0, 0, "late");
+        let mut simulator = start_simulator(&scenario);
+        let mut behind_count = 0;
+        for elapsed_s in (0..30_000).step_by(120) {
+            run_until_second(&mut simulator, HEALED_S + f64::from(elapsed_s));
+            let supplied_count = count_shown(&simulator, 1);
+            run_until_second(&mut simulator, HEALED_S + f64::from(elapsed_s) + 119.0);
+            for node in [2, 3].into_iter().filter(|&node| count_shown(&simulator, node) < supplied_count) {
+                let status = simulator.get_status(node).unwrap();
+                assert!(
+                    status.is_catching_up || status.unreachable_servers.contains(&ServerId(0)),
+                    "node={node} is up to date at elapsed_s={elapsed_s} with {priority:?}"
+                );
+                behind_count += 1;
+            }
+        }
+        assert!(behind_count > 20, "behind_count={behind_count}");
+        assert_convergence(simulator);
+    }
 }
 
 #[test]
