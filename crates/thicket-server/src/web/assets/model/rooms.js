@@ -30,7 +30,9 @@ export async function loadRooms() {
   appliedRequestNumber = requestNumber;
   rooms.sort((first, second) => first.name.localeCompare(second.name));
   // This also reports the urgent messages that arrived while the event stream was closed.
-  if (rooms.some((room) => room.unread_urgent_count > (store.rooms.get(room.room)?.unread_urgent_count ?? initialCount)))
+  if (
+    rooms.some((room) => room.unread_urgent_count > (store.rooms.get(room.room)?.unread_urgent_count ?? initialCount))
+  )
     playUrgentAlert();
   store.rooms = new Map(rooms.map((room) => [room.room, room]));
   updateSelection();
