@@ -19,4 +19,8 @@ One `ioctl` needs `unsafe`.
 **Limits.** Two histories give the server the same requests: a device that queues a reaction offline and syncs an edit before it sends it, and one that reacts to the edit. So do a client
 and a tunnel that accepts a response and then drops it. Matrix has no field for the text on screen.
 
+**Failed attempt.** Counting a reaction only for the text of the event that it names. Clients show an edit in place of its original and react to the original, so their users could no longer
+acknowledge a corrected order. The queued reaction was right with it, but on real processes a bot that had read "Take the south ford" acknowledged the north bridge again, and seven tests failed.
+
 **Tests.** `reaction_before_the_next_sync_acknowledges_the_text_of_the_last_response` and `reaction_is_refused_while_the_response_with_the_edit_may_be_lost` in the daemon's `corrections.rs`.
+`known_issue_reaction_that_was_queued_before_an_edit_acknowledges_that_edit` shows the queued reaction.

@@ -18,7 +18,7 @@ These are single runs of `radio-overload` seed 21 with `--rate 5 --duration-s 33
 | Without a threshold, and the overload lasts while the delay is 80 s | 1,298 s | 1,428 s | 2,095, 2,911 |
 | **The fix** | **1,209 s** | **1,591 s** | 2,183, 3,123 |
 
-The third refuses urgent messages while they are a minority, and slow camps could prolong its overload for ever. With seed 21, `radio-overload` at its own rate is unchanged.
+The third refuses urgent messages while they are a minority, and slow camps could prolong its overload for ever. With seed 21 and `--duration-s 3000`, `overload` and `radio-overload` at its own rate are unchanged.
 `nets-overload` goes from 257 to 254 s, and refuses 7 urgent messages instead of 3.
 
 **Limit.** What was accepted in the 8 minutes before the overload was noticed still has to drain. The worst delivery took 3,522 s, against 5,829 s. A federation of under 40 servers that starts

@@ -147,7 +147,7 @@ impl Engine {
         let insertion = self.logs.store_message(store, log, message);
         if insertion == Insertion::New && is_live {
             self.admission.record_message(now, message, sequence_count);
-            self.logs.restart.record_message(now, message);
+            self.logs.clock_offsets.record_message(now, message);
         }
         self.logs.remove_undeclared_gaps(store, log, &(message.id.sequence..message.id.sequence + 1).into());
         self.duplicate_count += u64::from(insertion != Insertion::New);

@@ -6,6 +6,7 @@
 
 mod archive;
 mod backfill;
+mod clock_offsets;
 mod coverage;
 mod first_release;
 mod gaps;
@@ -13,7 +14,6 @@ mod ordering;
 mod origin;
 mod persistence;
 mod repair;
-mod restart;
 mod send_order;
 #[cfg(test)]
 mod tests;
@@ -172,7 +172,7 @@ pub struct Logs {
     /// The wall clock at the start of that catch-up, and whether that was in an earlier run.
     join_minute: Option<u32>,
     has_restarted_join: bool,
-    pub restart: restart::RestartRecord,
+    pub clock_offsets: clock_offsets::ClockOffsets,
     /// See [`Self::add_undeclared_gaps`].
     undeclared_gaps: BTreeMap<LogId, RangeSet>,
     /// See [`Self::age_logs`].

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::restart::RestartRecord;
 use super::{LogExtension, LogIndex, LogState, Logs, StateRepair, take_sorted};
 use crate::config::Config;
 use crate::message::{LogId, RoomId, ServerId};
@@ -56,7 +55,7 @@ impl Logs {
             is_joining: is_new || join_minute.is_some(),
             join_minute,
             has_restarted_join: join_minute.is_some(),
-            restart: RestartRecord::load(stored)?,
+            clock_offsets: Default::default(),
             undeclared_gaps: BTreeMap::new(),
             unaged_s: stored.get_value(StateKey::UnagedTime)?.unwrap_or_default(),
             ready: Vec::new(),

@@ -97,7 +97,7 @@ impl View<'_> {
 
     /// Returns the present minute on the clock that `message` has its send time from.
     fn get_origin_minute(&self, message: &Message) -> u32 {
-        self.logs.restart.estimate_origin_minute(self.now, self.minute, message)
+        self.logs.clock_offsets.estimate_origin_minute(self.now, self.minute, message)
     }
 
     /// Returns whether `message` is recent for other links, but is part of the backlog of an outage for `link`.

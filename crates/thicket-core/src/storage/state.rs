@@ -49,7 +49,7 @@ pub(crate) enum StateKey {
     ReplacedLedgers,
     /// The damaged messages of one of this server's logs that no lineage record declares as lost yet.
     UndeclaredGaps(LogId),
-    /// The wall clock at the last live message of another server.
+    /// Unused. It keeps the positions of the later variants.
     TrafficMinute,
     /// Like `PartialMessage`, for the link with this index among those to the neighbour.
     ParallelPartialMessage(ServerId, usize, MessageId),

@@ -5,7 +5,6 @@
 use rustc_hash::FxHashMap;
 
 use crate::message::{Message, ServerId};
-use crate::storage::{StorageError, StoredState};
 use crate::time::Instant;
 
 /// A smaller difference from the wall clock's result may be the delay of the fastest message.
@@ -17,14 +16,11 @@ fn compute_offset_s(now: Instant, message: &Message) -> f64 {
     now.as_seconds() * (1.0 - OFFSET_DRIFT) - 60.0 * f64::from(message.sent_minute)
 }
 
+/// The least result of [`compute_offset_s`] for each origin.
 #[derive(Default)]
-pub struct RestartRecord(FxHashMap<ServerId, f64>);
+pub struct ClockOffsets(FxHashMap<ServerId, f64>);
 
-impl RestartRecord {
-    pub fn load(_: &StoredState) -> Result<Self, StorageError> {
-        Ok(Self::default())
-    }
-
+impl ClockOffsets {
     /// Records the arrival of a live `message` of another server.
     pub fn record_message(&mut self, now: Instant, message: &Message) {
         // A lineage record has no send time.
