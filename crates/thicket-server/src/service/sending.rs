@@ -152,7 +152,7 @@ impl Sender {
                         .with_reason("withdrawn")
                 }
                 messages::UNCERTAIN_REQUEST_HASH => Error::Conflict(format!(
-                    "message {id} has the same text, and this server has lost its idempotency key; to send the text once \
+                    "message {id} has the same text or was withdrawn, and this server has lost its idempotency key; to send the text once \
                      more, use another key than {key:?}"
                 ))
                 .with_reason("possible_duplicate"),

@@ -242,6 +242,28 @@ async fn cut_off_server_recognizes_a_lost_key_by_its_index() {
 }
 
 #[tokio::test]
+async fn retry_after_a_repair_does_not_publish_a_withdrawn_text_again() {
+    for is_withdrawn_first in [true, false] {
+        let deployment = Deployment::new(SINGLE_CAMP);
+        let server = deployment.start_server("hq").await;
+        let amina = Client::add_user(&server, "amina");
+        let id = get_string(&send_order(&amina, "first", Some("new")).await.1, "message_id");
+        let request_line = format!("POST {MESSAGES_PATH}/{id}/withdrawal");
+        if is_withdrawn_first {
+            amina.call_api(&request_line, json!({})).await;
+        }
+        repair_without_table(server, "sent_messages").await;
+        let server = deployment.start_server("hq").await;
+        let amina = Client::new(&server, &amina.token);
+        if !is_withdrawn_first {
+            amina.call_api(&request_line, json!({})).await;
+        }
+        assert_refusal(&send_order(&amina, "first", Some("new")).await, 409, "possible_duplicate");
+        assert_eq!(send_order(&amina, "second", Some("new")).await.0, 201);
+    }
+}
+
+#[tokio::test]
 async fn retry_right_after_a_disk_loss_waits_for_its_message() {
     let deployment = Deployment::new(&build_chain(""));
     let id = lose_order(&deployment).await;

@@ -85,6 +85,19 @@ async fn second_sync_after_a_lost_disk_makes_the_client_read_its_timelines_again
 }
 
 #[tokio::test]
+async fn request_for_an_urgent_direct_room_does_not_return_a_normal_one() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let [amina, _, _] = ["amina", "jean", "omar"].map(|name| add_matrix_user(&server, name));
+    let mut statuses = Vec::new();
+    for (user, priority) in [("jean", "normal"), ("jean", "urgent"), ("omar", "urgent"), ("omar", "urgent")] {
+        let request = json!({"invite": [format!("@{user}:hq")], "creation_content": {"thicket.priority": priority}});
+        statuses.push(amina.send_request("POST /createRoom", request).await.0);
+    }
+    assert_eq!(statuses, [200, 409, 200, 200]);
+}
+
+#[tokio::test]
 async fn only_an_administrator_can_unban_in_a_private_room() {
     let deployment = Deployment::new(SINGLE_CAMP);
     let server = deployment.start_server("hq").await;

@@ -146,7 +146,9 @@ pub fn take_text_without_key(
             matches.push((message.sent_minute, message.id));
         }
     }
-    let Some(&(last_minute, last_id)) = matches.iter().max() else { return Ok(None) };
+    let Some(&(last_minute, last_id)) = matches.iter().max() else {
+        return take_withdrawn_text_without_key(connection, draft);
+    };
     let mut deletion = connection.prepare_cached("DELETE FROM texts_without_key WHERE log = ? AND sequence = ?")?;
     for (minute, id) in matches {
         if id == last_id || last_minute - minute > RETRY_PERIOD_MINUTES {
@@ -154,6 +156,28 @@ pub fn take_text_without_key(
         }
     }
     Ok(Some(last_id))
+}
+
+/// Returns a withdrawn message of the user and the room of `draft` whose key was lost without its sender's token. Any text may be
+/// its retry, so only one counts that is within [`RETRY_PERIOD_MINUTES`] of the last such message, and only once.
+fn take_withdrawn_text_without_key(connection: &Connection, draft: &Draft) -> Result<Option<MessageId>> {
+    let mut deletion = connection.prepare_cached(
+        "DELETE FROM texts_without_key WHERE user = ?1 AND room = ?2 AND bit_count = -1 AND has_valid_token RETURNING log, sequence",
+    )?;
+    let room = draft.room.0 as i64;
+    let keys: Vec<(i64, u32)> =
+        deletion.query_map(params![draft.user, room], |row| row.try_into())?.collect::<Result<_>>()?;
+    let mut recent_text = connection.prepare_cached(
+        "SELECT 1 FROM messages AS withdrawn WHERE log = ?1 AND sequence = ?2 AND NOT EXISTS (
+             SELECT 1 FROM texts_without_key AS later JOIN messages USING (log, sequence)
+             WHERE later.user = ?3 AND later.room = ?4 AND messages.sent_minute > withdrawn.sent_minute + ?5)",
+    )?;
+    for (log, sequence) in keys {
+        if recent_text.exists(params![log, sequence, draft.user, room, RETRY_PERIOD_MINUTES])? {
+            return Ok(Some(MessageId { log: decode_log(log), sequence }));
+        }
+    }
+    Ok(None)
 }
 
 pub fn find_by_id(connection: &Connection, id: MessageId) -> Result<Option<SentMessage>> {

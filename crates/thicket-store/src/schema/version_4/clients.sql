@@ -41,13 +41,13 @@ CREATE TABLE texts_without_key (
     sequence INTEGER NOT NULL,
     user TEXT NOT NULL,
     room INTEGER NOT NULL,
-    bit_count INTEGER NOT NULL,
+    bit_count INTEGER NOT NULL, -- -1 once the text is withdrawn
     has_valid_token INTEGER NOT NULL, -- whether the token of its send may have outlasted the key
     PRIMARY KEY (log, sequence)
 ) STRICT, WITHOUT ROWID;
 CREATE INDEX texts_without_key_by_author ON texts_without_key (user, room, bit_count);
-CREATE VIEW derived_texts_without_key AS SELECT log, sequence, user, room, bit_count FROM messages
-WHERE log BETWEEN (SELECT server << 32 FROM owner) AND (SELECT (server + 1 << 32) - 1 FROM owner) AND has_text
+CREATE VIEW derived_texts_without_key AS SELECT log, sequence, user, room, iif(has_text, bit_count, -1) FROM messages
+WHERE log BETWEEN (SELECT server << 32 FROM owner) AND (SELECT (server + 1 << 32) - 1 FROM owner) AND (has_text OR kind = 10)
     AND NOT EXISTS (SELECT 1 FROM sent_messages WHERE log = messages.log AND sequence = messages.sequence);
 INSERT INTO texts_without_key SELECT *, FALSE FROM derived_texts_without_key;
 CREATE TRIGGER own_text_stored AFTER INSERT ON messages WHEN new.log >> 32 = (SELECT server FROM owner) BEGIN
@@ -56,9 +56,9 @@ CREATE TRIGGER own_text_stored AFTER INSERT ON messages WHEN new.log >> 32 = (SE
 END;
 -- The text is decrypted or withdrawn.
 CREATE TRIGGER own_text_changed AFTER UPDATE OF payload ON messages WHEN new.log >> 32 = (SELECT server FROM owner) BEGIN
-    DELETE FROM texts_without_key WHERE log = new.log AND sequence = new.sequence;
-    INSERT INTO texts_without_key SELECT *, FALSE FROM derived_texts_without_key
-    WHERE log = new.log AND sequence = new.sequence;
+    REPLACE INTO texts_without_key
+    SELECT *, EXISTS (SELECT 1 FROM texts_without_key WHERE log = new.log AND sequence = new.sequence AND has_valid_token)
+    FROM derived_texts_without_key WHERE log = new.log AND sequence = new.sequence;
 END;
 CREATE TRIGGER own_text_deleted AFTER DELETE ON messages BEGIN
     DELETE FROM texts_without_key WHERE log = old.log AND sequence = old.sequence;
