@@ -358,6 +358,19 @@ fn rollback_of_holder_is_noticed_although_recipient_seemed_reachable() {
 }
 
 #[test]
+fn renewal_resumes_after_rollback_of_origin() {
+    let mut scenario = build_chain(2, 1200);
+    scenario.rooms.push(Room::new("local".to_owned(), vec![0]));
+    (0..300).for_each(|index| scenario.add_room_message(START_S, 0, 2, Priority::Normal, &format!("{index:030}")));
+    scenario.add_message(SEND_S + 10.0, 0, "later");
+    // The origin's disk returns to a time before node 1 lost its copies, and fetched the probed ones again.
+    scenario.add_node_fault(SEND_S + 100.0, Some(10.0), 1, NodeFault::Wipe);
+    scenario.add_node_fault(SEND_S + 190.0, Some(10.0), 0, NodeFault::Restore { snapshot_at_s: SEND_S });
+    // Convergence requires a second copy of each message.
+    run_scenario(&scenario);
+}
+
+#[test]
 fn death_of_root_causes_no_copy_of_delivered_message() {
     let mut scenario = build_requested_copy();
     scenario.faults.clear();

@@ -229,6 +229,7 @@ pub struct SecondCopies {
     aged: BTreeSet<GroupKey>,
     revision: u64,
     reviewed_at: Option<Instant>,
+    has_seen_rollback: bool,
     /// For how long this run has lasted, and has been connected without a break.
     running_s: f64,
     connected_s: f64,
@@ -398,8 +399,11 @@ impl SecondCopies {
         let is_informed = has_reports && self.running_s >= FIRST_REPORT_DELAY_S;
         self.add_untracked_messages(store);
         let holders = BTreeSet::from_iter(self.groups.keys().filter_map(|&(holder, _)| holder));
-        for holder in
-            holders.into_iter().filter(|&holder| (review.get_server_presence)(holder) == Presence::Nonexistent)
+        // The lost commits may have recorded a holder's disk loss, and then answered the probes that would show it again.
+        let is_rollback_new = logs.is_rolled_back() && !std::mem::replace(&mut self.has_seen_rollback, true);
+        for holder in holders
+            .into_iter()
+            .filter(|&holder| is_rollback_new || (review.get_server_presence)(holder) == Presence::Nonexistent)
         {
             self.mark_lost(holder);
         }
