@@ -246,7 +246,7 @@ fn assert_running_origin_can_close(mut simulator: Simulator, time_s: f64) {
 
 #[test]
 fn copy_is_renewed_for_recipient_that_was_behind_for_days() {
-    // Link 1 carries 86 kB a day, and link 6 is cut until the origin has closed.
+    // Link 1 carries about 250 messages a day, and link 6 is cut until the origin has closed.
     let mut scenario = build_network(1200, [(0, 1), (0, 2), (0, 3), (0, 4), (1, 3), (3, 4), (2, 3)]);
     [4, 5].into_iter().for_each(|link| scenario.links[link].bps = 300);
     scenario.links[1].budget = Some(Budget { bytes: 600, window_s: 600.0 });
@@ -254,10 +254,14 @@ fn copy_is_renewed_for_recipient_that_was_behind_for_days() {
     let death_s = 2.2 * 86_400.0;
     scenario.add_cut(0.0, death_s + 5000.0, 6);
     scenario.add_node_fault(START_S, Some(9000.0), 2, NodeFault::Kill);
-    (0..40).for_each(|index| scenario.add_message(SEND_S + 200.0 * f64::from(index), 1, &format!("{index:06000}")));
-    scenario.add_room_message(SEND_S + 8100.0, 1, 2, Priority::Normal, "order");
+    // A new root fetches the last 128 messages while it is in a minority, so more than that follow the order.
+    for index in 0..800 {
+        let body = if index == 650 { "order".to_owned() } else { format!("{index:0150}") };
+        scenario.add_room_message(SEND_S + 5.0 * f64::from(index), 1, 2, Priority::Normal, &body);
+    }
     scenario.add_node_fault(death_s, None, 0, NodeFault::Kill);
-    assert_running_origin_can_close(start_simulator(&scenario), death_s + 4900.0);
+    let simulator = Simulator::new(&scenario, SimulatorOptions { tree_count: 1, ..build_options() }).unwrap();
+    assert_running_origin_can_close(simulator, death_s + 4900.0);
 }
 
 #[test]
