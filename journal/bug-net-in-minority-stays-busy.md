@@ -13,4 +13,4 @@ of the others. Each of those answered every frame of the coordinator, to offer i
 
 **Cost.** Such a station learns of a path from the next heartbeat, or when the path changes.
 
-**Test.** `net_in_minority_is_idle_although_two_linked_stations_advertise_different_roots`.
+**Test.** `net_is_idle_although_coordinator_cannot_take_better_path_of_its_own_subtree`. Scenarios for the whole simulator did not reproduce the two roots.

@@ -23,6 +23,8 @@ pub struct LiveRange {
     pub sent_end: u32,
     /// A receiver has requested filtered numbers below this.
     pub flush_end: u32,
+    /// An open request has arrived, and `flush_end` does not include the log's length yet.
+    pub has_new_open_request: bool,
     /// The log's header, while nothing else of the log is worth sending.
     pub deferred_header: Option<Arc<Message>>,
 }

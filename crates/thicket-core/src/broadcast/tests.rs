@@ -268,6 +268,18 @@ fn supplier_requests_lost_message_again_after_live_answer_has_skipped_it() {
 }
 
 #[test]
+fn open_request_ends_deferral_of_length_that_was_announced_before_it() {
+    let mut stream = Stream::new(1);
+    stream.store_normal_messages([1]);
+    stream.store_message(2, OTHER_ROOM, Priority::Normal, 8);
+    stream.outgoing.control.push_back(Control::Extent(stream.log));
+    assert_eq!(stream.receive_answers(), [(1..2, true, None)]);
+    stream.outgoing.add_request(stream.log, &(0..OPEN_END).into(), 0b10);
+    stream.outgoing.update_live(&stream.node.get_view(), stream.log, &stream.rooms, true);
+    assert!(stream.receive_answers().contains(&(2..3, false, None)));
+}
+
+#[test]
 fn announced_length_ends_deferral_for_open_request() {
     let mut stream = Stream::new(1);
     stream.outgoing.add_request(stream.log, &(1..OPEN_END).into(), 0b10);

@@ -146,6 +146,10 @@ impl Outgoing {
     pub fn update_live(&mut self, view: &View, log: LogIndex, rooms: &RoomSet, expects_messages: bool) {
         let free_count = MAX_QUEUE_LENGTH.saturating_sub(self.queue.count_messages());
         let Some(live) = self.live.get_mut(&log) else { return };
+        // The receiver may have been told the log's length before, and does not request the numbers below it again.
+        if std::mem::take(&mut live.has_new_open_request) {
+            live.flush_end = live.flush_end.max(view.logs[log].state.known_end);
+        }
         let messages = live.resolve_sequences(view, log, rooms, free_count);
         if messages.len() >= free_count {
             self.postponed_logs.insert(log);
@@ -177,6 +181,7 @@ impl Outgoing {
         self.reported_unavailable.entry(log).and_modify(|reported| reported.subtract(sequences));
         if let Some(live) = self.live.get_mut(&log) {
             live.flush_requested(sequences);
+            live.has_new_open_request |= sequences.is_open();
             self.due_logs.insert(log);
         }
         self.schedule_request(log);

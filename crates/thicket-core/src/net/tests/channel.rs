@@ -43,7 +43,9 @@ impl StreamSource for ByteSource {
 
 pub struct End {
     pub nets: Nets,
-    local_path: Path,
+    pub local_path: Path,
+    /// All other stations are in the subtree of this one.
+    pub is_root: bool,
     busy_until: Instant,
     pub source: ByteSource,
     /// The bytes of the stream from each station.
@@ -61,6 +63,7 @@ impl End {
         Self {
             nets: Nets::new(Instant::default(), &build_config(station, net), local_path),
             local_path,
+            is_root: false,
             busy_until: Instant::default(),
             source: ByteSource { direction, bytes: Vec::new() },
             received: Default::default(),
@@ -148,7 +151,7 @@ impl Channel {
 
     fn poll_station(&mut self, sender: usize) {
         let (now, end) = (self.now, &mut self.ends[sender]);
-        end.nets.apply_changes(now, end.local_path, |_| false, &mut self.rng);
+        end.nets.apply_changes(now, end.local_path, |_| end.is_root, &mut self.rng);
         for event in end.nets.take_events() {
             if let NetEvent::Received { station, bytes, .. } = event {
                 end.received[station].extend(bytes);

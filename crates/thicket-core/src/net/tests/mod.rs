@@ -101,6 +101,23 @@ fn idle_net_uses_less_than_tenth_of_airtime() {
 }
 
 #[test]
+fn net_is_idle_although_coordinator_cannot_take_better_path_of_its_own_subtree() {
+    let mut channel = Channel::new();
+    for station in [0, GATEWAY] {
+        let backbone = Backbone::Minority { capacity_class: 20, root: std::cmp::Reverse(ServerId(station as u16)) };
+        channel.ends[station].local_path = Path { backbone, depth: 0, has_majority: false };
+    }
+    channel.ends[GATEWAY].is_root = true;
+    let [initial_count, final_count] = [(); 2].map(|()| {
+        channel.advance_time(3600.0);
+        channel.get_status(1).counters.sent_frames
+    });
+    assert_eq!(channel.get_status(1).parent, Some(ServerId(0)));
+    // One heartbeat a minute.
+    assert!(final_count - initial_count <= 61, "initial_count={initial_count} final_count={final_count}");
+}
+
+#[test]
 fn child_keeps_its_session_on_idle_slow_net_if_its_last_acknowledgement_is_lost() {
     let mut channel =
         Channel::with_config(&NetConfig { bps: 100.0, preamble: Duration::from_secs(20), ..build_net_config() });

@@ -1,7 +1,7 @@
 //! A station that can be heard gets its turn within minutes, whatever the other stations transmit.
 
 use thicket_core::{NetStatus, ServerId};
-use thicket_sim::scenario::{FaultKind, Link, Node, NodeFault, Priority, Scenario};
+use thicket_sim::scenario::{FaultKind, Link, NodeFault, Priority, Scenario};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
 use super::fixtures::*;
@@ -90,25 +90,6 @@ fn idle_net_stays_idle_after_one_way_cuts() {
         let idle_count = count_frames(START_S);
         assert_at_most(count_frames(START_S + 5400.0), max_ratio * idle_count);
     }
-}
-
-/// The second station is the coordinator, and the root of both. The first advertises a better path, which the second cannot take.
-#[test]
-fn net_in_minority_is_idle_although_two_linked_stations_advertise_different_roots() {
-    let mut scenario = build_office_net(&build_direwolf_300(), 6, &[]);
-    (scenario.links[0].a, scenario.links[0].b) = (1, 2);
-    for node in 7..14 {
-        scenario.nodes.push(Node::new(format!("n{node}")));
-        scenario.links.push(Link { name: format!("extra{node}"), a: OFFICE, b: node, ..scenario.links[0].clone() });
-    }
-    scenario.add_node_fault(0.0, Some(START_S), 1, NodeFault::Kill);
-    let mut simulator = start_simulator(&scenario);
-    let [initial_count, final_count] = [3600.0, 7200.0].map(|time_s| {
-        run_until_second(&mut simulator, START_S + time_s);
-        simulator.get_status(6).unwrap().nets[0].counters.sent_frames
-    });
-    // The interval of the heartbeats is 185 s.
-    assert_at_most((final_count - initial_count) as f64, 21.0);
 }
 
 #[test]

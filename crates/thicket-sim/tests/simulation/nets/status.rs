@@ -109,3 +109,16 @@ fn dead_station_on_large_idle_net_is_reported_by_all_servers_with_or_without_bud
         }
     }
 }
+
+/// The heartbeats of 20 stations at 100 bps are 35 minutes apart.
+#[test]
+#[should_panic(expected = "the dead station is not reported")]
+fn known_issue_dead_station_on_large_idle_net_of_100_bps_is_reported_after_an_hour() {
+    let mut scenario = build_office_net(&Link { bps: 100, ..build_direwolf_300() }, 20, &[]);
+    scenario.add_node_fault(12_000.0, None, 7, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, 11_999.0);
+    assert_eq!(simulator.get_status(OFFICE).unwrap().unreachable_servers, []);
+    run_until_second(&mut simulator, 12_000.0 + 3600.0);
+    assert!(!simulator.get_status(OFFICE).unwrap().unreachable_servers.is_empty(), "the dead station is not reported");
+}
