@@ -1,6 +1,7 @@
 //! Servers that share radio frequencies.
 
 mod access;
+mod allowances;
 mod fixtures;
 mod gaps;
 mod operations;

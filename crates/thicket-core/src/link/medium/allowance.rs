@@ -355,6 +355,17 @@ impl Allowance {
         }
     }
 
+    /// Counts `share` of the budget as spent at a steady rate in the last window.
+    pub fn add_steady_spending(&mut self, now: Instant, share: f64) {
+        let bytes = (share * self.budget_bytes / ALLOWANCE_SLOT_COUNT).ceil() as u64;
+        for index in 0..ALLOWANCE_SLOT_COUNT as u32 {
+            let end_s = self.ledger.clock_s - self.window_s * f64::from(index) / ALLOWANCE_SLOT_COUNT;
+            self.ledger.insert_slot(Slot { end_s, bytes });
+        }
+        (self.initial_total_bytes, self.is_saved) = (self.ledger.total_bytes, false);
+        self.update_times(now);
+    }
+
     fn count_max_prepaid_bytes(&self) -> u64 {
         (PREPAID_BUDGET_SHARE * self.budget_bytes) as u64
     }
