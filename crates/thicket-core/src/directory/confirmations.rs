@@ -14,7 +14,7 @@ use super::pending::Obstacle;
 use super::persistence::{EntryKey, put_entry};
 use super::record::{Record, encode_value};
 use super::state::get_digest_prefix;
-use super::{Directory, Room};
+use super::{Action, Directory, Outgoing, Room};
 use crate::message::{Message, MessageId, MessageKind, Priority, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
@@ -118,6 +118,9 @@ impl Directory {
         for chunk in withdrawals.chunks(MAX_CONFIRMED_WITHDRAWALS) {
             self.send_record(room, &Record::Confirmation(room.id, chunk.to_vec()), &[], Priority::Normal, false);
         }
+        if room.is_private() {
+            self.confirm_to_former_members(store, room, &withdrawals);
+        }
         let scope = self.compute_confirmation_scope(room);
         let sent = self.sent_confirmations.entry(room.id).or_default();
         if std::mem::replace(&mut sent.scope, scope) != scope {
@@ -125,6 +128,23 @@ impl Directory {
         }
         sent.withdrawals.extend(withdrawals);
         put_entry(store, &EntryKey::SentConfirmations(room.id), Some(sent));
+    }
+
+    /// Confirms each of `withdrawals` to those of its recipients that have left `room` since, and may still have the text.
+    fn confirm_to_former_members(&mut self, store: &mut Store, room: &Room, withdrawals: &[WithdrawalIds]) {
+        let messages = Vec::from_iter(withdrawals.iter().filter_map(|&ids| Some((ids, store.read_message(ids.0)?))));
+        for &server in room.list_past_servers().difference(&room.list_servers()) {
+            let is_active = self.roster.get_server(server).is_some_and(|entry| !entry.is_retired);
+            let addressed = messages.iter().filter(|(_, message)| message.addressing.recipients.contains(&server));
+            let addressed = Vec::from_iter(addressed.filter(|_| is_active && server != self.server));
+            for chunk in addressed.chunks(MAX_CONFIRMED_WITHDRAWALS) {
+                let encryption = self.send_pairwise_key(room, server, self.find_secret(&chunk[0].1), true);
+                let record = Record::Confirmation(room.id, chunk.iter().map(|(ids, _)| *ids).collect());
+                let outgoing =
+                    Outgoing::from_private_record(room.id, (&record, &[]), Priority::Normal, vec![server], encryption);
+                self.actions.push_back(Action::Send(outgoing));
+            }
+        }
     }
 
     /// Accepts the `withdrawals` that the authentic `record`, which is encrypted with `secret` if that is given, confirms.

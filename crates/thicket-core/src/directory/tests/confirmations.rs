@@ -65,6 +65,17 @@ fn later_invitee_gets_withdrawal_whose_key_is_replaced() {
 }
 
 #[test]
+fn former_member_gets_withdrawal_whose_key_is_replaced() {
+    let (mut cluster, room, withdrawal) = Cluster::create_withdrawal(Access::InviteOnly, "amina@0", &[0, 1, 2]);
+    cluster.change_room("jean@1", room, Change::Leave).unwrap();
+    cluster.synchronize_all();
+    cluster.replace_key(0, [99; 32]);
+    cluster.wipe_server(1);
+    (0..30).for_each(|_| cluster.synchronize_all());
+    assert!(cluster.is_shown(1, withdrawal) && cluster.servers[1].unreadable_ids.is_empty());
+}
+
+#[test]
 fn thief_of_replaced_key_withdraws_nothing() {
     let mut cluster = Cluster::new();
     let room = cluster.create_signed_room(Access::Open, &["jean@1", "jean@2"]);
