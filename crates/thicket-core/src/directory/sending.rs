@@ -312,9 +312,18 @@ impl Directory {
             other_administrators
                 .members
                 .extend(change.members.extract_if(.., |member| unsent.find_member(&member.user).is_none()));
-            change.members.extend(other_administrators.members.pop());
+            change.merge(&RoomState {
+                members: Vec::from_iter(other_administrators.members.pop()),
+                ..RoomState::default()
+            });
         }
-        let (is_answer, mut parts) = (self.is_answer(room, &change), split_state(change));
+        let is_answer = self.is_answer(room, &change);
+        for member in
+            unsent.list_server_members(self.server).filter(|member| member.marks.has_active(&[MarkKind::ACCEPTED]))
+        {
+            change.merge(&room.select_provenance(&member.user));
+        }
+        let mut parts = split_state(change);
         if !attachments.is_empty() && encode_value(&(parts.last(), &attachments)).len() > MAX_PART_BYTES {
             parts.push(RoomState::default());
         }

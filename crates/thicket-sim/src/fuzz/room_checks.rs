@@ -51,7 +51,7 @@ struct SentExit {
     crossing_ids: Vec<MessageId>,
 }
 
-/// The removal of another server's administrator. It undoes that user's changes that the remover's server had not shown.
+/// The removal of another server's user. It undoes that user's changes that the remover's server had not shown.
 struct Revocation {
     room: RoomId,
     administrator: UserId,
@@ -158,7 +158,6 @@ impl RoomChecker {
     ) {
         if let Change::Remove(user) = &change
             && user.server != author.server
-            && room.is_administrator(user)
         {
             let shown_ids = list_shown_messages(simulator, author.server).map(|(id, _)| id).collect();
             let (administrator, revoker) = (user.clone(), author.clone());

@@ -31,7 +31,7 @@ struct Run {
     faults: Faults,
     /// The changes of administrators, each with its author.
     changes: Vec<(UserId, state::RoomState)>,
-    /// Each administrator whom another server has removed, with the remover and the remover's state.
+    /// Each user whom another server has removed, with the remover and the remover's state.
     revocations: Vec<(UserId, UserId, state::RoomState)>,
     texts: Vec<SentText>,
     /// The users who have left or were removed, and whether an invitation has followed.
@@ -148,7 +148,6 @@ impl Run {
         self.changes.push((author.clone(), self.find_view(author.server)?.state.get_difference(&previous.state)));
         if let Change::Remove(user) = &change
             && user.server != author.server
-            && previous.state.find_member(user).is_some_and(state::Member::is_named_administrator)
         {
             self.revocations.push((user.clone(), author.clone(), previous.state.clone()));
         }

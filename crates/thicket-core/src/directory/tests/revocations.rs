@@ -163,3 +163,75 @@ fn removal_from_open_room_is_as_short_with_many_administrators_as_with_one() {
     });
     assert!(lengths[1] <= lengths[0] + 8, "{lengths:?}");
 }
+
+#[test]
+fn removal_undoes_changes_whatever_became_of_the_role_before_or_after_it() {
+    let (jean, demotion) = (get_user("jean@1"), build_appointment("jean@1", false));
+    let removal = Change::Remove(jean.clone());
+    for changes in [
+        vec![demotion.clone(), removal.clone()],
+        vec![demotion.clone(), build_appointment("jean@1", true), removal.clone()],
+        vec![removal.clone(), Change::Invite(jean)],
+    ] {
+        let (mut cluster, room) = Cluster::create_room_with_two_administrators(Access::InviteOnly);
+        changes.iter().for_each(|change| cluster.change_room("amina@0", room, change.clone()).unwrap());
+        cluster.invite_user("jean@1", room, "jean@3");
+        cluster.change_room("jean@1", room, Change::Remove(get_user("amina@0"))).unwrap();
+        (0..2).for_each(|_| cluster.synchronize_all());
+        assert_eq!(cluster.list_administrators(2, room), [get_user("amina@0")], "{changes:?}");
+        assert_eq!(cluster.get_membership(2, room, "jean@3"), Some(Membership::Removed), "{changes:?}");
+    }
+}
+
+#[test]
+fn removal_undoes_invitation_in_room_without_named_administrator() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1", "jean@2"]);
+    cluster.change_room("amina@0", room, Change::Leave).unwrap();
+    cluster.synchronize_all();
+    cluster.change_room("jean@1", room, Change::Remove(get_user("jean@2"))).unwrap();
+    cluster.invite_user("jean@2", room, "jean@3");
+    cluster.synchronize_all();
+    assert_eq!(cluster.get_membership(1, room, "jean@3"), Some(Membership::Removed));
+}
+
+#[test]
+fn join_and_change_that_overtake_a_removed_administrators_records_are_undone() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1", "jean@2"]);
+    cluster.appoint_administrator("amina@0", room, "jean@1");
+    cluster.synchronize_all();
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    cluster.send_text("amina@0", room, "secret").unwrap();
+    cluster.pass_whole_log(0, 0);
+    cluster.invite_user("jean@1", room, "jean@3");
+    cluster.appoint_administrator("jean@1", room, "jean@2");
+    [2, 3].into_iter().for_each(|index| cluster.pass_whole_log(index, 1));
+    cluster.change_room("jean@3", room, Change::Join).unwrap();
+    cluster.invite_user("jean@2", room, "jean@4");
+    cluster.change_room("jean@2", room, Change::Remove(get_user("amina@0"))).unwrap();
+    [3, 2].into_iter().for_each(|origin| cluster.pass_whole_log(0, origin));
+    cluster.pass_whole_log(3, 0);
+    assert!(cluster.list_texts(3).is_empty());
+    (0..2).for_each(|_| cluster.synchronize_all());
+    assert_eq!(cluster.list_administrators(2, room), [get_user("amina@0")]);
+    assert_eq!(["jean@3", "jean@4"].map(|user| cluster.get_membership(2, room, user)), [Some(Membership::Removed); 2]);
+}
+
+#[test]
+fn senior_administrator_keeps_the_changes_that_the_junior_one_has_undone() {
+    let (mut cluster, room) = Cluster::create_room_with_two_administrators(Access::InviteOnly);
+    cluster.invite_user("amina@0", room, "jean@3");
+    cluster.appoint_administrator("amina@0", room, "jean@2");
+    cluster.change_room("amina@0", room, Change::SetRestricted(false)).unwrap();
+    cluster.change_room("jean@1", room, Change::Remove(get_user("amina@0"))).unwrap();
+    cluster.pass_whole_log(1, 0);
+    assert_eq!(cluster.get_membership(1, room, "jean@3"), Some(Membership::Removed));
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    (0..8).for_each(|_| cluster.synchronize_all());
+    for index in [0, 2, 3] {
+        assert_eq!(cluster.list_administrators(index, room), ["amina@0", "jean@2"].map(get_user));
+        assert_eq!(cluster.get_membership(index, room, "jean@3"), Some(Membership::Invited));
+        assert!(!cluster.get_room(index, room).is_restricted());
+    }
+}
