@@ -85,6 +85,27 @@ async fn second_sync_after_a_lost_disk_makes_the_client_read_its_timelines_again
 }
 
 #[tokio::test]
+async fn room_that_returns_later_after_a_lost_disk_is_read_again_too() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let jean = add_matrix_user(&server, "jean");
+    send_event(&jean, OPERATIONS, "1", "known").await;
+    let token = get_string(&jean.fetch_json("/sync").await, "next_batch");
+    jean.call_api(&format!("POST /rooms/{OPERATIONS}/leave"), json!({})).await;
+    // The timeline has no such position.
+    let mut response = fetch_next_sync(&jean, &json!({"next_batch": format!("99{token}")})).await;
+    response = fetch_next_sync(&jean, &response).await;
+    jean.call_api(&format!("POST /join/{OPERATIONS}"), json!({})).await;
+    for expected in [json!([true, ["known"]]), json!([true, []]), json!([null, []])] {
+        response = fetch_next_sync(&jean, &response).await;
+        let timeline = &response["rooms"]["join"][OPERATIONS]["timeline"];
+        let bodies =
+            Vec::from_iter(timeline["events"].as_array().into_iter().flatten().map(|event| &event["content"]["body"]));
+        assert_eq!(json!([timeline["limited"], bodies]), expected);
+    }
+}
+
+#[tokio::test]
 async fn request_for_an_urgent_direct_room_does_not_return_a_normal_one() {
     let deployment = Deployment::new(SINGLE_CAMP);
     let server = deployment.start_server("hq").await;

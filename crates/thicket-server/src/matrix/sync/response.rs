@@ -81,7 +81,7 @@ impl ResponseBuilder {
             omitted_previews: OmittedPositions::default(),
             omitted_revisions: OmittedPositions::default(),
             left_rooms: self.list_left_rooms(),
-            needs_reset: self.is_stale,
+            needs_reset: self.is_stale || self.has_recovered_room(),
             private_cursor: self.session.are_private_rooms_closed().then(|| {
                 self.since
                     .as_ref()
@@ -138,12 +138,18 @@ impl ResponseBuilder {
         self.since.as_ref().is_some_and(|since| since.needs_reset)
     }
 
+    /// Returns whether a room returns that the client may still have from before a lost disk.
+    fn has_recovered_room(&self) -> bool {
+        let mut left_rooms = self.since.iter().flat_map(|since| &since.left_rooms);
+        left_rooms.any(|&(room, cursor)| cursor.position == 0 && self.session.has_joined(room))
+    }
+
     /// Returns [`SyncToken::left_rooms`] after this response.
     fn list_left_rooms(&self) -> Vec<(RoomId, Cursor)> {
-        let Some(since) = &self.since else { return Vec::new() };
+        let cursor = self.since.as_ref().map(|since| since.position.cursor).unwrap_or_default();
         let joined_rooms = self.known_rooms.iter().flatten().filter(|&(_, &is_joined)| is_joined);
-        let rooms =
-            since.left_rooms.iter().copied().chain(joined_rooms.map(|(&room, _)| (room, since.position.cursor)));
+        let earlier_rooms = self.since.iter().flat_map(|since| &since.left_rooms).copied();
+        let rooms = earlier_rooms.chain(joined_rooms.map(|(&room, _)| (room, cursor)));
         let mut rooms = Vec::from_iter(rooms.filter(|&(room, _)| !self.session.has_joined(room)));
         rooms.split_off(rooms.len().saturating_sub(MAX_LEFT_ROOM_COUNT))
     }
@@ -206,7 +212,11 @@ impl ResponseBuilder {
         // A direct room, or one that was closed, appears without the user's doing, and with any number of messages.
         let due_since = self.since.as_ref().filter(|_| self.timeline_limit.is_none() && session.is_private_room(room));
         let due = due_since.map(|since| since.private_cursor.unwrap_or(since.position.cursor));
-        let left = self.since.iter().flat_map(|since| &since.left_rooms).find(|&&(id, _)| id == room);
+        let left = self
+            .since
+            .iter()
+            .flat_map(|since| &since.left_rooms)
+            .find(|&&(id, cursor)| id == room && cursor.position > 0);
         let limit = self.timeline_limit.unwrap_or(DEFAULT_PAGE_LIMIT);
         match (&self.since, left, due) {
             (Some(since), ..) if !is_new && since.needs_reset => Ok(build_reset_timeline(end)),

@@ -34,6 +34,7 @@ pub struct SyncToken {
     /// The corrections and withdrawals that syncs have passed without sending them, and that no other response has had.
     pub omitted_revisions: OmittedPositions,
     /// The rooms that the client has left, oldest first, and how far each was sent. It may have kept their timelines.
+    /// The position is 0 if a lost disk has made that unknown.
     pub left_rooms: Vec<(RoomId, Cursor)>,
     /// Whether the next sync has to make the client discard its timelines, which are from before a lost disk.
     pub needs_reset: bool,
