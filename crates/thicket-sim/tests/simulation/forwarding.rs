@@ -252,7 +252,7 @@ fn copy_is_renewed_for_recipient_that_was_behind_for_days() {
     scenario.links[1].budget = Some(Budget { bytes: 600, window_s: 600.0 });
     scenario.rooms.push(Room::new("pair".to_owned(), vec![1, 2]));
     let death_s = 2.2 * 86_400.0;
-    scenario.add_cut(0.0, death_s + 5000.0, 6);
+    scenario.add_cut(0.0, death_s + 10_000.0, 6);
     scenario.add_node_fault(START_S, Some(9000.0), 2, NodeFault::Kill);
     // A new root fetches the last 128 messages while it is in a minority, so more than that follow the order.
     for index in 0..800 {
@@ -261,7 +261,7 @@ fn copy_is_renewed_for_recipient_that_was_behind_for_days() {
     }
     scenario.add_node_fault(death_s, None, 0, NodeFault::Kill);
     let simulator = Simulator::new(&scenario, SimulatorOptions { tree_count: 1, ..build_options() }).unwrap();
-    assert_running_origin_can_close(simulator, death_s + 4900.0);
+    assert_running_origin_can_close(simulator, death_s + 9900.0);
 }
 
 #[test]
