@@ -123,8 +123,8 @@ impl Admission {
             let is_station = |server: &ServerId| {
                 view.config.nets.iter().flat_map(|net| &net.stations).any(|station| station.server == *server)
             };
-            self.prices.attached_stations =
-                nets.attached_delays.iter().map(|&(server, ..)| server).filter(is_station).collect();
+            self.prices.attached_servers = nets.attached_delays.iter().map(|&(server, ..)| server).collect();
+            self.prices.attached_stations = self.prices.attached_servers.iter().copied().filter(is_station).collect();
             self.limiter.urgent_interval_s = urgent_interval_s;
             let (federation, delayed_servers) =
                 (&view.config.federation, Vec::from_iter(self.signal.list_delayed_servers()));

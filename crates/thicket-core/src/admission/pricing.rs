@@ -41,7 +41,8 @@ pub struct Prices {
     /// The highest of those that the children on nets pay too.
     attached_room_price_s: f64,
     outbound_price_s: f64,
-    /// The stations of this server's nets that it feeds.
+    /// The servers that this one feeds over nets, and those of them that are stations of its nets.
+    pub attached_servers: BTreeSet<ServerId>,
     pub attached_stations: BTreeSet<ServerId>,
     general_price_s: f64,
     tail_delays: TailDelays,
@@ -109,9 +110,10 @@ impl Prices {
         );
         self.congested_rooms.retain(|room, state| now < state.expires_at && rooms.contains(room));
         let mut delays = Vec::with_capacity(delayed_servers.len());
-        let mut undelayed_stations = self.attached_stations.clone();
-        undelayed_stations.retain(|station| delayed_servers.iter().all(|(server, _)| server != station));
-        let is_net_delayed = 2 * undelayed_stations.len() < self.attached_stations.len();
+        let mut undelayed_servers = self.attached_servers.clone();
+        undelayed_servers.retain(|attached| delayed_servers.iter().all(|(server, _)| server != attached));
+        let is_net_delayed =
+            2 * undelayed_servers.intersection(&self.attached_stations).count() < self.attached_stations.len();
         for room in rooms {
             let members = self.find_members(federation, room);
             let is_member = |server| match room.get_configured_index().filter(|_| !self.grown_rooms.contains_key(&room))
@@ -124,7 +126,7 @@ impl Prices {
             let member_count = self.count_members(federation, room);
             // A child pays one price in all its rooms, so one slow camp or a room of other camps must not set it.
             let is_shared =
-                is_net_delayed || delayed_members.len() > 1 && undelayed_stations.iter().copied().any(is_member);
+                is_net_delayed || delayed_members.len() > 1 && undelayed_servers.iter().copied().any(is_member);
             if self.has_general_price() {
                 self.tail_delays.update_room(room, member_count, &delayed_members);
             }

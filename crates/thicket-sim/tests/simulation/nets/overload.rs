@@ -85,6 +85,40 @@ fn room_with_one_slow_camp_causes_no_refusal_at_other_stations() {
     }
 }
 
+/// Node 5 has a link to a station, and floods a room with three camps that the gateway reaches at 100 bps. Returns its refusals.
+fn count_refusals_behind_station(is_gateway_member: bool) -> u64 {
+    let mut scenario = build_office_net(&build_direwolf_1200(), 4, &[]);
+    for node in 5..13 {
+        let (a, bps) = match node {
+            5 => (4, 2000),
+            6..9 => (GATEWAY, 100),
+            _ => (OFFICE, 2000),
+        };
+        scenario.nodes.push(thicket_sim::scenario::Node::new(format!("n{node}")));
+        scenario.links.push(Link { name: format!("extra{node}"), a, b: node, bps, ..scenario.links[0].clone() });
+    }
+    scenario.rooms[EVEN_NODES_ROOM].nodes = is_gateway_member.then_some(GATEWAY).into_iter().chain(5..9).collect();
+    for index in 0..900 {
+        let body = format!("{index:040}");
+        scenario.add_room_message(6000.0 + 2.0 * f64::from(index), 5, EVEN_NODES_ROOM, Priority::Normal, &body);
+    }
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, 7800.0);
+    assert!(simulator.get_status(5).unwrap().is_connected);
+    simulator.get_status(5).unwrap().counters.refused_sends
+}
+
+#[test]
+fn camp_behind_station_is_limited_in_congested_room_of_gateway() {
+    assert!(count_refusals_behind_station(true) > 300);
+}
+
+#[test]
+#[should_panic(expected = "the flood is accepted")]
+fn known_issue_camp_behind_net_is_not_limited_in_congested_room_without_gateway() {
+    assert!(count_refusals_behind_station(false) > 300, "the flood is accepted");
+}
+
 /// The stations form a binary tree below the gateway. Each relay transmits all traffic again, so one message in 12 s is above the capacity.
 fn build_overloaded_tree() -> Scenario {
     let modem = Link { bps: 150, latency_ms: 3000, jitter: 0.4, preamble_ms: 2000, ..build_direwolf_300() };
