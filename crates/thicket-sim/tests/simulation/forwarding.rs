@@ -264,8 +264,30 @@ fn copy_is_renewed_for_recipient_that_was_behind_for_days() {
     assert_running_origin_can_close(simulator, death_s + 9900.0);
 }
 
+/// Removes the state of node 1 that the previous release does not write.
+fn downgrade_origin_state(simulator: &mut Simulator) {
+    /// State version 4 has no key with this or a higher first byte.
+    const FIRST_NEW_KEY: u8 = 20;
+    let remove_new_keys = |disk: &mut dyn Storage| {
+        let keys = disk.load_state().unwrap().into_iter().map(|(key, _)| key);
+        keys.filter(|key| key[0] >= FIRST_NEW_KEY).for_each(|key| disk.delete_state(&key).unwrap());
+        disk.commit().unwrap();
+    };
+    simulator.call_node(1, |core, _| remove_new_keys(core.get_storage_mut())).unwrap();
+}
+
 #[test]
 fn members_that_switched_to_urgent_messages_do_not_end_renewal() {
+    assert_renewal_despite_urgent_only_members(false);
+}
+
+#[test]
+#[should_panic(expected = "the message is lost")]
+fn known_issue_members_that_switched_to_urgent_messages_before_upgrade_of_origin_end_renewal() {
+    assert_renewal_despite_urgent_only_members(true);
+}
+
+fn assert_renewal_despite_urgent_only_members(is_before_upgrade: bool) {
     // Nodes 4 to 6 have only a link to the origin, so they stay reachable when the root dies.
     let root_links = [1, 2, 3, 7, 8].map(|node| (0, node));
     let mut scenario = build_network(1200, root_links.into_iter().chain([(1, 3), (3, 2), (1, 4), (1, 5), (1, 6)]));
@@ -284,24 +306,21 @@ fn members_that_switched_to_urgent_messages_do_not_end_renewal() {
             simulator.call_node(node, |core, now| core.set_urgent_only(now, RoomId::from_configured_index(2), true));
         outcome.unwrap().unwrap().unwrap();
     }
+    if is_before_upgrade {
+        run_until_second(&mut simulator, SEND_S + 799.99);
+        downgrade_origin_state(&mut simulator);
+    }
     assert_running_origin_can_close(simulator, SEND_S + 2700.0);
 }
 
 #[test]
 fn copy_from_before_upgrade_is_renewed() {
-    /// State version 4 has no key with this or a higher first byte.
-    const FIRST_NEW_KEY: u8 = 20;
     let mut scenario = build_requested_copy();
     scenario.add_node_fault(SEND_S + 120.0, Some(10.0), 1, NodeFault::Kill);
     scenario.add_node_fault(SEND_S + 120.0, None, 0, NodeFault::Kill);
     let mut simulator = start_simulator(&scenario);
     run_until_second(&mut simulator, SEND_S + 119.99);
-    let remove_new_keys = |disk: &mut dyn Storage| {
-        let keys = disk.load_state().unwrap().into_iter().map(|(key, _)| key);
-        keys.filter(|key| key[0] >= FIRST_NEW_KEY).for_each(|key| disk.delete_state(&key).unwrap());
-        disk.commit().unwrap();
-    };
-    simulator.call_node(1, |core, _| remove_new_keys(core.get_storage_mut())).unwrap();
+    downgrade_origin_state(&mut simulator);
     assert_running_origin_can_close(simulator, SEND_S + 1800.0);
 }
 
