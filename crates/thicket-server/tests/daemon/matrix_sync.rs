@@ -86,14 +86,24 @@ async fn second_sync_after_a_lost_disk_makes_the_client_read_its_timelines_again
 
 #[tokio::test]
 async fn room_that_returns_later_after_a_lost_disk_is_read_again_too() {
+    check_reset_of_returning_room(false).await;
+    check_reset_of_returning_room(true).await;
+}
+
+/// With `is_leave_synced`, the client learns of its leave before the disk is lost.
+async fn check_reset_of_returning_room(is_leave_synced: bool) {
     let deployment = Deployment::new(SINGLE_CAMP);
     let server = deployment.start_server("hq").await;
     let jean = add_matrix_user(&server, "jean");
     send_event(&jean, OPERATIONS, "1", "known").await;
-    let token = get_string(&jean.fetch_json("/sync").await, "next_batch");
+    let mut response = jean.fetch_json("/sync").await;
     jean.call_api(&format!("POST /rooms/{OPERATIONS}/leave"), json!({})).await;
+    if is_leave_synced {
+        response = fetch_next_sync(&jean, &response).await;
+    }
+    let token = get_string(&response, "next_batch");
     // The timeline has no such position.
-    let mut response = fetch_next_sync(&jean, &json!({"next_batch": format!("99{token}")})).await;
+    response = fetch_next_sync(&jean, &json!({"next_batch": format!("99{token}")})).await;
     response = fetch_next_sync(&jean, &response).await;
     jean.call_api(&format!("POST /join/{OPERATIONS}"), json!({})).await;
     for expected in [json!([true, ["known"]]), json!([true, []]), json!([null, []])] {

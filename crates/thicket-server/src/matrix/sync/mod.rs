@@ -79,7 +79,7 @@ async fn synchronize_client(
     if let status @ (Presence::Online | Presence::Unavailable) = parameters.set_presence.unwrap_or(Presence::Online) {
         service.hints.report_activity(&session, status).await?;
     }
-    let (mut increment, mut known_rooms, mut is_stale) = (None, Some(KnownRooms::new()), false);
+    let (mut increment, mut known_rooms, mut stale_token) = (None, Some(KnownRooms::new()), None);
     if !parameters.since.is_empty() {
         let mut since = SyncToken::parse(&parameters.since)?;
         known_rooms =
@@ -96,8 +96,8 @@ async fn synchronize_client(
             false => collect_updates(&service, &mut session, &mut position, timeout.min(MAX_TIMEOUT)).await,
         };
         // After a lost disk the client gets an initial sync, whose `limited` timelines replace those that it has.
-        is_stale = matches!(updates, Err(Error::StaleCursor(_)));
-        if is_stale {
+        if matches!(updates, Err(Error::StaleCursor(_))) {
+            stale_token = Some(since);
             service.devices.set_synced_position(&session, 0, OmittedPositions::default());
         } else {
             increment = Some((Some(since), position, updates?));
@@ -119,7 +119,7 @@ async fn synchronize_client(
         session,
         connection,
         since,
-        is_stale,
+        stale_token,
         known_rooms,
         position,
         updates,

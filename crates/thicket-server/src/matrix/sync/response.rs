@@ -41,8 +41,8 @@ pub struct ResponseBuilder {
     pub connection: DirectConnection,
     /// `None` for an initial sync.
     pub since: Option<SyncToken>,
-    /// Whether this initial sync answers a token from before a lost disk.
-    pub is_stale: bool,
+    /// The token from before a lost disk that this initial sync answers.
+    pub stale_token: Option<SyncToken>,
     /// `None` if neither the client's token nor a snapshot lists them.
     pub known_rooms: Option<KnownRooms>,
     pub position: FeedPosition,
@@ -81,7 +81,7 @@ impl ResponseBuilder {
             omitted_previews: OmittedPositions::default(),
             omitted_revisions: OmittedPositions::default(),
             left_rooms: self.list_left_rooms(),
-            needs_reset: self.is_stale || self.has_recovered_room(),
+            needs_reset: self.stale_token.is_some() || self.has_recovered_room(),
             private_cursor: self.session.are_private_rooms_closed().then(|| {
                 self.since
                     .as_ref()
@@ -149,7 +149,9 @@ impl ResponseBuilder {
         let cursor = self.since.as_ref().map(|since| since.position.cursor).unwrap_or_default();
         let joined_rooms = self.known_rooms.iter().flatten().filter(|&(_, &is_joined)| is_joined);
         let earlier_rooms = self.since.iter().flat_map(|since| &since.left_rooms).copied();
-        let rooms = earlier_rooms.chain(joined_rooms.map(|(&room, _)| (room, cursor)));
+        let stale_rooms = self.stale_token.iter().flat_map(|token| &token.left_rooms).map(|(room, _)| room);
+        let rooms =
+            earlier_rooms.chain(stale_rooms.chain(joined_rooms.map(|(room, _)| room)).map(|&room| (room, cursor)));
         let mut rooms = Vec::from_iter(rooms.filter(|&(room, _)| !self.session.has_joined(room)));
         rooms.split_off(rooms.len().saturating_sub(MAX_LEFT_ROOM_COUNT))
     }
