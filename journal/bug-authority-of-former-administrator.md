@@ -22,19 +22,20 @@ tested it independently on real processes also found six bugs in it:
 | A demotion is corrected during the cut | All later changes were undone |
 | The administrator leaves a large room | The removal never arrived, and nothing was undone |
 
-That server cannot know what the remover has seen or done. The remover's does. A model that retested this second design on real processes found three holes in its first version:
+That server cannot know what the remover has seen or done. The remover's does. A model that retested this second design on real processes found four holes in its first version:
 
 | Trigger | Effect | Repair |
 |---|---|---|
 | The invitee's join, or an appointee's change, overtakes the administrator's record | It stayed | Such a record has the marks of its user's invitation and appointment |
 | The administrator is demoted before the removal, or none is named | Nothing was undone | Every removal of another camp's user counts, for all of that user's earlier appointments |
 | In a mutual removal, the junior camp gets the senior's changes before its removal | It undid them for good | Its reversals have an author's mark that only the senior camp undoes |
+| A third administrator removes the remover | Nothing more was undone | Only a lost mutual removal ends the undoing |
 
 **What stays, and why.**
 
 - *Removals of other users.* A removal is promised to end only with a new invitation, and reversing it could let back in a user who was removed for good cause.
 - *The changes of a demoted administrator.* Without clocks, a change from before the demotion and one from after it are the same. Undoing both would lose the valid work of every routine handover during a cut. No promise lets a demotion win.
-- *The changes that arrive after the remover's camp has left the room, or after the remover is removed too.* No other server knows what the remover had seen.
+- *The changes that never reach the remover's camp, as when it has left a large room or lost its disk.* No other server knows what the remover had seen.
 - *Seniority.* Each of two mutual removals is promised to win over the other, so either both users lose the room or one removal is ended. During a cut, the histories "A first" and "B first" differ only in the clocks. A rule without
   clocks thus gives both the same result, and a removed administrator of the creator's camp who is cut off can remove the remover.
 

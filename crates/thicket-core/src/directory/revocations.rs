@@ -188,10 +188,13 @@ impl Directory {
             let Some((index, (revocation, tag))) = changes.iter().enumerate().find_map(find_change) else { break };
             let change = changes.swap_remove(index);
             let marks = &mut state.edit_member(&change.user).marks;
-            if change.user == revocation.revoker
-                && revocation.protects_revoker
-                && change.marks.has_active(&[MarkKind::REMOVED])
-            {
+            if change.user == revocation.revoker && change.marks.has_active(&[MarkKind::REMOVED]) {
+                if !revocation.protects_revoker {
+                    // The revoker has lost a mutual removal, so the other user's changes stand.
+                    revocations.retain(|_, other| other.reversal_id != revocation.reversal_id);
+                    room.extension.revocations = revocations;
+                    return self.undo_revoked_changes(room, previous);
+                }
                 marks.cancel_added_marks(&change.marks, MarkKind::REMOVED);
                 restored_users.push(change.user.clone());
             }
@@ -215,14 +218,8 @@ impl Directory {
                 revocation.reversal_id.into_iter().for_each(|id| state.marks.add_author(id));
             }
         }
-        let is_removed =
-            |user| state.find_member(user).is_some_and(|member| member.marks.has_active(&[MarkKind::REMOVED]));
-        room.extension.revocations = revocations
-            .iter()
-            .filter(|(_, revocation)| !is_removed(&revocation.revoker))
-            .map(|(user, revocation)| (user.clone(), revocation.clone()))
-            .collect();
-        if room.extension.revocations.is_empty() || state == room.state {
+        room.extension.revocations.clone_from(&revocations);
+        if state == room.state {
             return;
         }
         room.apply_own_state(state);

@@ -235,3 +235,23 @@ fn senior_administrator_keeps_the_changes_that_the_junior_one_has_undone() {
         assert!(!cluster.get_room(index, room).is_restricted());
     }
 }
+
+#[test]
+fn removal_of_the_remover_by_a_third_administrator_does_not_end_the_undoing() {
+    for is_signed in [false, true] {
+        let mut cluster = Cluster::new();
+        let room = match is_signed {
+            true => cluster.create_signed_room(Access::InviteOnly, &["jean@1", "jean@2"]),
+            false => cluster.create_joined_room(&["jean@1", "jean@2"]),
+        };
+        ["jean@1", "jean@2"].into_iter().for_each(|user| cluster.appoint_administrator("amina@0", room, user));
+        cluster.synchronize_all();
+        cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+        cluster.change_room("jean@2", room, Change::Remove(get_user("amina@0"))).unwrap();
+        cluster.synchronize_servers(&[0, 2]);
+        cluster.invite_user("jean@1", room, "jean@3");
+        cluster.synchronize_all();
+        let memberships = ["amina@0", "jean@3"].map(|user| cluster.get_membership(2, room, user));
+        assert_eq!(memberships, [Some(Membership::Removed); 2], "is_signed={is_signed}");
+    }
+}
