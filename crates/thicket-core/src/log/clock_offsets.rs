@@ -9,6 +9,8 @@ use crate::time::Instant;
 
 /// A smaller difference from the wall clock's result may be the delay of the fastest message.
 const MAX_CLOCK_ERROR_MINUTES: u32 = 2;
+/// A live message that seems this much later than the fastest one shows that its origin's clock was set back.
+const MIN_CLOCK_STEP_S: f64 = 600.0;
 /// An offset rises by this in each second, so that it follows a clock that runs slow.
 const OFFSET_DRIFT: f64 = 0.001;
 
@@ -26,7 +28,10 @@ impl ClockOffsets {
         // A lineage record has no send time.
         if message.sent_minute > 0 {
             let least_offset_s = self.0.entry(message.id.log.origin).or_insert(f64::INFINITY);
-            *least_offset_s = least_offset_s.min(compute_offset_s(now, message));
+            let offset_s = compute_offset_s(now, message);
+            if !(0.0..MIN_CLOCK_STEP_S).contains(&(offset_s - *least_offset_s)) {
+                *least_offset_s = offset_s;
+            }
         }
     }
 

@@ -375,3 +375,15 @@ fn known_issue_slow_member_makes_room_of_four_servers_busy() {
     scenario.add_load(BURST_S, 0.6, 0..1);
     assert!(run_scenario(&scenario).0.replies.busy == 0, "one slow member made the room busy");
 }
+
+#[test]
+fn relay_still_reports_its_queue_after_clocks_of_origins_are_set_back() {
+    let mut scenario = build_bottleneck();
+    for node in 1..6 {
+        scenario.add_message(START_S - 500.0, node, &format!("before the step at {node}"));
+        scenario.add_node_fault(START_S - 400.0, None, node, NodeFault::ClockJump { offset_s: -1080.0 });
+        add_user_load(&mut scenario, START_S + 700.0..START_S + 2500.0, 1.2, node, "amina", Priority::Normal);
+    }
+    scenario.add_node_fault(START_S - 300.0, Some(900.0), 6, NodeFault::Kill);
+    assert_at_most(run_scenario(&scenario).0.latency.all.p99, 600.0);
+}
