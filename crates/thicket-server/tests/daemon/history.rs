@@ -84,7 +84,11 @@ async fn late_arrival_sorts_further_up_and_is_unread_and_last_in_order_of_arriva
 
 /// If `is_isolated`, `hq` stays cut off until it has shown its new message, which then has no record of its position.
 async fn assert_message_from_empty_disk_follows_earlier_ones(is_isolated: bool, restart_count: u32) {
-    let deployment = Deployment::new(&build_chain(""));
+    let mut deployment = Deployment::new(&build_chain(""));
+    if !is_isolated {
+        // `relay` must be up before `hq` stops waiting for a neighbour. At the usual scale that is 3 s, which a busy host can exceed.
+        deployment.time_scale = 10.0;
+    }
     let [hq, relay, field] = start_chain(&deployment).await;
     let jean = Client::add_user(&field, "jean");
     jean.send_text("operations", "second").await;

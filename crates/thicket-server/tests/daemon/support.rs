@@ -19,11 +19,14 @@ const ROOM: RoomId = RoomId::from_configured_index(0);
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 pub const SINGLE_CAMP: &str = "rooms = [{ name = 'operations' }]\ncamps = [{ name = 'hq' }]";
 
-pub struct Deployment(tempfile::TempDir);
+pub struct Deployment {
+    directory: tempfile::TempDir,
+    pub time_scale: f64,
+}
 
 impl Deployment {
     pub fn new_empty() -> Self {
-        Self(tempfile::tempdir().unwrap())
+        Self { directory: tempfile::tempdir().unwrap(), time_scale: 50.0 }
     }
 
     pub fn new(federation_text: &str) -> Self {
@@ -37,7 +40,7 @@ impl Deployment {
     }
 
     pub fn get_path(&self, relative_path: &str) -> PathBuf {
-        self.0.path().join(relative_path)
+        self.directory.path().join(relative_path)
     }
 
     pub fn read_file(&self, relative_path: &str) -> String {
@@ -47,13 +50,13 @@ impl Deployment {
     pub fn provision_text(&self, federation_text: &str) -> anyhow::Result<ProvisionSummary> {
         std::fs::write(self.get_path("federation.toml"), federation_text)?;
         let file = FederationFile::load(&self.get_path("federation.toml"))?;
-        provision_federation(&file, self.0.path(), &self.get_path("coalition.key"))
+        provision_federation(&file, self.directory.path(), &self.get_path("coalition.key"))
     }
 
     pub fn load_config(&self, camp: &str) -> ServerConfig {
         let mut config = ServerConfig::load(&self.get_path(&format!("camps/{camp}/thicket.toml"))).unwrap();
         config.listen.set_port(0);
-        config.testing.time_scale = 50.0;
+        config.testing.time_scale = self.time_scale;
         config.testing.fault_file = Some(self.get_path(&format!("camps/{camp}/faults.json")));
         config
     }
