@@ -1,14 +1,15 @@
 # A spreadsheet loses rows, or gains a camp
 
-**Found by** a model that tested the operator's tools independently.
+**Found by** a model that tested the operator's tools independently, and another that retested the fix.
 
 **How it showed.** `provision` omitted links of a file with CR line endings and an unclosed quotation mark, and of one with ditto
 marks in two rows. A note below the table became a camp.
 
 **Cause.** The check of quotations knew only LF. Two ditto marks form a valid quotation. Every row with a name counted as data.
 
-**Fix.** CR counts as a line ending. A quotation that starts and ends at cell boundaries and has a whole row's delimiters is
-refused. So are rows of a single value below an empty row, if all rows above have more. A note directly below the last row still
-counts as data, because a camp needs only a name.
+**Fix.** CR counts as a line ending. A quotation that starts at a cell boundary, and has a line break and a row's delimiters, is
+refused. So are rows of a single value below an empty row, if rows above have more. A first version also required that the
+quotation end at a cell boundary and span a whole row, which missed short rows and inch marks. A note directly below the last row
+still counts as data, because a camp needs only a name. `provision` lists every camp that it creates.
 
 **Test.** `refuses_rows_that_would_be_joined_or_invented` in `thicket-server/src/spreadsheet.rs`.

@@ -72,14 +72,13 @@ fn check_quotations(text: &str, record: &StringRecord) -> Result<()> {
     Ok(())
 }
 
-/// Fails if a cell of the untrimmed `record` is all that lies between two cells that hold only a quotation mark.
+/// Fails if a cell of the untrimmed `record` starts at a cell that holds only a quotation mark, and continues in a later row.
 fn check_ditto_marks(record: &StringRecord, delimiter: char, column_count: usize) -> Result<()> {
     let spans_rows = |cell: &str| {
         let content = cell.trim_matches(' ');
         content.contains('\n')
             && content.starts_with([delimiter, '\n'])
-            && content.ends_with([delimiter, '\n'])
-            && content.matches(delimiter).count() + 1 >= column_count.max(2)
+            && content.matches(delimiter).count() >= (column_count - 1).clamp(1, 2)
     };
     ensure!(
         !record.iter().any(spans_rows),
@@ -89,7 +88,7 @@ fn check_ditto_marks(record: &StringRecord, delimiter: char, column_count: usize
     Ok(())
 }
 
-/// Fails if each row after the last empty one has a single value, although every earlier row has more.
+/// Fails if each row after the last empty one has a single value, although earlier rows have more.
 fn check_footer(text: &str, records: &[StringRecord]) -> Result<()> {
     let count_values = |record: &StringRecord| record.iter().filter(|cell| !cell.is_empty()).count();
     let (mut rows, mut is_after_empty_row, mut footer_start) = (Vec::new(), false, 0);
@@ -101,14 +100,16 @@ fn check_footer(text: &str, records: &[StringRecord]) -> Result<()> {
             is_after_empty_row = true;
             continue;
         }
-        if std::mem::take(&mut is_after_empty_row) && rows.last().is_some_and(|&row| count_values(row) > 1) {
+        if std::mem::take(&mut is_after_empty_row)
+            && (footer_start == 0 || rows[footer_start..].iter().any(|&row| count_values(row) > 1))
+        {
             footer_start = rows.len();
         }
         rows.push(record);
     }
     let (table, footer) = rows.split_at(footer_start);
     if !table.is_empty()
-        && table.iter().all(|row| count_values(row) > 1)
+        && table.iter().any(|row| count_values(row) > 1)
         && footer.iter().all(|row| count_values(row) == 1)
         && let Some(note) = find_first_cell(footer[0])
     {
@@ -269,6 +270,8 @@ mod tests {
         for (text, expected) in [
             ("name,notes\ra,x\rb,\"new\rc,\"old\"\r", "line 3: a cell starts with a quotation mark"),
             ("name,notes\na,x\nb,\"\nc,\"\n", "line 3: a cell holds only a quotation mark"),
+            ("name,bps,notes,loss\na,1,\"\nb,2,dish 36\"\n", "line 2: a cell holds only a quotation mark"),
+            ("name,address\na,x\nb,\n\nUpdated 9 Jan\n", "\"Updated 9 Jan\" looks like a note"),
             ("name;notes;bps\na;\";1\nb;\";2\n", "line 2: a cell holds only a quotation mark"),
             ("name,address\na,x\n,\nUpdated 9 Jan,\n", "\"Updated 9 Jan\" looks like a note"),
             ("name,address\na,x\n\nb,y\n\nSource: HQ\n\nPage 1\n", "\"Source: HQ\" looks like a note"),
