@@ -3,7 +3,7 @@
 
 use super::Engine;
 use crate::health::ReportPeer;
-use crate::message::LinkId;
+use crate::message::{LinkId, ServerId};
 use crate::room_set::RoomSet;
 use crate::storage::Store;
 use crate::time::Instant;
@@ -44,12 +44,17 @@ impl Engine {
     }
 
     pub(super) fn report_delays(&mut self, now: Instant, store: &mut Store, heard_links: &[LinkId]) {
+        let unreachable = self.reachability.list_unreachable_servers();
+        let is_absent = |server| unreachable.contains(&server) || self.logs.is_server_retired(server);
+        let has_absent_server =
+            !unreachable.is_empty() || (0..self.get_server_index_end()).any(|index| is_absent(ServerId(index as u16)));
         for &link in heard_links {
-            let peer = ReportPeer::Link(link);
+            let (peer, view) = (ReportPeer::Link(link), build_view!(self, now, store));
             let is_behind = self.lag_reports.has_sent_report(peer)
                 || self.backlog_reports.has_backlog(peer)
-                || self.replicator.has_unfinished_transfer(link);
-            let sample = || self.replicator.sample_waiting_messages(&build_view!(self, now, store), link);
+                || self.replicator.has_unfinished_transfer(link)
+                || has_absent_server && self.replicator.has_fetches(&view, link, is_absent);
+            let sample = || self.replicator.sample_waiting_messages(&view, link, is_absent);
             self.delay_reports.update_sample(now, peer, is_behind, sample);
         }
         if self.delay_reports.is_idle() {

@@ -1,6 +1,6 @@
 //! A message that waits at a relay on its way to the root makes its recipients report an incomplete history.
 
-use thicket_sim::scenario::{Priority, Scenario};
+use thicket_sim::scenario::{NodeFault, Priority, Scenario};
 use thicket_sim::simulator::Simulator;
 
 use crate::support::*;
@@ -41,4 +41,24 @@ fn member_is_not_up_to_date_while_catch_up_waits_beyond_the_root() {
     let mut scenario = build_slow_branch();
     scenario.add_cut(SENT_S - 1500.0, 1800.0, 1);
     assert_only_members_report_delay(start_simulator(&scenario), SENT_S + 360.0);
+}
+
+#[test]
+fn member_is_not_up_to_date_while_a_message_of_a_stopped_origin_waits_beyond_the_root() {
+    let mut scenario = build_slow_branch();
+    scenario.add_room_message(SENT_S + 1.0, 0, EVEN_NODES_ROOM, Priority::Normal, &"y".repeat(8000));
+    scenario.add_room_message(SENT_S + 2.0, 0, EVEN_NODES_ROOM, Priority::Normal, &"z".repeat(8000));
+    scenario.add_node_fault(SENT_S + 200.0, None, 0, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    for elapsed_s in (1200..=1900).step_by(50) {
+        run_until_second(&mut simulator, SENT_S + f64::from(elapsed_s));
+        assert!(simulator.get_disk(MEMBER).contents.get_timeline().len() < 3, "the messages have arrived already");
+        assert!(
+            simulator.get_status(MEMBER).unwrap().is_catching_up,
+            "the member is up to date at elapsed_s={elapsed_s}"
+        );
+    }
+    run_until_second(&mut simulator, SENT_S + 4000.0);
+    assert_eq!(simulator.get_disk(MEMBER).contents.get_timeline().len(), 3);
+    assert!(!simulator.get_status(MEMBER).unwrap().is_catching_up);
 }

@@ -1,6 +1,9 @@
 //! Finds the destinations of the messages that wait for a link.
 
-use crate::message::{LinkId, Message, RoomId};
+use std::ops::Range;
+
+use crate::log::LogIndex;
+use crate::message::{LinkId, Message, RoomId, ServerId};
 use crate::replication::subscriptions::{ScanKind, SubscriptionKey};
 use crate::replication::{Replicator, View};
 use crate::wire::health::{Delays, Destination};
@@ -14,9 +17,28 @@ impl Replicator {
         self.peers.get(&link).is_some_and(|peer| !peer.scheduler.transfers.unfinished.is_empty())
     }
 
+    /// Returns whether the peer on `link` fetches messages of an absent origin. No subscription carries those.
+    pub fn has_fetches(&self, view: &View, link: LinkId, is_absent: impl Fn(ServerId) -> bool) -> bool {
+        self.list_fetches(view, link, is_absent).next().is_some()
+    }
+
+    /// Lists the first fetched range of each log of an absent origin.
+    fn list_fetches(
+        &self,
+        view: &View,
+        link: LinkId,
+        is_absent: impl Fn(ServerId) -> bool,
+    ) -> impl Iterator<Item = (LogIndex, Range<u32>)> {
+        let subscriptions = self.peers.get(&link).map(|peer| &peer.subscriptions).into_iter();
+        let channels = subscriptions
+            .flat_map(|subscriptions| subscriptions.list_logs().filter_map(|log| subscriptions.find_channel(log)));
+        let fetches = channels.filter_map(|channel| Some((channel.log, channel.peer_fetches.get_first()?)));
+        fetches.filter(move |&(log, _)| is_absent(view.logs[log].id.origin))
+    }
+
     /// Samples the chat messages of other origins that wait for `link`, and that servers beyond its peer may need. The server's
     /// own are in its `unsent_count`.
-    pub fn sample_waiting_messages(&self, view: &View, link: LinkId) -> Delays {
+    pub fn sample_waiting_messages(&self, view: &View, link: LinkId, is_absent: impl Fn(ServerId) -> bool) -> Delays {
         let mut delays = Delays::default();
         let Some(peer) = self.peers.get(&link) else { return delays };
         let mut add_message = |key: SubscriptionKey, message: &Message| {
@@ -24,7 +46,9 @@ impl Replicator {
             let is_awaited = peer.subscriptions.find_channel(key.log).is_some_and(|channel| {
                 !channel.peer_holds.contains(message.id.sequence)
                     && channel.find_requesting_stream(view, message.id.sequence).is_some()
-                    && channel.get_filter(view, key.replica).is_some_and(|rooms| rooms.matches(message))
+                    && channel
+                        .get_filter(view, key.replica)
+                        .map_or_else(|| is_absent(message.id.log.origin), |rooms| rooms.matches(message))
             });
             if is_awaited
                 && message.kind.is_chat()
@@ -53,6 +77,10 @@ impl Replicator {
                     .iter()
                     .for_each(|message| add_message(key, message));
             }
+        }
+        for (log, sequences) in self.list_fetches(view, link, &is_absent) {
+            let key = SubscriptionKey { log, replica: 0 };
+            view.read_messages(log, sequences, SAMPLE_LENGTH).iter().for_each(|message| add_message(key, message));
         }
         delays
     }
