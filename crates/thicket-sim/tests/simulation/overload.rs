@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use thicket_core::directory::{Access, Description, UserId};
 use thicket_core::{BusyReason, Draft, Federation, MessageKind, RoomId, SendError, ServerId};
-use thicket_sim::scenario::{ActionKind, NodeFault, Priority, Room, Scenario};
+use thicket_sim::scenario::{ActionKind, Budget, NodeFault, Priority, Room, Scenario};
 use thicket_sim::simulator::Simulator;
 
 use crate::support::*;
@@ -386,4 +386,21 @@ fn relay_still_reports_its_queue_after_clocks_of_origins_are_set_back() {
     }
     scenario.add_node_fault(START_S - 300.0, Some(900.0), 6, NodeFault::Kill);
     assert_at_most(run_scenario(&scenario).0.latency.all.p99, 600.0);
+}
+
+#[test]
+#[should_panic(expected = "the room of one region was busy")]
+fn known_issue_paced_link_toward_root_makes_room_of_one_region_busy() {
+    // Nodes 0 to 4 and 5 to 11 are stars, joined by a metered link.
+    let edges = [(0, 5)].into_iter().chain((1..5).map(|leaf| (0, leaf))).chain((6..12).map(|leaf| (5, leaf)));
+    let mut scenario = build_network(2000, edges);
+    scenario.links[0].budget = Some(Budget { bytes: 30_000, window_s: 86_400.0 });
+    scenario.rooms.push(Room::new("region".to_owned(), (0..5).collect()));
+    (0..70).for_each(|index| scenario.add_message(START_S + 6.0 * index as f64, index % 5, &format!("{index:0450}")));
+    scenario.duration_s = START_S + 2400.0;
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 2400.0);
+    let draft = Draft { room: RoomId::from_configured_index(2), ..build_draft("jean", 400) };
+    let reason = (0..5).find_map(|node| find_busy_reason(&mut simulator, node, draft.clone()));
+    assert!(reason.is_none(), "the room of one region was busy");
 }
