@@ -11,3 +11,4 @@
 **Rejected.** Inviting the user, which would give a camp the room's key and history although nobody had asked for that.
 
 **Test.** `only_an_administrator_can_unban_in_a_private_room` in the daemon's `matrix_sync.rs`.
+`known_issue_unban_in_a_private_room_leaves_its_user_removed` shows the rest.

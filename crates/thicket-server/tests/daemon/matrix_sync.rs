@@ -129,6 +129,21 @@ async fn request_for_an_urgent_direct_room_does_not_return_a_normal_one() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the unban did not end the removal")]
+async fn known_issue_unban_in_a_private_room_leaves_its_user_removed() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let [amina, _] = ["amina", "omar"].map(|name| add_matrix_user(&server, name));
+    let request = json!({"name": "medical", "invite": ["@omar:hq"]});
+    let room = get_string(&amina.call_api("POST /createRoom", request).await, "room_id");
+    for action in ["ban", "unban"] {
+        amina.call_api(&format!("POST /rooms/{room}/{action}"), json!({"user_id": "@omar:hq"})).await;
+    }
+    let view = Client::new(&server, &amina.token).fetch_json("/v1/rooms/medical").await;
+    assert!(!list_strings(&view["members"], "/membership").contains(&"removed"), "the unban did not end the removal");
+}
+
+#[tokio::test]
 async fn only_an_administrator_can_unban_in_a_private_room() {
     let deployment = Deployment::new(SINGLE_CAMP);
     let server = deployment.start_server("hq").await;

@@ -332,9 +332,13 @@ fn relay_with_wrong_clock_still_reports_its_queue_after_long_outage_of_itself_or
 
 #[test]
 fn long_urgent_messages_are_refused_under_congestion_only_if_they_are_too_many() {
+    [3000, 8190].into_iter().for_each(check_long_urgent_messages);
+}
+
+fn check_long_urgent_messages(byte_count: usize) {
     let mut scenario = build_bottleneck();
     (1..6).for_each(|node| drop(add_user_load(&mut scenario, BURST_S, 1.2, node, "amina", Priority::Normal)));
-    let (report_s, reports) = (START_S + 900.0, ["x", "y"].map(|character| character.repeat(3000)));
+    let (report_s, reports) = (START_S + 900.0, ["x", "y"].map(|character| character.repeat(byte_count)));
     // Node 0 has no load of its own, so its room's price can have ended while the limit on length lasts.
     for (node, sent_at_s) in [(0, report_s), (1, report_s + 600.0)] {
         for (index, body) in [&reports[0], &reports[1], "evacuate"].into_iter().enumerate() {
@@ -349,8 +353,9 @@ fn long_urgent_messages_are_refused_under_congestion_only_if_they_are_too_many()
         let is_shown = |body: &str| events.find_shown_time_s(11, &format!("{node} {body}")).is_some();
         assert_eq!([&reports[0], &reports[1], "evacuate"].map(is_shown), [true, false, true], "node={node}");
     }
-    // The report alone needs 80 s of the bottleneck.
-    assert_at_most(result.latency.urgent_or_held.max, 180.0);
+    // An order waits for the report's airtime, with the frames' overhead, and then has the usual 40 s.
+    let airtime_s = 8.0 * byte_count as f64 / f64::from(scenario.links[0].bps);
+    assert_at_most(result.latency.urgent_or_held.max, 1.4 * airtime_s + 40.0);
 }
 
 #[test]
