@@ -1,6 +1,6 @@
 # The accounts of an early image counted as new after its rollback
 
-**Status.** Fixed for an account that a running server had seen on its first disk. Otherwise open.
+**Status.** Fixed for an account with which the server had started, on its first disk. Otherwise open.
 
 **Found by** the model that fixed the rollback of early images, from reading.
 
@@ -8,10 +8,13 @@
 
 **Cause.** A role has only a name, and the server could not tell the image's account from one that replaces an account of the lost state.
 
-**Fix.** Every start has its own log. The server records which new accounts it has seen in each, and which own logs the neighbours reveal. Once it has caught up, it gives an account the roles and
-invitations of its name if every revealed log extends or follows a log that had seen the account. No lost state can then have had another account with that name.
+**Fix.** Every start has its own log. The server records which new accounts it has at the beginning of each, and which own logs the neighbours reveal. Once it has caught up, it gives an account the roles and
+invitations of its name if every revealed log extends or follows a log that began with the account. No lost state can then have had another account with that name.
 
-**Why no fix is possible for an account that no running server had seen.** The server cannot tell these histories apart:
+**Failed attempts.** The first version also counted an account that was added while the log was being written. A model that retested it took two images of one run, of which only the second had `amina`.
+It started the first and added another `amina`, whose role then went to the second image's account. Adding an account leaves no trace in the log, so the two futures look the same.
+
+**Why no fix is possible for an account that was added after the last start.** The server cannot tell these histories apart:
 
 1. `amina` is added and an image is taken. The server runs, she becomes an administrator, and the image is put back.
 2. An image is taken. The server runs, and an `amina` is added and becomes an administrator. The image is put back, and the operator adds another `amina` before starting it.

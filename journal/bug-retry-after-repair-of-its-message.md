@@ -7,7 +7,7 @@ A restore over a database with damaged keys had the same effect.
 
 **Cause.** Only the texts that were stored at the repair were marked as having lost a key. One that returned later counted as being from a lost disk, which ends every token. Nothing waited for it.
 
-**Fix.** The repair takes the keys of absent messages from their index, so their retries get 503 until the message has returned or is declared lost, also during a cut.
+**Fix.** A repair or a restore takes the keys of absent and withdrawn messages from their index. A retry of an absent one gets 503 until the message has returned or is declared lost, also during a cut.
 It also records that a token may have outlasted a key, until every token is revoked. Every text that returns without a key is then compared with every keyed send, and those sends wait for the missing messages
 as after a disk loss. A recovery now lasts until the server's own damaged messages have returned or are declared lost. Before, its end could delete the key of a message that was still on its way.
 

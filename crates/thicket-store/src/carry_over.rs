@@ -6,6 +6,7 @@ use rusqlite::{Connection, Result};
 use thicket_core::{LogId, MessageKind, ServerId, get_followed_rooms_key, parse_log_state_key};
 
 use crate::client::accounts::advance_access_version;
+use crate::client::messages::insert_indexed_key;
 use crate::client::rooms::carry_over_rooms;
 use crate::error::is_read_error;
 use crate::integrity::ChangeCount;
@@ -60,7 +61,10 @@ pub(crate) fn carry_over_state(
             // The rows before any damage are kept.
             match TableCopy::new(replaced, restored, table)?.copy_rows("", [])?.source_error {
                 Some(cause) if is_read_error(&cause) => return Err(cause),
-                Some(_) if table == "sent_messages" => recovery::mark_keys_lost(restored)?,
+                Some(_) if table == "sent_messages" => {
+                    try_step(restored, || copy_indexed_keys(replaced, restored))?;
+                    recovery::mark_keys_lost(restored)?
+                }
                 _ => {}
             }
         }
@@ -126,15 +130,24 @@ fn delete_expired_text(replaced: &Connection, restored: &Connection) -> Result<(
     if ends.is_empty() { Ok(()) } else { request_state_repair(restored, false) }
 }
 
-/// Stores the messages of `retired_servers` that follow those of the backup, as if they had just arrived. The replaced database may
+/// Reads only the index of `sent_messages`.
+fn copy_indexed_keys(replaced: &Connection, restored: &Connection) -> Result<()> {
+    let mut statement = replaced.prepare(
+        "SELECT user, key_scope, idempotency_key, log, sequence FROM sent_messages INDEXED BY sent_messages_by_key
+         WHERE idempotency_key IS NOT NULL",
+    )?;
+    let mut entries = statement.query_map([], |row| (0..5).map(|index| row.get(index)).collect::<Result<Vec<_>>>())?;
+    entries.try_for_each(|entry| insert_indexed_key(restored, &entry?))
+}
+
+/// Stores the messages of `retired_servers` that the backup lacks, as if they had just arrived. The replaced database may
 /// have their only copy. Those before any damage are kept.
 fn copy_retired_messages(replaced: &Connection, restored: &Connection, retired_servers: &[ServerId]) -> Result<()> {
     let mut selection = replaced
         .prepare(&format!("SELECT {MESSAGE_COLUMNS} FROM messages WHERE log BETWEEN ? AND ? ORDER BY log, sequence"))?;
     // The protocol shows a message in one of the backup's gaps only if it is new to the store.
     let mut lookup = restored.prepare(
-        "SELECT 1 FROM messages WHERE log = ?1 AND sequence >= ?2
-         UNION ALL SELECT 1 FROM lost_messages WHERE log = ?1 AND sequence = ?2
+        "SELECT 1 FROM lost_messages WHERE log = ?1 AND sequence = ?2
          UNION ALL SELECT 1 FROM timeline WHERE room = ?3 AND gap_log = ?1 AND gap_start <= ?2 AND ?2 < gap_end",
     )?;
     let mut has_copies = false;

@@ -1,6 +1,6 @@
 //! Tells a new account that an old disk image already had from one that may replace an account of a lost disk.
 //!
-//! Every start has its own log. If the server had seen the account while it wrote some log, then so had every state that has
+//! Every start has its own log. If the server had the account when it began some log, then so had every state that has
 //! extended or followed that log. If those are all the lost states, no other account can have had the name.
 
 use rusqlite::{Connection, Result};
@@ -17,7 +17,8 @@ pub(crate) fn record_revealed_log(connection: &Connection, log: LogId, predecess
     connection.prepare_cached(sql)?.execute([log, predecessor].map(encode_log)).map(drop)
 }
 
-/// Records that the server has the new accounts that are queued now, while it writes `log`.
+/// Records that the server has the new accounts that are queued now, as it begins `log`. Another image of that
+/// log may lack any account that is added later.
 pub(crate) fn record_seen_accounts(connection: &Connection, log: LogId) -> Result<()> {
     let sql = "REPLACE INTO seen_accounts SELECT ?, id FROM room_requests
                WHERE action = 'add' AND (SELECT has_whole_lineage FROM recovery) ORDER BY id DESC LIMIT 1";

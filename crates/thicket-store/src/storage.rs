@@ -111,12 +111,6 @@ impl SqliteStorage {
         }
     }
 
-    /// See [`crate::new_accounts`].
-    pub fn record_seen_accounts(&mut self) -> Result<(), StorageError> {
-        let Some(log) = self.own_log else { return Ok(()) };
-        self.write(|connection| crate::new_accounts::record_seen_accounts(connection, log))
-    }
-
     fn record_change_count(&mut self) {
         if let Ok(count) = self.read(ChangeCount::query) {
             self.needs_count_sync |= std::mem::replace(&mut self.change_count, count).access != count.access;
@@ -212,15 +206,16 @@ impl SqliteStorage {
         result
     }
 
-    /// Appends a preview of `message` to the timeline and returns its position, unless the message has one, is shown or
-    /// has been withdrawn.
+    /// Appends a preview of `message` to the timeline and returns its position, unless the message has one, has been
+    /// withdrawn, or is shown or was before a repair.
     pub fn show_preview(&mut self, message: &Message) -> Result<Option<u64>, StorageError> {
         let (unix_time_ms, epoch_tag) = (self.unix_time_ms as i64, self.epoch_tag);
         self.write(|connection| {
             let mut statement = connection.prepare_cached(
                 "INSERT INTO timeline (room, shown_at_ms, message, delivery, is_urgent, rank)
                  SELECT ?, ?, id, ?, is_urgent, ? FROM messages
-                 WHERE log = ? AND sequence = ? AND kind = ? AND timeline_position ISNULL",
+                 WHERE log = ? AND sequence = ? AND kind = ? AND timeline_position ISNULL AND NOT EXISTS (
+                     SELECT 1 FROM lost_messages WHERE log = messages.log AND sequence = messages.sequence AND position NOT NULL)",
             )?;
             // With the message's own rank, whatever this server writes after the preview sorts after the message.
             let (room, rank) =
@@ -554,9 +549,11 @@ impl Storage for SqliteStorage {
     }
 
     fn record_own_log(&mut self, log: LogId, previous: Option<LogId>) -> Result<(), StorageError> {
-        self.own_log = Some(log);
-        self.write(|connection| crate::recovery::record_own_log(connection, log, previous))?;
-        self.record_seen_accounts()
+        // The header records its log again.
+        if self.own_log.replace(log) != Some(log) {
+            self.write(|connection| crate::new_accounts::record_seen_accounts(connection, log))?;
+        }
+        self.write(|connection| crate::recovery::record_own_log(connection, log, previous))
     }
 
     fn record_placement(&mut self, log: LogId, placement: [u8; 3]) -> Result<(), StorageError> {

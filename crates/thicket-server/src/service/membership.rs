@@ -235,10 +235,7 @@ fn apply_request(
     match *action {
         RoomAction::Reclaim if is_closed => return Err(RoomError::Closed.into()),
         RoomAction::Reclaim => node.update_account(now, user, AccountChange::Reclaimed(None)),
-        RoomAction::Add => {
-            node.get_storage_mut().record_seen_accounts()?;
-            node.update_account(now, user, AccountChange::Added)
-        }
+        RoomAction::Add => node.update_account(now, user, AccountChange::Added),
         RoomAction::Disable => node.update_account(now, user, AccountChange::Disabled),
         RoomAction::Enable => node.update_account(now, user, AccountChange::Enabled),
         RoomAction::OpenPrivateRooms => node.open_private_rooms(now),

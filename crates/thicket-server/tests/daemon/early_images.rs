@@ -31,14 +31,11 @@ async fn give_role_and_invitation(relay: &Server, field: &Server, jean: &Client)
 
 /// Runs `field` while it is cut off, and takes an image.
 async fn take_early_image(deployment: &Deployment, has_account: bool) {
-    let field = deployment.start_server("field").await;
     if has_account {
-        Client::add_user(&field, "jean");
-        let has_seen_account = |connection: &thicket_store::rusqlite::Connection| {
-            connection.prepare("SELECT 1 FROM seen_accounts")?.exists([])
-        };
-        wait_until("the account", async || field.get_context().readers.read(has_seen_account).unwrap()).await;
+        Accounts::open(&deployment.load_config("field")).unwrap().add_user("jean", None, &[]).unwrap();
     }
+    let field = deployment.start_server("field").await;
+    wait_for_hours(&field, 0.01).await;
     field.stop().await.unwrap();
     copy_files(&deployment.load_config("field").data_directory, &deployment.get_path("image"));
 }
@@ -85,7 +82,7 @@ async fn find_access_after_rollback(has_account: bool, is_replacement: bool) -> 
 }
 
 #[tokio::test]
-async fn account_that_the_server_had_seen_before_the_image_keeps_its_role_and_invitation() {
+async fn account_that_the_server_had_started_with_keeps_its_role_and_invitation() {
     assert_eq!(find_access_after_rollback(true, false).await, (json!(true), true));
 }
 
@@ -110,4 +107,24 @@ async fn known_issue_account_in_image_from_before_the_next_start_counts_as_new()
     let room = give_role_and_invitation(&relay, &field, &sign_in_as_jean(&field)).await;
     relay.stop().await.and(field.stop().await).unwrap();
     assert!(start_image(&deployment, true, &room).await.0 == true, "the account has lost its role");
+}
+
+#[tokio::test]
+async fn account_in_a_later_image_of_one_run_gets_no_role_from_the_future_of_an_earlier_one() {
+    let deployment = Deployment::new(&build_chain(""));
+    let (directory, first_image) = (deployment.load_config("field").data_directory, deployment.get_path("first"));
+    let field = deployment.start_server("field").await;
+    wait_for_hours(&field, 0.01).await;
+    let (source, target) = (directory.clone(), first_image.clone());
+    field.get_context().node.call(move |_, _| copy_files(&source, &target)).await.unwrap();
+    Client::add_user(&field, "jean");
+    wait_for_hours(&field, 0.03).await;
+    field.stop().await.unwrap();
+    copy_files(&directory, &deployment.get_path("image"));
+
+    copy_files(&first_image, &directory);
+    let [relay, field] = [deployment.start_server("relay").await, deployment.start_server("field").await];
+    let room = give_role_and_invitation(&relay, &field, &Client::add_user(&field, "jean")).await;
+    relay.stop().await.and(field.stop().await).unwrap();
+    assert_eq!(start_image(&deployment, true, &room).await, (json!(false), false));
 }

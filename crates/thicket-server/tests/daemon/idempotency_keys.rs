@@ -230,6 +230,29 @@ async fn retry_with_the_same_token_waits_for_a_message_that_was_lost_with_its_ke
 }
 
 #[tokio::test]
+async fn retry_of_a_withdrawn_message_is_refused_after_its_key_was_damaged() {
+    for is_restored in [false, true] {
+        let deployment = Deployment::new(SINGLE_CAMP);
+        let (hq, backup_path) = (deployment.start_server("hq").await, deployment.get_path("backup.db"));
+        let amina = Client::add_user(&hq, "amina");
+        create_backup(&hq.get_context().config.data_directory, &backup_path).unwrap();
+        let id = get_string(&send_order(&amina, "first", Some("new")).await.1, "message_id");
+        amina.call_api(&format!("POST {MESSAGES_PATH}/{id}/withdrawal"), json!({})).await;
+        let directory = stop_and_damage_trees(hq, &["sent_messages"]).await;
+        if is_restored {
+            restore_backup(&backup_path, &directory, &deployment.load_identity("hq"), UnsentPolicy::Discard).unwrap();
+            let find_key =
+                |connection: &_| thicket_store::client::messages::find_by_key(connection, "amina", "", "first");
+            assert!(thicket_store::ReaderPool::new(&directory).read(find_key).unwrap().is_some());
+        } else {
+            repair_database(&deployment);
+            let hq = deployment.start_server("hq").await;
+            assert_eq!(send_order(&Client::new(&hq, &amina.token), "first", Some("new")).await.0, 409);
+        }
+    }
+}
+
+#[tokio::test]
 async fn cut_off_server_recognizes_a_lost_key_by_its_index() {
     let deployment = Deployment::new(&build_chain(""));
     let (token, id) = damage_order(&deployment, &["sent_messages", "messages"]).await;

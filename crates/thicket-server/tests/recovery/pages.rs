@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use tempfile::TempDir;
 use thicket_core::directory::{Access, Change, Description, UserId};
 use thicket_core::{Delivery, MessageId, MessageKind, RoomId, Storage};
-use thicket_store::client::accounts::{insert_user, list_users};
+use thicket_store::client::accounts::{Device, find_token, insert_token, insert_user, list_users};
 use thicket_store::rusqlite::Connection;
 use thicket_store::timeline::TimelineItem;
 use thicket_store::{DATABASE_FILE_NAME, create_backup};
@@ -338,4 +338,49 @@ fn message_whose_withdrawal_a_restore_discards_can_be_withdrawn_again() {
     assert_eq!(has_order(&mut network), [true, true]);
     withdraw_order(&mut network);
     assert_eq!(has_order(&mut network), [false, false]);
+}
+
+/// Repairs `FIELD` after the loss of all leaves of the tables and indexes in the SQL list `names`, and lets it recover.
+fn repair_without_trees(network: &mut Network, names: &str) {
+    network.run_for(200);
+    network.stop_node(FIELD);
+    zero_pages(network, &find_leaves(network, &format!("name IN ({names})")));
+    network.repair_database(FIELD);
+    network.start_node(FIELD);
+    network.run_for(SETTLING_S);
+}
+
+#[test]
+#[should_panic(expected = "the token is revoked")]
+fn known_issue_repair_of_messages_and_their_index_revokes_every_token() {
+    let mut network = copy_fixture();
+    [HQ, FIELD].into_iter().for_each(|camp| network.start_node(camp));
+    network.run_sql(FIELD, |connection| insert_token(connection, b"token", "user-0", &Device::default()));
+    repair_without_trees(&mut network, "'messages', 'messages_by_log'");
+    assert!(network.run_sql(FIELD, |connection| find_token(connection, b"token")).is_some(), "the token is revoked");
+}
+
+#[test]
+#[should_panic(expected = "a tombstone is still a gap")]
+fn known_issue_own_tombstone_of_a_signed_room_stays_a_gap_after_a_repair() {
+    let mut network = Network::new();
+    [HQ, FIELD].into_iter().for_each(|camp| network.start_node(camp));
+    network.run_for(200);
+    let (now, description) =
+        (network.now, Description { name: "orders".into(), access: Access::Open, is_urgent: false });
+    let room =
+        network.get_node(FIELD).create_room_with_signing(now, &"amina".into(), description, Vec::new(), true).unwrap();
+    network.run_for(60);
+    let now = network.now;
+    network.get_node(HQ).change_room(now, room, &"amina".into(), Change::Join).unwrap();
+    network.run_for(60);
+    let withdraw_order = |network: &mut Network, target| {
+        let now = network.now;
+        network.get_node(FIELD).send_relation(now, build_draft(room, MessageKind::WITHDRAWAL, ""), target).unwrap();
+    };
+    let ids = [(); 20].map(|()| network.send_text(FIELD, room, &"order ".repeat(20)));
+    ids.into_iter().step_by(4).for_each(|id| withdraw_order(&mut network, id));
+    repair_without_trees(&mut network, "'messages'");
+    assert_eq!(network.list_texts(FIELD).iter().filter(|text| text.starts_with("order")).count(), 15);
+    assert!(network.count_loss_reports(FIELD) == 0, "a tombstone is still a gap");
 }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use thicket_core::directory::{Access, Description};
-use thicket_core::{MessageKind, ServerId};
+use thicket_core::{Draft, MessageKind, Priority, ServerId};
 use thicket_store::{DATABASE_FILE_NAME, UnsentPolicy, create_backup, restore_backup_with_retired};
 
 use crate::network::*;
@@ -107,4 +107,56 @@ fn restore_over_an_outdated_page_of_the_rooms_closes_the_private_ones() {
     restore_field(&mut network, &backup_path, &[]);
     network.start_node(FIELD);
     assert!(network.get_node(FIELD).get_room_table().unwrap().are_private_rooms_closed());
+}
+
+#[test]
+fn backlog_of_a_retired_server_outlasts_a_backup_that_has_only_its_urgent_message() {
+    let (mut network, _) = start_with_backup();
+    network.is_cut = true;
+    (0..10).for_each(|index| _ = network.send_text(HQ, ROOM, &format!("report {index} {}", "x".repeat(2000))));
+    let (now, draft) = (network.now, build_draft(ROOM, MessageKind::Text, "leaving"));
+    network.get_node(HQ).send_message(now, Draft { priority: Priority::Urgent, ..draft }).unwrap();
+    network.run_for(SETTLING_S);
+    network.is_cut = false;
+    let has_held_message = |_: &u32| {
+        network.run_for(1);
+        !network.get_node(FIELD).list_held_messages(1).is_empty()
+    };
+    (0..600).find(has_held_message).unwrap();
+    let backup_path = network.directory.path().join("later.db");
+    create_backup(&network.get_data_directory(FIELD), &backup_path).unwrap();
+    network.run_for(SETTLING_S);
+    network.stop_node(HQ);
+    restore_field(&mut network, &backup_path, &[get_identity(HQ).id]);
+    network.start_node(FIELD);
+    network.run_for(SETTLING_S);
+    assert_eq!(network.list_texts(FIELD).len(), 13);
+}
+
+/// `HQ` reports after the backup, and never runs again.
+fn assert_report_outlasts_restore(is_restarted: bool, retired_servers: &[ServerId]) {
+    let (mut network, backup_path) = start_with_backup();
+    if is_restarted {
+        network.restart_node(HQ);
+    }
+    network.send_text(HQ, ROOM, "report");
+    network.run_for(SETTLING_S);
+    assert_eq!(network.list_texts(FIELD).len(), 3);
+    network.stop_node(HQ);
+    restore_field(&mut network, &backup_path, retired_servers);
+    network.start_node(FIELD);
+    network.run_for(SETTLING_S);
+    assert!(network.list_texts(FIELD).len() == 3, "the report is gone");
+}
+
+#[test]
+#[should_panic(expected = "the report is gone")]
+fn known_issue_restore_drops_messages_of_a_dead_server_that_is_not_retired() {
+    assert_report_outlasts_restore(false, &[]);
+}
+
+#[test]
+#[should_panic(expected = "the report is gone")]
+fn known_issue_restore_hides_a_later_log_of_a_retired_server_that_nobody_names() {
+    assert_report_outlasts_restore(true, &[get_identity(HQ).id]);
 }

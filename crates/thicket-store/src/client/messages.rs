@@ -6,7 +6,7 @@ use thicket_core::{Draft, MAX_TARGET_BYTES, MessageId, MessageKind, RoomId, Serv
 
 use crate::recovery::{expects_any_log, has_lost_keys, is_recovering};
 use crate::relations::find_target;
-use crate::rows::{MESSAGE_COLUMNS, decode_log, decode_message, encode_log};
+use crate::rows::{MESSAGE_COLUMNS, decode_log, decode_message, encode_kind, encode_log};
 
 /// The scope of the keys whose reuse for a different request is an error.
 pub const CHECKED_KEY_SCOPE: &str = "";
@@ -45,6 +45,18 @@ pub fn insert_sent_message(connection: &Connection, message: &SentMessage) -> Re
     let parameters =
         params![encode_log(id.log), id.sequence, user, key_scope, idempotency_key, request_hash, is_forwarded];
     connection.prepare_cached("INSERT INTO sent_messages VALUES (?, ?, ?, ?, ?, ?, ?)")?.execute(parameters).map(drop)
+}
+
+/// Stores the key of an `entry` of the index `sent_messages_by_key` whose row is lost, if its message is absent or withdrawn. A retry
+/// of such a message has no text to be compared with.
+pub(crate) fn insert_indexed_key(connection: &Connection, entry: &[rusqlite::types::Value]) -> Result<()> {
+    let tombstone = encode_kind(MessageKind::TOMBSTONE);
+    let mut insertion = connection.prepare_cached(&format!(
+        "INSERT OR IGNORE INTO sent_messages (user, key_scope, idempotency_key, log, sequence, request_hash)
+         SELECT ?1, ?2, ?3, ?4, ?5, {UNCERTAIN_REQUEST_HASH}
+         WHERE NOT EXISTS (SELECT 1 FROM messages WHERE log = ?4 AND sequence = ?5 AND kind != {tombstone})"
+    ))?;
+    insertion.execute(rusqlite::params_from_iter(entry)).map(drop)
 }
 
 /// Records that the request of `message` has resulted in an earlier message.
@@ -96,7 +108,11 @@ pub fn find_by_key(connection: &Connection, user: &str, key_scope: &str, key: &s
     Ok(withdrawn.map(|sent| SentMessage {
         key_scope: key_scope.to_owned(),
         idempotency_key: Some(key.to_owned()),
-        request_hash: sent.request_hash ^ mask,
+        request_hash: if sent.request_hash == UNCERTAIN_REQUEST_HASH {
+            UNCERTAIN_REQUEST_HASH
+        } else {
+            sent.request_hash ^ mask
+        },
         ..sent
     }))
 }

@@ -1,12 +1,12 @@
 //! Ends every repair: no table of the copy may claim more than `messages` holds, and what was derived is derived again.
 
-use rusqlite::{Connection, Result, params, params_from_iter};
+use rusqlite::{Connection, Result, params};
 use thicket_core::{LogId, MessageKind, RANK_CLOCK_SHIFT, RANK_ORIGIN_SHIFT, StateRepair, StoredLog};
 
 use super::RepairReport;
 use super::losses::Losses;
 use super::lost_messages::record_losses;
-use crate::client::messages::UNCERTAIN_REQUEST_HASH;
+use crate::client::messages::insert_indexed_key;
 use crate::recovery;
 use crate::rows::{decode_log, encode_kind, encode_log};
 use crate::timeline::GAP_ROOM;
@@ -49,8 +49,8 @@ pub(super) fn reconcile_tables(connection: &Connection, losses: &Losses, report:
     if report.outdated_tables.contains("decoded_bodies") {
         connection.execute("DELETE FROM decoded_bodies", [])?;
     }
+    losses.keys.iter().try_for_each(|entry| insert_indexed_key(connection, entry))?;
     if has_lost("sent_messages") && has_missing_messages(connection, losses)? {
-        restore_keys(connection, losses)?;
         recovery::mark_keys_lost(connection)?;
     }
     if has_lost("sent_messages") || has_lost("texts_without_key") {
@@ -79,15 +79,6 @@ pub(super) fn reconcile_tables(connection: &Connection, losses: &Losses, report:
 fn has_missing_messages(connection: &Connection, losses: &Losses) -> Result<bool> {
     let sql = "SELECT 1 FROM lost_messages WHERE log >> 32 = (SELECT server FROM owner)";
     Ok(losses.has_unknown_messages || recovery::is_recovering(connection)? || connection.prepare(sql)?.exists([])?)
-}
-
-/// Takes the idempotency keys of absent messages from their index. A retry of such a message has no text to be compared with.
-fn restore_keys(connection: &Connection, losses: &Losses) -> Result<()> {
-    let mut insertion = connection.prepare(&format!(
-        "INSERT OR IGNORE INTO sent_messages (user, key_scope, idempotency_key, log, sequence, request_hash)
-         SELECT ?1, ?2, ?3, ?4, ?5, {UNCERTAIN_REQUEST_HASH} WHERE NOT EXISTS (SELECT 1 FROM messages WHERE log = ?4 AND sequence = ?5)"
-    ))?;
-    losses.keys.iter().try_for_each(|values| insertion.execute(params_from_iter(values)).map(drop))
 }
 
 /// A row ID or a position must not be assigned again while anything refers to it, even if its row has expired.

@@ -125,6 +125,15 @@ fn messages_whose_ids_were_lost_invalidate_cursors_and_return_as_recovered() {
 }
 
 #[test]
+fn message_that_returns_to_its_position_gets_no_preview() {
+    let (directory, mut storage) = create_storage();
+    commit_messages(&mut storage, 0..3);
+    let mut storage = repair_leaves(directory.path(), storage, &[("messages", 0), ("messages_by_log", 0)]);
+    assert!(storage.insert_message(&create_message(2)).unwrap());
+    assert_eq!(storage.show_preview(&create_message(2)), Ok(None));
+}
+
+#[test]
 fn destroyed_message_is_not_marked_as_forwarded() {
     let (directory, mut storage) = create_storage();
     commit_messages(&mut storage, 0..1);

@@ -8,5 +8,5 @@ CREATE TABLE revealed_logs (
     PRIMARY KEY (predecessor, log)
 ) STRICT, WITHOUT ROWID;
 
--- The last request of a new account that the server had seen while it wrote `log`.
+-- The last request of a new account that the server had when it began `log`.
 CREATE TABLE seen_accounts (log INTEGER PRIMARY KEY, last_request INTEGER NOT NULL) STRICT;
