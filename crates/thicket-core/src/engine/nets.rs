@@ -208,7 +208,7 @@ impl Engine {
             |server| self.forest.is_in_subtree(0, server),
             &mut self.rng,
         );
-        self.nets.update_allowances(now);
+        self.nets.update_allowances(now, self.start_recovery.has_reports, self.start_recovery.is_rolled_back);
         self.nets.save_spending(store);
         self.handle_net_events(now, store);
         self.forest.set_uplink(self.nets.get_route().map(|(_, path)| path));

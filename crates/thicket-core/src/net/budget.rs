@@ -8,7 +8,7 @@ use super::tuning::*;
 use crate::config::{Budget, get_min_net_mtu_bytes};
 use crate::link::{Allowance, Pacer};
 use crate::time::Instant;
-use crate::wire::net_frame::OwnSpending;
+use crate::wire::net_frame::{OwnSpending, ReturnedSpending};
 
 /// What a station knows when it decides whether its next frame may use the allowance.
 pub struct Activity {
@@ -24,12 +24,17 @@ struct NetAllowance {
     allowance: Allowance,
     /// Counts all frames, whichever part pays for them.
     line_pacer: Pacer,
+    budget_bytes: f64,
     /// The steady part and one full frame, as shares of the budget.
     steady_share: f64,
     frame_share: f64,
     /// When the stations that hear this one have had time to return their records.
     confirm_at: Instant,
     is_confirmed: bool,
+    /// The neighbours have not yet said whether this server's disk is current.
+    awaits_reports: bool,
+    /// Whether a returned record, or the assumption that all is spent, makes up for a lost ledger.
+    is_recovered: bool,
     /// In how many more frames the spending is announced although the steady part pays for them.
     announcement_count: u8,
     /// How many more frames may use the reserve for urgent messages.
@@ -62,6 +67,24 @@ impl StationBudget {
     pub fn assume_steady_spending(&mut self, now: Instant) {
         if let Some(long_term) = &mut self.long_term {
             long_term.allowance.add_steady_spending(now, URGENT_BUDGET_SHARE - long_term.steady_share);
+        }
+    }
+
+    pub fn recover_spending(&mut self, now: Instant, returned: ReturnedSpending) {
+        if let Some(long_term) = &mut self.long_term {
+            long_term.allowance.recover_spending(now, returned.spending, returned.age_s.into());
+            long_term.is_recovered = true;
+        }
+    }
+
+    /// Call it periodically. If the disk `is_rolled_back` and no station has a record, the allowance may have just been spent.
+    pub fn update_ledger(&mut self, now: Instant, has_reports: bool, is_rolled_back: bool) {
+        let Some(long_term) = &mut self.long_term else { return };
+        long_term.awaits_reports = !has_reports;
+        long_term.allowance.update_times(now);
+        if is_rolled_back && long_term.is_confirmed && !std::mem::replace(&mut long_term.is_recovered, true) {
+            let bytes = (URGENT_BUDGET_SHARE - long_term.steady_share) * long_term.budget_bytes;
+            long_term.allowance.record_offer(now, bytes as usize);
         }
     }
 
@@ -134,10 +157,13 @@ impl NetAllowance {
                 allowance.get_max_frame_bytes() == max_bytes && steady_share <= MAX_STEADY_BUDGET_SHARE
             })?,
             line_pacer: Pacer::new(now, medium.config.bps, None, min_bytes, max_bytes),
+            budget_bytes: budget.bytes as f64,
             steady_share,
             frame_share: max_bytes as f64 / budget.bytes as f64,
             confirm_at: Instant::NEVER,
             is_confirmed: false,
+            awaits_reports: false,
+            is_recovered: false,
             announcement_count: 0,
             urgent_frame_count: 0,
             is_usable: false,
@@ -145,7 +171,7 @@ impl NetAllowance {
     }
 
     fn update_activity(&mut self, now: Instant, activity: &Activity) {
-        if activity.is_connected {
+        if activity.is_connected && !self.awaits_reports {
             self.confirm_at = self.confirm_at.min(now.add_seconds(CONFIRMATION_CYCLES * activity.cycle_s));
         }
         if !self.is_confirmed && now >= self.confirm_at {

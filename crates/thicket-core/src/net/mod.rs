@@ -134,10 +134,9 @@ impl Nets {
         stations.fold(false, |has_changed, (station, &index)| station.save_spending(index, store) | has_changed)
     }
 
-    /// Lets the allowances notice that slots have expired.
-    pub fn update_allowances(&mut self, now: Instant) {
-        let allowances = self.stations.iter_mut().filter_map(|station| station.budget.get_allowance());
-        allowances.for_each(|allowance| allowance.update_times(now));
+    /// Lets the allowances notice that slots have expired, and tells them what the neighbours have reported of this server's disk.
+    pub fn update_allowances(&mut self, now: Instant, has_reports: bool, is_rolled_back: bool) {
+        self.stations.iter_mut().for_each(|station| station.budget.update_ledger(now, has_reports, is_rolled_back));
     }
 
     /// Applies the keys and the retirements in `config`, whose nets have the same servers as before.

@@ -88,9 +88,8 @@ impl NetStation {
             Some(_) => record.owed = record.latest,
             None => {}
         }
-        let returned = section.returned.filter(|returned| returned.station == self.neighbors.own);
-        if let Some((returned, allowance)) = returned.zip(self.budget.get_allowance()) {
-            allowance.recover_spending(now, returned.spending, returned.age_s.into());
+        if let Some(returned) = section.returned.filter(|returned| returned.station == self.neighbors.own) {
+            self.budget.recover_spending(now, returned);
         }
     }
 

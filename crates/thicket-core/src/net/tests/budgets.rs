@@ -22,7 +22,11 @@ fn allowance_after_release_without_ledger_grows_at_steady_rate() {
     channel.ends[GATEWAY].source.bytes = build_bytes(0, 400_000);
     for hour_count in 1..=8 {
         channel.advance_time(3600.0);
-        channel.ends[GATEWAY].nets.update_allowances(Instant::default().add_seconds(3600.0 * hour_count as f64));
+        channel.ends[GATEWAY].nets.update_allowances(
+            Instant::default().add_seconds(3600.0 * hour_count as f64),
+            true,
+            false,
+        );
         assert!(channel.get_status(GATEWAY).counters.sent_bytes <= budget.bytes * hour_count / 24);
     }
     // The steady part alone is a quarter.

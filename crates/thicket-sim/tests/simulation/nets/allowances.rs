@@ -57,6 +57,33 @@ fn spent_allowance_is_not_renewed_by_restart_or_lost_disk() {
     }
 }
 
+/// Returns the bytes that the gateway offers in one window, in which it and both other stations lose their disks.
+fn count_bytes_with_all_stations_wiped(is_office_wiped: bool) -> u64 {
+    let mut scenario = build_metered_net(3, BUDGET_BYTES, WINDOW_S);
+    add_long_messages(&mut scenario, 3000.0, GATEWAY, 20);
+    for node in usize::from(!is_office_wiped)..=3 {
+        scenario.add_node_fault(5000.0, Some(5.0), node, NodeFault::Wipe);
+    }
+    add_long_messages(&mut scenario, 6000.0, GATEWAY, 20);
+    let mut simulator = start_simulator(&scenario);
+    let count_bytes = |time_s| {
+        run_until_second(&mut simulator, time_s);
+        simulator.get_status(GATEWAY).unwrap().nets[0].counters.sent_bytes
+    };
+    [4999.0, WINDOW_S].map(count_bytes).iter().sum()
+}
+
+#[test]
+fn lost_disk_of_which_no_station_has_record_counts_as_spent_allowance() {
+    assert_at_most(count_bytes_with_all_stations_wiped(false) as f64, BUDGET_BYTES as f64);
+}
+
+#[test]
+#[should_panic(expected = "exceeds the limit")]
+fn known_issue_allowance_of_net_is_spent_again_after_disk_loss_that_no_neighbor_reveals() {
+    assert_at_most(count_bytes_with_all_stations_wiped(true) as f64, BUDGET_BYTES as f64);
+}
+
 #[test]
 fn allowance_is_spent_at_once_and_leaves_net_working_for_urgent_messages() {
     for node in [GATEWAY, STATION] {
