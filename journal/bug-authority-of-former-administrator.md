@@ -41,7 +41,7 @@ That server cannot know what the remover has seen or done. The remover's does. A
 
 **Cost.** About 5 bytes, in the record and in the state, for each change in a room with administrators in several camps. A removal also undoes the changes that its target had made earlier in the same cut.
 
-**Tests.** `directory/tests/revocations.rs`.
+**Tests.** `directory/tests/revocations.rs`. Its two `known_issue_` tests show the senior camp's removed administrator, and a remover that loses its disk.
 
 ## Modified servers (open)
 

@@ -10,6 +10,7 @@
 
 **Failed attempt.** At first a former member merely reported no gap. The same seed then failed because the withdrawal, which was due there, had no effect.
 
-**Cost.** Two records for each such server, whenever the confirmation is sent. A former subscriber of a large room is not named by the withdrawal, and still shows the gap.
+**Cost.** Two records for each such server, whenever the confirmation is sent. A former subscriber of a large room is not named by the withdrawal, and gets no confirmation
+(`known_issue_former_member_of_large_room_gets_no_confirmation`). No fix for that was tried.
 
 **Test.** `former_member_gets_withdrawal_whose_key_is_replaced` in `directory/tests/confirmations.rs`.

@@ -89,17 +89,18 @@ impl Room {
             return;
         }
         let is_remote = |member: &&Member| member.user.server != author.server;
+        let is_unadministered = self.is_private() && !self.state.has_named_administrator();
         let is_removal = |change: &&Member| is_current && change.marks.has_active(&[MarkKind::REMOVED]);
         for Member { user, .. } in difference.list_users().filter(is_remote).filter(is_removal) {
             let mut authority_ids = state.edit_member(user).list_authority_ids();
-            let protects_revoker = self.get_seniority(author.server) < self.get_seniority(user.server);
+            // A room that all members administer is lost to nobody, so both removals stand there.
+            let protects_revoker =
+                !is_unadministered && self.get_seniority(author.server) < self.get_seniority(user.server);
             authority_ids.extend(protects_revoker.then(|| derive_authority_id(&(user, author))));
             let reversal_id = (!protects_revoker).then(|| derive_authority_id(&(author, user)));
             let revocation = Revocation { authority_ids, revoker: author.clone(), protects_revoker, reversal_id };
             self.extension.revocations.insert(user.clone(), revocation);
         }
-        // Every member administers a private room without a named administrator.
-        let is_unadministered = self.is_private() && !self.state.has_named_administrator();
         let may_revoke = |member: &Member| is_unadministered || member.marks.count(&[MarkKind::ADMINISTRATOR]) > 0;
         let is_revocable = self.is_administrator(author)
             && (state.list_users().filter(is_remote).any(may_revoke)

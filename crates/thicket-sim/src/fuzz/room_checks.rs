@@ -57,6 +57,10 @@ struct Revocation {
     administrator: UserId,
     revoker: UserId,
     shown_ids: BTreeSet<MessageId>,
+    /// The remover's view, which also has what it has learned from a whole state.
+    view: Room,
+    /// The index of the removal in [`RoomChecker::changes`].
+    change_index: usize,
 }
 
 #[derive(Default)]
@@ -161,7 +165,14 @@ impl RoomChecker {
         {
             let shown_ids = list_shown_messages(simulator, author.server).map(|(id, _)| id).collect();
             let (administrator, revoker) = (user.clone(), author.clone());
-            self.revocations.push(Revocation { room: room.get_id(), administrator, revoker, shown_ids });
+            self.revocations.push(Revocation {
+                room: room.get_id(),
+                administrator,
+                revoker,
+                shown_ids,
+                view: room.clone(),
+                change_index: self.changes.len(),
+            });
         }
         self.changes.extend(record.map(|record| (room.get_id(), author.clone(), change.clone(), record)));
         self.record_membership(room, author, change, record);
@@ -170,11 +181,21 @@ impl RoomChecker {
 
     /// Records the invitees that a revocation removes, and the removal that it ends.
     fn record_undone_changes(&mut self) {
-        for Revocation { room, administrator, revoker, shown_ids } in &self.revocations {
+        for Revocation { room, administrator, revoker, shown_ids, view, change_index } in &self.revocations {
             let get_seniority = |user: &UserId| (room.get_creator() != Some(user.server), user.server);
             let mut authors = BTreeSet::from([administrator]);
-            for (other_room, author, change, record) in &self.changes {
-                if other_room != room || shown_ids.contains(record) || !authors.contains(author) {
+            let appointment =
+                Change::SetRole { user: administrator.clone(), role: Role::Administrator, is_granted: true };
+            for (index, (other_room, author, change, record)) in self.changes.iter().enumerate() {
+                let is_known_invitation =
+                    index < *change_index && matches!(change, Change::Invite(user) if view.has_user(user));
+                if index > *change_index && (other_room, author.server, change) == (room, revoker.server, &appointment)
+                {
+                    // The remover's server ends the revocation, but not those that it has derived from it.
+                    authors.remove(administrator);
+                }
+                if other_room != room || shown_ids.contains(record) || is_known_invitation || !authors.contains(author)
+                {
                     continue;
                 }
                 match change {

@@ -39,6 +39,8 @@ struct Run {
     appointed_users: BTreeSet<UserId>,
     /// For each exit of an administrator, the remaining ones that its author knew of.
     handovers: Vec<Vec<UserId>>,
+    /// The users whose invitation or appointment may be undone.
+    uncertain_users: BTreeSet<UserId>,
     steps: Vec<String>,
 }
 
@@ -66,6 +68,7 @@ impl Run {
             exits: BTreeMap::new(),
             appointed_users: [get_user("amina@0")].into(),
             handovers: Vec::new(),
+            uncertain_users: BTreeSet::new(),
             steps,
         }
     }
@@ -161,26 +164,32 @@ impl Run {
         Some(format!("{change:?}"))
     }
 
-    /// Records as uncertain each user whom a removed administrator, or such a user, has invited or appointed without the
-    /// remover's knowledge, and the remover whom one of them has removed.
+    fn has_stayed(&self, user: &UserId) -> bool {
+        !self.exits.contains_key(user) && !self.uncertain_users.contains(user)
+    }
+
+    /// Records as uncertain each user whom a removed user, or such a user, has invited or appointed without the remover's
+    /// knowledge. The remover's last exit ends if it is a removal by an uncertain user, or by the junior of the two.
     fn record_undone_changes(&mut self) {
         for (administrator, revoker, known_state) in &self.revocations {
-            let mut authors = BTreeSet::from([administrator.clone()]);
+            let (mut authors, mut is_exit_undone) = (BTreeSet::from([administrator.clone()]), false);
             for (author, difference) in &self.changes {
-                for member in difference
-                    .get_difference(known_state)
-                    .list_users()
-                    .filter(|_| authors.contains(author))
-                    .cloned()
-                    .collect::<Vec<_>>()
-                {
+                let unknown = difference.get_difference(known_state);
+                let is_revoked = authors.contains(author);
+                for member in unknown.list_users() {
+                    if member.user == *revoker && member.marks.has_active(&marks::MarkKind::EXITS) {
+                        is_exit_undone = is_revoked
+                            && member.marks.has_active(&[marks::MarkKind::REMOVED])
+                            && (author != administrator || revoker.server < author.server);
+                    }
                     let is_grant = member.has_invitation_mark() || member.has_grant(Role::Administrator);
-                    if member.user != *author && (is_grant || member.user == *revoker) {
-                        self.exits.insert(member.user.clone(), true);
-                        authors.extend(is_grant.then_some(member.user));
+                    if is_revoked && is_grant && member.user != *author {
+                        self.uncertain_users.insert(member.user.clone());
+                        authors.insert(member.user.clone());
                     }
                 }
             }
+            self.exits.extend(is_exit_undone.then(|| (revoker.clone(), true)));
         }
     }
 
@@ -210,8 +219,7 @@ impl Run {
                 room.has_server(server) && room.get_description().is_some() && !room.state.has_named_administrator()
             })
         };
-        let has_successor =
-            matches!(&self.handovers[..], [users] if users.iter().any(|user| !self.exits.contains_key(user)));
+        let has_successor = matches!(&self.handovers[..], [users] if users.iter().any(|user| self.has_stayed(user)));
         let server = (0..self.server_count as u16).map(ServerId).find(is_unadministered);
         server.filter(|_| has_successor).map_or(Ok(()), |server| Err(format!("{server:?} has no administrator")))
     }
@@ -253,7 +261,7 @@ impl Run {
                 ));
             }
             for SentText { id, origin_view } in &self.texts {
-                let has_stayed = |member: &state::Member| member.is_present() && !self.exits.contains_key(&member.user);
+                let has_stayed = |member: &state::Member| member.is_present() && self.has_stayed(&member.user);
                 if origin_view.state.list_server_members(server).any(has_stayed) && !self.is_shown(server, *id) {
                     return Err(format!("{server:?} lacks message {id}"));
                 }

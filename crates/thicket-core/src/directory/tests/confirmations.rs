@@ -119,3 +119,22 @@ fn known_issue_withdrawal_is_ignored_if_only_administering_server_loses_disk_and
     assert_eq!(cluster.servers[1].unreadable_ids, [withdrawal]);
     assert!(cluster.is_shown(1, withdrawal), "the withdrawal is ignored");
 }
+
+#[test]
+#[should_panic(expected = "the former subscriber ignores the withdrawal")]
+fn known_issue_former_member_of_large_room_gets_no_confirmation() {
+    let (mut cluster, members) = (Cluster::new(), Vec::from_iter((1..14).map(|index| format!("jean@{index}"))));
+    let room = cluster.create_signed_room(Access::InviteOnly, &Vec::from_iter(members.iter().map(String::as_str)));
+    let order = cluster.send_text("amina@0", room, "cross the river").unwrap().id;
+    cluster.synchronize_all();
+    let withdrawal = cluster.force_relation("amina@0", room, MessageKind::WITHDRAWAL, order).id;
+    let withdrawal_index = cluster.messages.len() - 1;
+    cluster.synchronize_servers(&[0]);
+    cluster.replace_key(0, [99; 32]);
+    // The server stores the withdrawal after the roster update, and leaves before the confirmation is sent.
+    cluster.deliver_message(1, withdrawal_index);
+    cluster.change_room("jean@1", room, Change::Leave).unwrap();
+    (0..30).for_each(|_| cluster.synchronize_all());
+    assert!(cluster.is_shown(2, withdrawal));
+    assert!(cluster.is_shown(1, withdrawal), "the former subscriber ignores the withdrawal");
+}

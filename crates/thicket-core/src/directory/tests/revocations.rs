@@ -255,3 +255,25 @@ fn removal_of_the_remover_by_a_third_administrator_does_not_end_the_undoing() {
         assert_eq!(memberships, [Some(Membership::Removed); 2], "is_signed={is_signed}");
     }
 }
+
+/// Without clocks, this history equals the one in which the creator's removal is the earlier one.
+#[test]
+#[should_panic(expected = "the removed creator is back")]
+fn known_issue_removed_administrator_of_senior_server_removes_the_remover() {
+    let (mut cluster, room) = Cluster::create_room_with_two_administrators(Access::InviteOnly);
+    cluster.change_room("jean@1", room, Change::Remove(get_user("amina@0"))).unwrap();
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    cluster.synchronize_all();
+    assert_eq!(cluster.get_membership(2, room, "amina@0"), Some(Membership::Removed), "the removed creator is back");
+}
+
+#[test]
+#[should_panic(expected = "the appointment stays")]
+fn known_issue_removed_administrators_change_stays_if_the_remover_loses_its_disk() {
+    let (mut cluster, room) = Cluster::create_room_with_two_administrators(Access::Open);
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    cluster.wipe_server(0);
+    cluster.appoint_administrator("jean@1", room, "jean@2");
+    cluster.synchronize_all();
+    assert_eq!(cluster.list_administrators(2, room), [get_user("amina@0")], "the appointment stays");
+}

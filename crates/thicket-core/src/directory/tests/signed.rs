@@ -117,15 +117,15 @@ fn change_that_overtakes_its_authors_promotion_takes_effect_with_it() {
 #[test]
 fn members_of_room_without_administrator_remove_each_other() {
     let mut cluster = Cluster::new();
-    let room = cluster.create_signed_room(Access::InviteOnly, &["amina@2", "jean@1", "jean@2"]);
+    let room = cluster.create_signed_room(Access::InviteOnly, &["amina@1", "jean@1", "jean@2"]);
     cluster.change_room("amina@0", room, Change::Leave).unwrap();
     cluster.synchronize_all();
     cluster.change_room("jean@1", room, Change::Remove(get_user("jean@2"))).unwrap();
     cluster.change_room("jean@2", room, Change::Remove(get_user("jean@1"))).unwrap();
-    cluster.send_text("jean@1", room, "later").unwrap();
+    cluster.send_text("jean@2", room, "later").unwrap();
     cluster.synchronize_all();
-    assert_eq!(cluster.get_membership(2, room, "jean@2"), Some(Membership::Removed));
-    assert_eq!(cluster.list_texts(2), ["later"]);
+    assert_eq!(cluster.get_membership(1, room, "jean@1"), Some(Membership::Removed));
+    assert_eq!(cluster.list_texts(1), ["later"]);
 }
 
 #[test]

@@ -330,3 +330,8 @@ fn previewed_text_does_not_end_a_later_leave_but_an_unseen_one_does() {
         assert_eq!(table.get_room(clients.room).unwrap().get_membership(&get_user(2)), Some(expected));
     }
 }
+
+#[test]
+fn seed_in_which_a_restored_origin_invites_a_removed_server_again_passes() {
+    assert_seeds_pass(200_020_495..200_020_496, thicket_sim::fuzz::FuzzMode::Rooms);
+}
