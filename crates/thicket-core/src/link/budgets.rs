@@ -4,7 +4,6 @@
 //! and sends messages only while the bound that the peer has acknowledged covers all that it has spent.
 
 use super::Links;
-use super::connection::build_path;
 use super::ledger_indexes::LedgerIndexes;
 use super::medium::allowance::{Allowance, AllowanceTimes, Announcement, Ledger, StopRecord};
 use crate::config::Config;
@@ -65,18 +64,9 @@ impl Links {
                     // State version 4 has only the ledger.
                     let normal_allowed_s = stored.get_value::<(Ledger, f64)>(key).ok().flatten().map(|value| value.1);
                     let (ledger, stop_record) = read_ledger(key)?;
-                    if is_upgrade && ledger.is_none() {
-                        store.put_value(key, &Ledger::default());
-                    }
-                    let ledger =
-                        ledger.or((!is_upgrade).then(|| allowance.build_complete_ledger())).unwrap_or_default();
-                    allowance.load_ledger(now, ledger, normal_allowed_s, stop_record);
+                    allowance.load_ledger(now, ledger.unwrap_or_default(), normal_allowed_s, stop_record);
                 }
             }
-            let (link, mut modem) = self.split_link(link);
-            link.pacer.limit_unrecorded_spending();
-            modem.iter_mut().for_each(|modem| modem.pacer.limit_unrecorded_spending());
-            link.path = build_path(link.path.get_config().clone(), &link.pacer, modem.as_deref());
         }
         let read_net_ledger = |&index: &usize| {
             let (ledger, stop_record) = read_ledger(StateKey::ModemLedger(index))?;

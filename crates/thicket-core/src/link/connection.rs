@@ -74,7 +74,7 @@ pub struct Link {
     pub backlog_lead_s: f64,
 }
 
-pub(super) fn build_path(config: LinkConfig, pacer: &Pacer, modem: Option<&Modem>) -> PathEstimate {
+fn build_path(config: LinkConfig, pacer: &Pacer, modem: Option<&Modem>) -> PathEstimate {
     let modem_line_bps = modem.map_or(f64::INFINITY, |modem| modem.bps);
     let modem_bps = modem.map_or(f64::INFINITY, |modem| modem.pacer.get_sustained_bps());
     let mut path = PathEstimate::new(config, pacer.get_sustained_bps(), modem_line_bps, modem_bps);

@@ -147,8 +147,7 @@ pub const MAX_BACKOFF_TURNS: f64 = 2.0;
 
 // Allowances. A share is one of the budget's bytes.
 
-/// A budget is an allowance if its window is longer than this, and it holds this many frames. They are shortened for that, but not
-/// below [`FULL_FRAME_BYTES`], since the margin for lost disks has to hold the start of a session.
+/// A budget is an allowance if its window is longer than this, and it holds this many full frames.
 pub const MAX_STEADY_WINDOW_S: f64 = 3600.0;
 pub const MIN_ALLOWANCE_FRAMES: u64 = 40;
 /// The ledger divides the window into this many slots.

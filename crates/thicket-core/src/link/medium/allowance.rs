@@ -130,8 +130,6 @@ pub struct Allowance {
     budget_bytes: f64,
     window_s: f64,
     max_frame_bytes: f64,
-    /// Whether `max_frame_bytes` is less than a full frame. State version 4 kept no ledger of such a budget.
-    shortens_frames: bool,
     /// How far an announced bound is ahead of the spending.
     lead_bytes: f64,
     ledger: Ledger,
@@ -171,14 +169,12 @@ pub struct Allowance {
 impl Allowance {
     /// Returns `None` if `budget` has so short a window, or so few bytes, that it is spent at a steady rate instead.
     pub fn new(now: Instant, budget: Budget, min_frame_bytes: usize, max_frame_bytes: usize) -> Option<Self> {
-        let limit_bytes = (budget.bytes / MIN_ALLOWANCE_FRAMES).min(max_frame_bytes as u64) as usize;
         let is_allowance = budget.window.as_secs_f64() > MAX_STEADY_WINDOW_S
-            && limit_bytes >= FULL_FRAME_BYTES.clamp(min_frame_bytes, max_frame_bytes);
+            && budget.bytes >= MIN_ALLOWANCE_FRAMES * max_frame_bytes as u64;
         is_allowance.then(|| Self {
             budget_bytes: budget.bytes as f64,
             window_s: budget.window.as_secs_f64() / RATE_MARGIN,
-            max_frame_bytes: limit_bytes as f64,
-            shortens_frames: limit_bytes < max_frame_bytes,
+            max_frame_bytes: max_frame_bytes as f64,
             lead_bytes: (MIN_LEAD_FRAMES * min_frame_bytes as f64)
                 .clamp(ANNOUNCED_LEAD_SHARE * budget.bytes as f64, MAX_LEAD_SHARE * budget.bytes as f64),
             ledger: Ledger::default(),
@@ -212,16 +208,6 @@ impl Allowance {
 
     pub fn get_max_frame_bytes(&self) -> usize {
         self.max_frame_bytes as usize
-    }
-
-    /// Returns the first ledger of a budget that no earlier release has spent.
-    pub fn build_complete_ledger(&self) -> Ledger {
-        Ledger { clock_s: if self.shortens_frames { self.window_s } else { 0.0 }, ..Ledger::default() }
-    }
-
-    /// Returns whether an earlier release may have spent this budget within the window, at a steady rate and without a record.
-    pub fn has_unrecorded_spending(&self) -> bool {
-        self.shortens_frames && self.ledger.clock_s < self.window_s
     }
 
     /// Continues from the ledger of an earlier run. Call it before the first offer.

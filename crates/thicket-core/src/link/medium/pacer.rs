@@ -36,8 +36,6 @@ impl ByteLimit {
 
 pub struct Pacer {
     limits: SmallVec<[ByteLimit; 1]>,
-    /// The steady rate that `allowance` replaces.
-    unused_limit: Option<Box<ByteLimit>>,
     /// Its owner must save its ledger, and obey its times.
     pub allowance: Option<Box<Allowance>>,
     started_at: Instant,
@@ -64,15 +62,8 @@ impl Pacer {
             let threshold = (burst.min(maximum) / 2.0).max(minimum);
             limits.push(make_limit((bytes as f64 - burst) / window.as_secs_f64(), burst, threshold));
         }
-        let mut pacer = Self {
-            limits,
-            unused_limit: None,
-            allowance: None,
-            started_at: now,
-            ready_at: now,
-            utilization: 0.0,
-            utilization_at: now,
-        };
+        let mut pacer =
+            Self { limits, allowance: None, started_at: now, ready_at: now, utilization: 0.0, utilization_at: now };
         pacer.record_offer(now, 0, 0.0);
         pacer
     }
@@ -87,18 +78,8 @@ impl Pacer {
     ) -> Self {
         let allowance =
             budget.and_then(|budget| Allowance::new(now, budget, min_frame_bytes, max_frame_bytes)).map(Box::new);
-        let mut pacer = Self::new(now, bps, budget, min_frame_bytes, max_frame_bytes);
-        pacer.unused_limit = allowance.as_ref().and_then(|_| pacer.limits.pop()).map(Box::new);
-        pacer.record_offer(now, 0, 0.0);
+        let pacer = Self::new(now, bps, budget.filter(|_| allowance.is_none()), min_frame_bytes, max_frame_bytes);
         Self { allowance, ..pacer }
-    }
-
-    /// Keeps the steady rate for this run if the allowance's ledger may lack spending. Call it before the first offer.
-    pub fn limit_unrecorded_spending(&mut self) {
-        if self.allowance.as_ref().is_some_and(|allowance| allowance.has_unrecorded_spending()) {
-            self.limits.extend(self.unused_limit.take().map(|limit| *limit));
-            self.ready_at = self.limits.iter().map(|limit| limit.get_ready_time(0.0)).fold(self.ready_at, Instant::max);
-        }
     }
 
     /// Returns the rate at which the allowance lasts exactly for its window, or infinity without one.
@@ -112,17 +93,14 @@ impl Pacer {
     }
 
     pub fn get_available_bytes(&self, now: Instant) -> usize {
-        let max_frame_bytes = self.allowance.as_ref().map(|allowance| allowance.get_max_frame_bytes());
-        self.limits.iter().map(|limit| limit.get_tokens(now) as usize).chain(max_frame_bytes).min().unwrap_or(0)
+        self.limits.iter().map(|limit| limit.get_tokens(now) as usize).min().unwrap_or(0)
     }
 
     /// Returns the bytes that would leave [`BUDGET_RESERVE_SHARE`] of the budget's bucket, and enough for another frame.
     pub fn get_spare_budget_bytes(&self, now: Instant) -> f64 {
         let allowance_bytes = self.allowance.as_ref().map_or(f64::INFINITY, |allowance| allowance.get_spare_bytes());
         self.limits.get(1).map_or(allowance_bytes, |budget| {
-            allowance_bytes.min(
-                budget.get_tokens(now) - (BUDGET_RESERVE_SHARE * budget.capacity_bytes).max(budget.threshold_bytes),
-            )
+            budget.get_tokens(now) - (BUDGET_RESERVE_SHARE * budget.capacity_bytes).max(budget.threshold_bytes)
         })
     }
 
