@@ -127,13 +127,18 @@ class Audit(AccessChecks, CreationChecks, RevisionChecks):
                 yield f"server {server} rejected {len(feeds) - 1} cursors, more than it lost disks"
 
     def check_sync(self):
-        """A Matrix client has the history of what had arrived at its initial sync, and the rest in order of arrival."""
+        """A Matrix client has the history of what had arrived at its initial sync, and the rest in order of arrival.
+
+        In a room that has returned, the history of what the client had precedes that of what it skipped.
+        """
         for (server, room), arrival_ids in self.list_paged_ids(is_backward=False).items():
             timeline = self.record["timelines"][server].get(self.record["matrix_room_ids"][room]) or {}
             initial_count = len(timeline.get("initial_ids", []))
-            initial_ids = set(arrival_ids[:initial_count])
+            left_count = timeline.get("left_count", 0)
+            segments = [set(arrival_ids[:left_count]), set(arrival_ids[left_count:initial_count])]
             history_ids = self.list_paged_ids(is_backward=True)[server, room]
-            expected = [entry for entry in history_ids if entry in initial_ids] + arrival_ids[initial_count:]
+            expected = [entry for segment in segments for entry in history_ids if entry in segment]
+            expected += arrival_ids[initial_count:]
             if (actual := timeline.get("initial_ids", []) + timeline.get("later_ids", [])) != expected:
                 yield f"server {server}, room {room}: {len(actual)} synced IDs differ from {len(expected)} paged IDs"
 

@@ -39,8 +39,9 @@ def follow_sync(server, record, generator, stop):
     """Builds each room's timeline from one chain of `/sync` tokens. Discards some replies, as if they were lost.
 
     A timeline has the `initial_ids` of the room's last initial sync with all pages before it, and then `later_ids`.
+    A room that has returned also has `left_count`, the number of IDs that the client had when it left.
     """
-    timelines, since = record["timelines"].setdefault(server.name, {}), ""
+    timelines, since, left_counts = record["timelines"].setdefault(server.name, {}), "", {}
     while not stop.wait(0.1):
         status, reply, _ = server.send_request("GET", f"/sync?timeout=1000&since={since}", prefix=MATRIX_PREFIX)
         if status != 200 or generator.random() < 0.1:
@@ -55,7 +56,13 @@ def follow_sync(server, record, generator, stop):
             earlier_ids = read_earlier_ids(server, room_id, timeline["limited"] and timeline["prev_batch"])
             if earlier_ids is None:
                 break
-            updates[room_id] = dict(initial_ids=earlier_ids + message_ids, later_ids=[])
+            if not known and room_id in left_counts:
+                updates[room_id] = dict(initial_ids=earlier_ids, later_ids=message_ids, left_count=left_counts[room_id])
+            else:
+                updates[room_id] = dict(initial_ids=earlier_ids + message_ids, later_ids=[])
         else:
+            for room_id, update in updates.items():
+                if update is None and (known := timelines.get(room_id)):
+                    left_counts[room_id] = len(known["initial_ids"] + known["later_ids"])
             timelines.update(updates)
             since = reply["next_batch"]
