@@ -8,6 +8,8 @@
 
 **Fix.** If a repair has lost the key of a withdrawn message from its user's last 10 minutes in a room, that user's next keyed text there gets 409 `possible_duplicate`.
 
-**Cost.** That one refusal can hit a new message. A disk loss causes none, since it would refuse the new orders of programs that predate the reason. There a retry still publishes the text again.
+A model that retested this withdrew two, and the first retry used up both. Each now causes a refusal of its own.
+
+**Cost.** Such a refusal can hit a new message. A disk loss causes none, since it would refuse the new orders of programs that predate the reason. There a retry still publishes the text again.
 
 **Test.** `retry_after_a_repair_does_not_publish_a_withdrawn_text_again` in the daemon's `idempotency_keys.rs`.

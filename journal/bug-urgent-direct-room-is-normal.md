@@ -6,6 +6,7 @@
 
 **Cause.** A pair of users has one direct room, which the request returned without comparing it.
 
-**Fix.** Such a request gets 409. It still opens the room for a user who had left it.
+**Fix.** Such a request gets 409. It still opens the room for a user who had left it, since only the directory's plan names the pair's room.
+`known_issue_refused_request_for_an_urgent_direct_room_joins_the_normal_one` shows that.
 
 **Test.** `request_for_an_urgent_direct_room_does_not_return_a_normal_one` in the daemon's `matrix_sync.rs`.

@@ -287,6 +287,25 @@ async fn retry_after_a_repair_does_not_publish_a_withdrawn_text_again() {
 }
 
 #[tokio::test]
+async fn each_withdrawn_message_whose_key_a_repair_has_lost_refuses_one_retry() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let amina = Client::add_user(&server, "amina");
+    for key in ["first", "second"] {
+        let id = get_string(&send_order(&amina, key, Some("new")).await.1, "message_id");
+        amina.call_api(&format!("POST {MESSAGES_PATH}/{id}/withdrawal"), json!({})).await;
+    }
+    crate::damage::stop_and_damage_trees(server, &["sent_messages", "sent_messages_by_key"]).await;
+    repair_database(&deployment);
+    let server = deployment.start_server("hq").await;
+    let amina = Client::new(&server, &amina.token);
+    for key in ["first", "second"] {
+        assert_refusal(&send_order(&amina, key, Some("new")).await, 409, "possible_duplicate");
+    }
+    assert_eq!(send_order(&amina, "third", Some("new")).await.0, 201);
+}
+
+#[tokio::test]
 async fn retry_right_after_a_disk_loss_waits_for_its_message() {
     let deployment = Deployment::new(&build_chain(""));
     let id = lose_order(&deployment).await;

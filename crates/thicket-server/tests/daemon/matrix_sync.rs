@@ -144,6 +144,22 @@ async fn known_issue_unban_in_a_private_room_leaves_its_user_removed() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the refused request joined the room")]
+async fn known_issue_refused_request_for_an_urgent_direct_room_joins_the_normal_one() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let [amina, _] = ["amina", "jean"].map(|name| add_matrix_user(&server, name));
+    let room = get_string(&amina.call_api("POST /createRoom", json!({"invite": ["@jean:hq"]})).await, "room_id");
+    amina.call_api(&format!("POST /rooms/{room}/leave"), json!({})).await;
+    let request = json!({"invite": ["@jean:hq"], "creation_content": {"thicket.priority": "urgent"}});
+    assert_eq!(amina.send_request("POST /createRoom", request).await.0, 409);
+    // A successful change publishes the rooms before its reply.
+    amina.call_api("POST /createRoom", json!({"name": "medical"})).await;
+    let rooms = amina.fetch_json("/joined_rooms").await;
+    assert!(!rooms.to_string().contains(&room), "the refused request joined the room");
+}
+
+#[tokio::test]
 async fn only_an_administrator_can_unban_in_a_private_room() {
     let deployment = Deployment::new(SINGLE_CAMP);
     let server = deployment.start_server("hq").await;

@@ -175,20 +175,21 @@ pub fn take_text_without_key(
 }
 
 /// Returns a withdrawn message of the user and the room of `draft` whose key was lost without its sender's token. Any text may be
-/// its retry, so only one counts that is within [`RETRY_PERIOD_MINUTES`] of the last such message, and only once.
+/// its retry, so only one counts that is within [`RETRY_PERIOD_MINUTES`] of the last such message, and each only once.
 fn take_withdrawn_text_without_key(connection: &Connection, draft: &Draft) -> Result<Option<MessageId>> {
-    let mut deletion = connection.prepare_cached(
-        "DELETE FROM texts_without_key WHERE user = ?1 AND room = ?2 AND bit_count = -1 AND has_valid_token RETURNING log, sequence",
+    let mut withdrawn_texts = connection.prepare_cached(
+        "SELECT log, sequence FROM texts_without_key WHERE user = ?1 AND room = ?2 AND bit_count = -1 AND has_valid_token",
     )?;
     let room = draft.room.0 as i64;
     let keys: Vec<(i64, u32)> =
-        deletion.query_map(params![draft.user, room], |row| row.try_into())?.collect::<Result<_>>()?;
+        withdrawn_texts.query_map(params![draft.user, room], |row| row.try_into())?.collect::<Result<_>>()?;
     let mut recent_text = connection.prepare_cached(
         "SELECT 1 FROM messages AS withdrawn WHERE log = ?1 AND sequence = ?2 AND NOT EXISTS (
              SELECT 1 FROM texts_without_key AS later JOIN messages USING (log, sequence)
              WHERE later.user = ?3 AND later.room = ?4 AND messages.sent_minute > withdrawn.sent_minute + ?5)",
     )?;
     for (log, sequence) in keys {
+        connection.execute("DELETE FROM texts_without_key WHERE log = ? AND sequence = ?", (log, sequence))?;
         if recent_text.exists(params![log, sequence, draft.user, room, RETRY_PERIOD_MINUTES])? {
             return Ok(Some(MessageId { log: decode_log(log), sequence }));
         }
