@@ -103,8 +103,6 @@ pub struct Station {
 /// a persistence of 1 and a slot time of 0.
 #[derive(Clone, Debug, PartialEq)]
 pub struct NetConfig {
-    /// Identifies the stored spending of `budget`.
-    pub name: Arc<str>,
     /// All stations, this one included, in ascending order of server. Every station has the same list.
     pub stations: Vec<Station>,
     pub bps: f64,

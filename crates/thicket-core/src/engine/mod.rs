@@ -138,7 +138,7 @@ impl Engine {
         let stored = StoredState::load(store)?;
         let mut logs = Logs::load(&config, &stored, store, || rng.random())?;
         let (mut links, mut forest) = (Links::new(now, &config), Forest::new(now, &config));
-        let net_ledgers = links.load_spending(now, &config, &stored, store)?;
+        links.load_spending(now, &config, &stored, store)?;
         forest.set_joined_rooms(logs.list_room_changes());
         let load_tree = |index| Ok(stored.get_value(StateKey::Tree(index))?.unwrap_or_default());
         let saved_trees = (0..config.federation.tree_count).map(load_tree).collect::<Result<Vec<_>, StorageError>>()?;
@@ -146,7 +146,7 @@ impl Engine {
         forest.list_saved_links().for_each(|link| links.activate_link(link));
         links.select_peers(now, false, &[], &mut rng);
         Ok(Self {
-            nets: Nets::new(now, &config, forest.get_local_path()).load_spending(now, net_ledgers, &stored, store)?,
+            nets: Nets::new(now, &config, forest.get_local_path()),
             replicator: Replicator::load(&config, &stored, &mut logs, store)?,
             broadcaster: Broadcaster::new(config.nets.len()),
             directory: Directory::load(now, &config, store, ChaCha12Rng::from_rng(&mut rng))?,

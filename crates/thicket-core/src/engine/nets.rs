@@ -208,8 +208,6 @@ impl Engine {
             |server| self.forest.is_in_subtree(0, server),
             &mut self.rng,
         );
-        self.nets.update_allowances(now, self.start_recovery.has_reports, self.start_recovery.is_rolled_back);
-        self.nets.save_spending(store);
         self.handle_net_events(now, store);
         self.forest.set_uplink(self.nets.get_route().map(|(_, path)| path));
         self.broadcaster.update_isolation(&build_view!(self, now, store));
@@ -266,9 +264,6 @@ impl Engine {
     pub fn poll_net_transmit(&mut self, now: Instant, store: &mut Store) -> Option<NetTransmit> {
         let mut source = BroadcastSource { broadcaster: &mut self.broadcaster, view: build_view!(self, now, store) };
         let (net, datagram) = self.nets.poll_transmit(now, &mut source, &mut self.rng)?;
-        if self.nets.save_spending(store) {
-            store.run_operation(|storage| storage.commit());
-        }
         Some(NetTransmit { net, datagram, messages: self.broadcaster.take_written_messages(net) })
     }
 }

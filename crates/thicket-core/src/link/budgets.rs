@@ -14,15 +14,6 @@ use crate::time::Instant;
 use crate::wire::control::Record;
 use crate::wire::spending::{Spending, SpendingKind, SpendingRecord};
 
-/// The stored spending on a net, which counts as a modem.
-pub struct NetLedger {
-    pub index: usize,
-    pub ledger: Ledger,
-    pub stop_record: StopRecord,
-    /// The previous run was of a release that kept no ledger for a net.
-    pub is_untracked: bool,
-}
-
 impl Links {
     fn list_allowances(&self, link: LinkId) -> [Option<&Allowance>; 2] {
         [self[link].pacer.allowance.as_deref(), self.get_modem(link).and_then(|modem| modem.pacer.allowance.as_deref())]
@@ -40,21 +31,15 @@ impl Links {
         ([StateKey::LinkLedger(config.peer, index), modem_key], StateKey::PeerSpending(config.peer, index))
     }
 
-    /// Also returns the ledger of each net.
     pub fn load_spending(
         &mut self,
         now: Instant,
         config: &Config,
         stored: &StoredState,
         store: &mut Store,
-    ) -> Result<Vec<NetLedger>, StorageError> {
+    ) -> Result<(), StorageError> {
         let returned_ledgers;
         (self.ledger_indexes, returned_ledgers) = LedgerIndexes::load(config, stored, store)?;
-        let is_upgrade = stored.get_value::<u32>(StateKey::Version)?.is_some_and(|version| version <= 4);
-        let read_ledger = |key| -> Result<_, StorageError> {
-            let stop_record = stored.get_value::<(Ledger, f64, StopRecord)>(key).ok().flatten().map(|value| value.2);
-            Ok((returned_ledgers.get(&key).cloned().or(stored.get_value(key)?), stop_record.unwrap_or_default()))
-        };
         for link in (0..self.links.len()).map(LinkId) {
             let (ledger_keys, peer_key) = self.list_state_keys(link);
             self[link].exchange.peer_spending = stored.get_value(peer_key)?.unwrap_or_default();
@@ -63,16 +48,14 @@ impl Links {
                 if let Some(allowance) = allowance {
                     // State version 4 has only the ledger.
                     let normal_allowed_s = stored.get_value::<(Ledger, f64)>(key).ok().flatten().map(|value| value.1);
-                    let (ledger, stop_record) = read_ledger(key)?;
-                    allowance.load_ledger(now, ledger.unwrap_or_default(), normal_allowed_s, stop_record);
+                    let stop_record =
+                        stored.get_value::<(Ledger, f64, StopRecord)>(key).ok().flatten().map(|value| value.2);
+                    let ledger = returned_ledgers.get(&key).cloned().or(stored.get_value(key)?).unwrap_or_default();
+                    allowance.load_ledger(now, ledger, normal_allowed_s, stop_record.unwrap_or_default());
                 }
             }
         }
-        let read_net_ledger = |&index: &usize| {
-            let (ledger, stop_record) = read_ledger(StateKey::ModemLedger(index))?;
-            Ok(NetLedger { index, ledger: ledger.unwrap_or_default(), stop_record, is_untracked: is_upgrade })
-        };
-        self.ledger_indexes.modems[config.modems.len()..].iter().map(read_net_ledger).collect()
+        Ok(())
     }
 
     /// Writes the changed ledgers of `link`, and enqueues what the neighbours must learn from them. Returns whether

@@ -15,7 +15,6 @@ use crate::storage::{StateKey, StorageError, Store, StoredState};
 #[derive(Default)]
 pub(super) struct LedgerIndexes {
     pub links: Vec<usize>,
-    /// Those of the modems, and then of the nets.
     pub modems: Vec<usize>,
 }
 
@@ -121,9 +120,7 @@ impl LedgerIndexes {
         let mut owners = BTreeMap::<_, Vec<Owner>>::new();
         let links = config.links.iter().map(|link| (Some(link.peer), (&*link.name, link.budget.is_some())));
         let modems = config.modems.iter().map(|modem| (None, (&*modem.name, modem.budget.is_some())));
-        let net_names = Vec::from_iter(config.nets.iter().map(|net| format!("net {}", net.name)));
-        let nets = config.nets.iter().zip(&net_names).map(|(net, name)| (None, (&**name, net.budget.is_some())));
-        links.chain(modems).chain(nets).for_each(|(peer, owner)| owners.entry(peer).or_default().push(owner));
+        links.chain(modems).for_each(|(peer, owner)| owners.entry(peer).or_default().push(owner));
 
         let stored_names: LedgerNames = stored.get_value(StateKey::LedgerNames)?.unwrap_or_default();
         let mut names = stored_names.clone();

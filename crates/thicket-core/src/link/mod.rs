@@ -17,11 +17,9 @@ mod tuning;
 use std::cell::Cell;
 use std::ops::{Index, IndexMut};
 
-pub use budgets::NetLedger;
 pub use connection::Link;
 use connection::Reception;
 use ledger_indexes::LedgerIndexes;
-pub use medium::allowance::Allowance;
 use medium::modem::Modem;
 pub use medium::pacer::Pacer;
 use peer_selection::PeerSelection;

@@ -5,7 +5,6 @@
 //! its *parent* (`routing`). A parent has one reliable stream to all its children, and each child one to it (`sessions`,
 //! `stream`). `broadcast` decides what the streams carry.
 
-mod budget;
 mod clock;
 mod election;
 mod grants;
@@ -32,10 +31,8 @@ use routing::Router;
 use station::NetStation;
 
 use crate::config::Config;
-use crate::link::NetLedger;
 use crate::message::{NetId, Payload, ServerId};
 use crate::status::{NetStatus, StationStatus};
-use crate::storage::{StorageError, Store, StoredState};
 use crate::time::Instant;
 use crate::wire::net_frame::{Backbone, Direction, Path};
 
@@ -53,7 +50,6 @@ pub struct StreamId {
 pub struct Backlog {
     pub live_bits: usize,
     pub catch_up_bits: usize,
-    pub has_urgent: bool,
 }
 
 /// Supplies the outgoing streams at the time of transmission.
@@ -91,8 +87,6 @@ pub enum NetEvent {
 
 pub struct Nets {
     stations: Vec<NetStation>,
-    /// The index under which the spending on each net is stored.
-    ledger_indexes: Vec<usize>,
     router: Router,
     /// The path that this server has without a parent of its own.
     local_path: Path,
@@ -104,39 +98,11 @@ impl Nets {
     pub fn new(now: Instant, config: &Config, local_path: Path) -> Self {
         Self {
             stations: (0..config.nets.len()).map(|index| NetStation::new(now, config, NetId(index))).collect(),
-            ledger_indexes: Vec::new(),
             router: Router::new(!config.links.is_empty()),
             local_path,
             review_at: if config.nets.is_empty() { Instant::NEVER } else { now },
             events: Vec::new(),
         }
-    }
-
-    /// Continues the `ledgers` of an earlier run, one for each net. Call it before the first offer.
-    pub fn load_spending(
-        mut self,
-        now: Instant,
-        ledgers: Vec<NetLedger>,
-        stored: &StoredState,
-        store: &mut Store,
-    ) -> Result<Self, StorageError> {
-        for (station, ledger) in self.stations.iter_mut().zip(ledgers) {
-            self.ledger_indexes.push(ledger.index);
-            station.load_spending(now, ledger, stored)?;
-        }
-        self.save_spending(store);
-        Ok(self)
-    }
-
-    /// Writes the changed records of spending. Returns whether the transaction must be committed before the next offer.
-    pub fn save_spending(&mut self, store: &mut Store) -> bool {
-        let stations = self.stations.iter_mut().zip(&self.ledger_indexes);
-        stations.fold(false, |has_changed, (station, &index)| station.save_spending(index, store) | has_changed)
-    }
-
-    /// Lets the allowances notice that slots have expired, and tells them what the neighbours have reported of this server's disk.
-    pub fn update_allowances(&mut self, now: Instant, has_reports: bool, is_rolled_back: bool) {
-        self.stations.iter_mut().for_each(|station| station.budget.update_ledger(now, has_reports, is_rolled_back));
     }
 
     /// Applies the keys and the retirements in `config`, whose nets have the same servers as before.

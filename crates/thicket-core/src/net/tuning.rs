@@ -24,20 +24,6 @@ pub const HEARTBEAT_SHARE: f64 = 0.03;
 pub const BEACON_BUDGET_SHARE: f64 = 0.5;
 /// A station saves its budget for one frame for at most this many heartbeat intervals.
 pub const MAX_SAVING_HEARTBEATS: f64 = 2.5;
-/// The least share of a budget with a long window that is spent at a steady rate. If an idle net needs more than the second, all is.
-pub const MIN_STEADY_BUDGET_SHARE: f64 = 0.25;
-pub const MAX_STEADY_BUDGET_SHARE: f64 = 0.8;
-/// The shares that the steady part and the allowance's spending may reach together, without and with an urgent message. The rest
-/// is the margin for lost disks.
-pub const NORMAL_BUDGET_SHARE: f64 = 0.9;
-pub const URGENT_BUDGET_SHARE: f64 = 0.95;
-/// An urgent message opens that reserve for this many frames, since it can end in the next one, and parity follows. More would
-/// spend the reserve on the normal messages behind it.
-pub const URGENT_FRAME_COUNT: u8 = 3;
-/// A station trusts its ledger this many cycles after it is first connected.
-pub const CONFIRMATION_CYCLES: f64 = 2.0;
-/// The spending is announced in this many frames after the last one that the allowance has paid for.
-pub const ANNOUNCEMENT_REPEAT_COUNT: u8 = 3;
 /// The first plan of an idle net is sent in this many cycles.
 pub const IDLE_PLAN_REPEAT_COUNT: u8 = 3;
 /// A station that stays silent for this many heartbeat intervals is taken to be gone.

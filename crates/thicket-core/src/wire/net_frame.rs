@@ -5,7 +5,6 @@ use std::fmt;
 
 use super::bits::{BitReader, BitWriter, DecodeResult, check_below};
 use super::fields::{read_server, write_server};
-use super::spending::Spending;
 use crate::message::ServerId;
 
 pub const SYMBOL_BITS: usize = 32;
@@ -14,7 +13,6 @@ pub const MAX_WINDOW_SYMBOLS: usize = 8191;
 pub const MAX_DEMAND_CLASS: u8 = 14;
 pub const MAX_PATH_DEPTH: u8 = 15;
 const MAX_LIST_LENGTH: usize = 64;
-const SPENDING_ORDER: u32 = 8;
 
 /// The group of servers, joined by links, from which a chain of nets descends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -173,28 +171,6 @@ pub struct Segment {
     pub repairs: Vec<u32>,
 }
 
-/// What a station with an allowance says about its own spending.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum OwnSpending {
-    /// Asks for what it had announced before its start.
-    Query,
-    Announced(Spending),
-}
-
-/// The highest announcement of `station`, which the sender has had for at least `age_s`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ReturnedSpending {
-    pub station: usize,
-    pub spending: Spending,
-    pub age_s: u32,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct SpendingSection {
-    pub own: Option<OwnSpending>,
-    pub returned: Option<ReturnedSpending>,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NetFrame {
     pub sender: usize,
@@ -211,7 +187,6 @@ pub struct NetFrame {
     pub segment: Option<(Direction, Segment)>,
     /// From a station that asks to join: how long its budget may keep it silent, if that exceeds a heartbeat.
     pub budget_interval_s: Option<u32>,
-    pub spending: SpendingSection,
 }
 
 fn write_option<T>(value: Option<T>, writer: &mut BitWriter, write: impl FnOnce(T, &mut BitWriter)) {
@@ -412,39 +387,6 @@ impl Segment {
     }
 }
 
-impl SpendingSection {
-    fn encode(self, writer: &mut BitWriter, station_count: u32) {
-        let write_spending = |spending: Spending, writer: &mut BitWriter| {
-            writer.write_golomb(spending.total_units, SPENDING_ORDER);
-            writer.write_golomb(spending.window_units, SPENDING_ORDER);
-        };
-        write_option(self.own, writer, |own, writer| {
-            let announced = if let OwnSpending::Announced(spending) = own { Some(spending) } else { None };
-            write_option(announced, writer, write_spending);
-        });
-        write_option(self.returned, writer, |returned, writer| {
-            writer.write_bounded(returned.station as u32, station_count);
-            write_spending(returned.spending, writer);
-            writer.write_golomb(returned.age_s, SPENDING_ORDER);
-        });
-    }
-
-    fn decode(reader: &mut BitReader, station_count: u32) -> DecodeResult<Self> {
-        let read_spending = |reader: &mut BitReader| {
-            let total_units = reader.read_golomb(SPENDING_ORDER)?;
-            Ok(Spending { total_units, window_units: reader.read_golomb(SPENDING_ORDER)? })
-        };
-        let read_own = |reader: &mut BitReader| {
-            Ok(read_option(reader, read_spending)?.map_or(OwnSpending::Query, OwnSpending::Announced))
-        };
-        let read_returned = |reader: &mut BitReader| {
-            let (station, spending) = (reader.read_bounded(station_count)? as usize, read_spending(reader)?);
-            Ok(ReturnedSpending { station, spending, age_s: reader.read_golomb(SPENDING_ORDER)? })
-        };
-        Ok(Self { own: read_option(reader, read_own)?, returned: read_option(reader, read_returned)? })
-    }
-}
-
 impl NetFrame {
     pub fn encode(&self, station_count: usize) -> BitWriter {
         let (mut writer, station_count) = (BitWriter::default(), station_count as u32);
@@ -471,9 +413,8 @@ impl NetFrame {
             writer.write_flag(*direction == Direction::Up);
             segment.encode(writer);
         });
-        if self.budget_interval_s.is_some() || self.spending != SpendingSection::default() {
+        if self.budget_interval_s.is_some() {
             write_option(self.budget_interval_s, &mut writer, |interval_s, writer| writer.write_golomb(interval_s, 8));
-            self.spending.encode(&mut writer, station_count);
         }
         writer
     }
@@ -500,7 +441,6 @@ impl NetFrame {
             segment: read_option(reader, |reader| Ok((read_direction(reader)?, Segment::decode(reader)?)))?,
             // A frame without the later fields ends here, or is padded with zeros.
             budget_interval_s: read_option(reader, |reader| reader.read_golomb(8)).unwrap_or_default(),
-            spending: SpendingSection::decode(reader, station_count).unwrap_or_default(),
         })
     }
 }

@@ -1,7 +1,6 @@
 //! Servers that share radio frequencies.
 
 mod access;
-mod allowances;
 mod fixtures;
 mod gaps;
 mod operations;

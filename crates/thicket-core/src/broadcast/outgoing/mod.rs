@@ -265,9 +265,6 @@ impl Outgoing {
                 + self.transfers.iter().map(Transfer::count_remaining_bits).sum::<usize>(),
             catch_up_bits: (self.unannounced_logs.len() + self.requests_to_send.len()) * TYPICAL_ITEM_BITS
                 + self.requested_logs.iter().map(count_requested).sum::<usize>(),
-            has_urgent: self.queue.has_urgent()
-                || !self.urgent_logs.is_empty()
-                || self.transfers.iter().any(|transfer| transfer.message.priority == Priority::Urgent),
         }
     }
 }

@@ -26,10 +26,6 @@ impl LiveQueue {
         self.urgent.len() + self.normal.len()
     }
 
-    pub fn has_urgent(&self) -> bool {
-        !self.urgent.is_empty()
-    }
-
     pub fn count_bits(&self) -> usize {
         self.bit_count
     }

@@ -206,10 +206,6 @@ impl Allowance {
         self.lead_bytes = self.lead_bytes.max(MIN_LEAD_BYTES_PER_LINK * link_count as f64);
     }
 
-    pub fn get_max_frame_bytes(&self) -> usize {
-        self.max_frame_bytes as usize
-    }
-
     /// Continues from the ledger of an earlier run. Call it before the first offer.
     pub fn load_ledger(
         &mut self,
@@ -339,17 +335,6 @@ impl Allowance {
             self.expedited
                 .spend_seconds(now, self.window_s * wire_bytes as f64 / (EXPEDITED_BUDGET_SHARE * self.budget_bytes));
         }
-    }
-
-    /// Counts `share` of the budget as spent at a steady rate in the last window.
-    pub fn add_steady_spending(&mut self, now: Instant, share: f64) {
-        let bytes = (share * self.budget_bytes / ALLOWANCE_SLOT_COUNT).ceil() as u64;
-        for index in 0..ALLOWANCE_SLOT_COUNT as u32 {
-            let end_s = self.ledger.clock_s - self.window_s * f64::from(index) / ALLOWANCE_SLOT_COUNT;
-            self.ledger.insert_slot(Slot { end_s, bytes });
-        }
-        (self.initial_total_bytes, self.is_saved) = (self.ledger.total_bytes, false);
-        self.update_times(now);
     }
 
     fn count_max_prepaid_bytes(&self) -> u64 {

@@ -67,7 +67,7 @@ impl NetStation {
         let mut budget_s = self.get_budget_wait_s(now) * f64::from(live_symbols + catch_up_symbols > 0);
         if budget_s > 0.0 {
             budget_s +=
-                8.0 * self.medium.get_wire_bytes(2 * TYPICAL_HEADER_BYTES) as f64 / self.budget.get_steady_bps();
+                8.0 * self.medium.get_wire_bytes(2 * TYPICAL_HEADER_BYTES) as f64 / self.pacer.get_sustained_bps();
         }
         let demand = BurstDemand { delay_s: grant_s + pause_s + budget_s, live_symbols, catch_up_symbols };
         let start_s = round_up_to_unit(start_s - 1e-3);

@@ -54,16 +54,7 @@ impl NetStation {
                 .map(|_| self.medium.get_budget_interval_s())
                 .filter(|&interval_s| interval_s > self.medium.get_heartbeat_interval_s())
                 .map(|interval_s| interval_s.ceil() as u32),
-            spending: self.build_spending_section(now),
         };
-        // With the least MTU, that section could leave no space for an answer to a child.
-        let is_crowded = |frame: &NetFrame| self.count_spare_bits(frame, limits.available_bytes) < Some(MAX_REPLY_BITS);
-        if frame.spending.returned.is_some() && is_crowded(&frame) {
-            frame.spending.returned = None;
-        }
-        if frame.spending.own.is_some() && is_crowded(&frame) {
-            frame.spending.own = None;
-        }
         // Frames that are too short for a reply, or that are mostly header, would spend a small budget as fast as it refills.
         let awaits_budget = self.children.has_new_replies() && limits.available_bytes < self.medium.max_datagram_bytes;
         let may_wait = self.turn_frame_count > 0
@@ -72,7 +63,7 @@ impl NetStation {
         let is_paced = may_wait && self.get_budget_wait_s(now) > 0.0;
         let spare_bits = self.count_spare_bits(&frame, limits.available_bytes).filter(|_| !is_paced);
         let Some(spare_bits) = spare_bits.filter(|&bit_count| !awaits_budget || bit_count >= MAX_REPLY_BITS) else {
-            self.poll_at = self.poll_at.min(self.budget.get_ready_time().max(now.add_seconds(1.0)));
+            self.poll_at = self.poll_at.min(self.pacer.get_ready_time().max(now.add_seconds(1.0)));
             return None;
         };
         // Only the first frame of a turn may overrun it, so that a long header cannot silence a station.

@@ -8,14 +8,11 @@ mod receiving;
 mod reporting;
 mod roster;
 mod sending;
-mod spending;
 
 use rand::{Rng, RngExt};
 use reporting::Announcement;
-use spending::SpendingRecord;
 
 use super::NetEvent;
-use super::budget::StationBudget;
 use super::election::Election;
 use super::grants::Grants;
 use super::keys::KeyRing;
@@ -26,7 +23,9 @@ use super::planner::Planner;
 use super::schedule::Layout;
 use super::sessions::{ChildSessions, ParentSession};
 use super::transmitter::Transmitter;
-use crate::config::Config;
+use super::tuning::MAX_SAVING_HEARTBEATS;
+use crate::config::{Budget, Config, get_min_net_mtu_bytes};
+use crate::link::Pacer;
 use crate::message::NetId;
 use crate::status::NetCounters;
 use crate::time::Instant;
@@ -41,9 +40,7 @@ pub struct NetStation {
     planner: Planner,
     pub parent: Option<ParentSession>,
     pub children: ChildSessions,
-    pub budget: StationBudget,
-    /// By station.
-    spending_records: Vec<SpendingRecord>,
+    pacer: Pacer,
     transmitter: Transmitter,
     /// The start of the cycle of the current or the last turn, in net time, and the frames sent in that turn.
     turn_cycle_start_s: f64,
@@ -68,8 +65,7 @@ impl NetStation {
     pub fn new(now: Instant, config: &Config, id: NetId) -> Self {
         let net = &roster::build_net_config(config, id);
         let own = config.find_own_station(id);
-        let mut medium = Medium::new(net);
-        let budget = StationBudget::new(now, &mut medium);
+        let medium = Medium::new(net);
         let capacity_class = compute_capacity_class(config, id, &medium);
         Self {
             id,
@@ -80,8 +76,7 @@ impl NetStation {
             planner: Planner::default(),
             parent: None,
             children: ChildSessions::new(id),
-            budget,
-            spending_records: vec![SpendingRecord::default(); net.stations.len()],
+            pacer: build_pacer(now, &medium),
             transmitter: Transmitter::new(now, medium.preamble_s),
             medium,
             turn_cycle_start_s: f64::NEG_INFINITY,
@@ -129,8 +124,7 @@ impl NetStation {
 
     /// Returns the time until the budget allows a whole frame.
     fn get_budget_wait_s(&self, now: Instant) -> f64 {
-        let is_paced = self.medium.config.budget.is_some() && !self.budget.is_allowance_usable();
-        if is_paced { self.budget.get_ready_time().get_seconds_since(now) } else { 0.0 }
+        self.medium.config.budget.map_or(0.0, |_| self.pacer.get_ready_time().get_seconds_since(now))
     }
 
     /// Makes this station send a frame in its next turn.
@@ -146,6 +140,20 @@ impl NetStation {
         self.children.start_data(now, self.election.get_cycle_s(), expected.filter(|_| is_coordinator));
         self.children.remove_absent_children(now, &self.medium, self.election.get_cycle_s(), events);
     }
+}
+
+/// A small budget is saved up for whole frames if it holds three, since shorter ones would be mostly header.
+fn build_pacer(now: Instant, medium: &Medium) -> Pacer {
+    let [min_bytes, max_bytes] = [get_min_net_mtu_bytes(medium.count_stations()), medium.max_datagram_bytes]
+        .map(|bytes| medium.get_wire_bytes(bytes));
+    // Saving for a longer frame must not make the others take this station to be gone.
+    let get_refill_bytes = |budget: Budget| {
+        (MAX_SAVING_HEARTBEATS * medium.get_heartbeat_interval_s() * budget.bytes as f64 / budget.window.as_secs_f64())
+            as usize
+    };
+    let max_bytes = medium.config.budget.map_or(max_bytes, get_refill_bytes).min(max_bytes).max(min_bytes);
+    let saved_bytes = medium.config.budget.map_or(0, |budget| max_bytes.min(budget.bytes as usize / 3));
+    Pacer::new(now, medium.config.bps, medium.config.budget, min_bytes.max(saved_bytes), max_bytes)
 }
 
 /// Returns the binary logarithm of the rate of this server's links and of its nets that are faster than net `id`, or 0 if

@@ -66,7 +66,6 @@ impl NetStation {
         }
         if is_newest {
             self.handle_access(now, term, &frame, has_plans, was_orphan);
-            self.handle_spending(now, frame.sender, frame.spending);
             self.forget_excluded_stations(events);
             if self.is_path_answer_due(now, own_path, frame.sender) {
                 self.request_report();

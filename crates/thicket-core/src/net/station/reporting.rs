@@ -97,7 +97,6 @@ impl NetStation {
             || self.turn_frame_count == 0
                 && (self.owed_report_count > 0
                     || is_waiting
-                    || self.is_spending_due(now, frame.spending)
                     || self.announced.as_ref() != Some(&announcement)
                     || now.get_seconds_since(self.announced_at) >= interval_s
                     || self.parent.as_ref().is_some_and(|session| session.is_report_due(now)))
@@ -122,7 +121,6 @@ impl NetStation {
             self.plan_sent_at = now;
             self.relayed_layout = self.election.schedule.as_ref().map(|schedule| schedule.layout.clone());
         }
-        self.record_spending(now, frame.spending);
         self.children.record_replies(now, &frame.replies);
         self.parent.iter_mut().for_each(|session| session.record_report(now));
         if let Some((_, segment)) = &frame.segment {

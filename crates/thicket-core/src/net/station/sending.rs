@@ -34,11 +34,10 @@ impl NetStation {
             self.poll_at = self.election.silent_until;
             return None;
         }
-        self.update_budget(now, source);
         self.update_schedule(now, source, rng);
         let datagram = self.build_datagram(now, path, source)?;
         self.transmitter.record_offer(now, self.medium.get_airtime_s(datagram.len()));
-        self.budget.record_offer(now, self.medium.get_wire_bytes(datagram.len()));
+        self.pacer.record_offer(now, self.medium.get_wire_bytes(datagram.len()), 0.0);
         self.counters.sent_frames += 1;
         self.counters.sent_bytes += self.medium.get_wire_bytes(datagram.len()) as u64;
         Some(datagram)
@@ -81,7 +80,7 @@ impl NetStation {
 
     fn build_datagram(&mut self, now: Instant, path: Path, source: &mut dyn StreamSource) -> Option<Vec<u8>> {
         let turn = self.find_current_turn(now);
-        let available_bytes = self.medium.fit_datagram_bytes(self.budget.get_available_bytes(now));
+        let available_bytes = self.medium.fit_datagram_bytes(self.pacer.get_available_bytes(now));
         let has_plans = self.election.has_plans(now, &self.medium);
         if now >= self.grants.request_at
             && (turn.is_some() || !self.has_peers(now))
@@ -113,7 +112,7 @@ impl NetStation {
             }
             // Shorter frames would spend the budget as fast as it refills, and nobody can read them without the grant.
             if available_bytes < GRANT_BYTES {
-                self.poll_at = self.poll_at.min(self.budget.get_ready_time().max(now.add_seconds(1.0)));
+                self.poll_at = self.poll_at.min(self.pacer.get_ready_time().max(now.add_seconds(1.0)));
                 return None;
             }
         }

@@ -15,11 +15,7 @@ use crate::net::planner::{BurstDemand, Planner};
 use crate::net::schedule::{Layout, Schedule};
 use crate::net::sessions::ParentSession;
 use crate::net::tuning::{MAX_BURST_S, MAX_CATCH_UP_S, MIN_ORPHAN_TIMEOUT_S};
-use crate::wire::bits::BitReader;
-use crate::wire::net_frame::{
-    Acknowledgement, MAX_DEMAND_CLASS, NetFrame, OwnSpending, Reply, Report, ReturnedSpending, Segment, SpendingSection,
-};
-use crate::wire::spending::Spending;
+use crate::wire::net_frame::{Acknowledgement, MAX_DEMAND_CLASS, NetFrame, Reply, Report, Segment};
 
 /// Returns the keys of station 0, and a term that it has started.
 fn start_term() -> (KeyRing, Term) {
@@ -39,7 +35,6 @@ fn build_frame(sender: usize, time: u16, demand_class: u8) -> NetFrame {
         session: None,
         replies: Vec::new(),
         segment: None,
-        spending: Default::default(),
         budget_interval_s: None,
     }
 }
@@ -52,24 +47,6 @@ fn record_report(neighbors: &mut Neighbors, now: Instant, sender: usize, time: u
         start_term().1,
         &build_frame(sender, time, demand_class),
     )
-}
-
-#[test]
-fn fields_after_segment_are_decoded_with_or_without_padding() {
-    let spending = Spending { total_units: 70_000, window_units: 300 };
-    let returned = Some(ReturnedSpending { station: 3, spending, age_s: 90_000 });
-    for own in [None, Some(OwnSpending::Query), Some(OwnSpending::Announced(spending))] {
-        for (budget_interval_s, returned) in [(None, None), (Some(1800), None), (None, returned)] {
-            let spending = SpendingSection { own, returned };
-            let frame = NetFrame { budget_interval_s, spending, ..build_frame(1, 0, 0) };
-            for padding_bits in [0, 1, 32] {
-                let mut writer = frame.encode(STATION_COUNT);
-                writer.write_bits(0u32, padding_bits);
-                let mut reader = BitReader::new(writer.as_payload());
-                assert_eq!(NetFrame::decode(&mut reader, STATION_COUNT).as_ref(), Ok(&frame));
-            }
-        }
-    }
 }
 
 #[test]

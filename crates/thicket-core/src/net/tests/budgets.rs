@@ -2,42 +2,13 @@
 
 use super::*;
 
-const DAY: Duration = Duration::from_secs(86_400);
+const DAILY_BUDGET: Budget = Budget { bytes: 100_000, window: Duration::from_secs(86_400) };
 
 #[test]
 fn net_carries_data_whichever_stations_have_daily_budget() {
-    assert_delivery_with_budget(Budget { bytes: 100_000, window: DAY });
-}
-
-#[test]
-fn net_carries_data_whichever_stations_have_allowance() {
-    assert_delivery_with_budget(Budget { bytes: 300_000, window: DAY });
-}
-
-#[test]
-fn allowance_after_release_without_ledger_grows_at_steady_rate() {
-    let budget = Budget { bytes: 1_000_000, window: DAY };
-    let mut channel = Channel::with_config(&NetConfig { budget: Some(budget), ..build_net_config() });
-    channel.ends[GATEWAY].nets.stations[0].budget.assume_steady_spending(Instant::default());
-    channel.ends[GATEWAY].source.bytes = build_bytes(0, 400_000);
-    for hour_count in 1..=8 {
-        channel.advance_time(3600.0);
-        channel.ends[GATEWAY].nets.update_allowances(
-            Instant::default().add_seconds(3600.0 * hour_count as f64),
-            true,
-            false,
-        );
-        assert!(channel.get_status(GATEWAY).counters.sent_bytes <= budget.bytes * hour_count / 24);
-    }
-    // The steady part alone is a quarter.
-    assert!(channel.get_status(GATEWAY).counters.sent_bytes > budget.bytes * 8 / 24 / 2);
-}
-
-#[track_caller]
-fn assert_delivery_with_budget(budget: Budget) {
     let net = NetConfig { frame_overhead_bytes: 64, preamble: Duration::ZERO, ..build_net_config() };
     for metered_stations in 1..1 << STATION_COUNT {
-        let budgets = std::array::from_fn(|station| (metered_stations >> station & 1 == 1).then_some(budget));
+        let budgets = std::array::from_fn(|station| (metered_stations >> station & 1 == 1).then_some(DAILY_BUDGET));
         let mut channel = Channel::with_budgets(&net, budgets);
         for _ in 0..2 {
             channel.advance_time(3600.0);
@@ -58,7 +29,7 @@ fn assert_delivery_with_budget(budget: Budget) {
 #[test]
 fn parent_without_budget_keeps_child_that_can_pay_for_three_frames_an_hour() {
     let net = NetConfig { frame_overhead_bytes: 64, preamble: Duration::ZERO, ..build_net_config() };
-    let budget = Budget { bytes: 8000, window: DAY };
+    let budget = Budget { bytes: 8000, ..DAILY_BUDGET };
     let mut channel = Channel::with_budgets(&net, [Some(budget), None, None, None]);
     channel.ends[0].source.bytes = build_bytes(0, 100);
     for _ in 0..60 {

@@ -27,7 +27,7 @@ impl StreamSource for ByteSource {
     fn get_backlog(&self, stream: StreamId) -> Backlog {
         Backlog {
             live_bits: if stream.direction == self.direction { 8 * self.bytes.len() } else { 0 },
-            ..Backlog::default()
+            catch_up_bits: 0,
         }
     }
 

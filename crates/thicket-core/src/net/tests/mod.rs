@@ -24,7 +24,6 @@ pub fn build_net_config() -> NetConfig {
         is_retired: false,
     };
     NetConfig {
-        name: "hf".into(),
         stations: (0..STATION_COUNT as u8).map(build_station).collect(),
         bps: 1200.0,
         latency: Duration::from_millis(200),

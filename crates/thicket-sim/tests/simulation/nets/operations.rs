@@ -1,7 +1,7 @@
 //! An operator's settings and repairs work on a net as on a link.
 
 use thicket_core::{RoomId, Storage};
-use thicket_sim::scenario::Priority;
+use thicket_sim::scenario::{Budget, Priority};
 
 use super::fixtures::*;
 use crate::support::*;
@@ -49,4 +49,16 @@ fn damaged_message_is_fetched_again_from_parent_or_child() {
         run_until_second(&mut simulator, START_S + 1800.0);
         assert!(simulator.get_disk(damaged).contents.has_message(id), "origin={origin} damaged={damaged}");
     }
+}
+
+/// These 30 kB are a tenth of the day's budget, and a link would send them in minutes.
+#[test]
+#[should_panic(expected = "exceeds the limit")]
+fn known_issue_daily_budget_of_net_is_spent_at_steady_rate() {
+    let mut scenario = build_office_net(&build_direwolf_1200(), 2, &[]);
+    scenario.links[1].budget = Some(Budget { bytes: 300_000, window_s: 86_400.0 });
+    for index in 0..10 {
+        scenario.add_message(6000.0, GATEWAY, &index.to_string().repeat(3000));
+    }
+    assert_at_most(run_scenario(&scenario).0.latency.all.max.expect("every message is delivered"), 1800.0);
 }
