@@ -11,3 +11,6 @@
 **Cost.** After a restore, the messages without reachable recipients count as unsent until a neighbour has confirmed them again. A net carries them again.
 
 **Test.** `renewal_resumes_after_rollback_of_origin`.
+
+**Still open.** With later changes, that seed fails again for another message. It has a wiped holder, a restored origin and a second wiped server. The cause is
+not traced. `known_issue_origin_does_not_count_its_only_copy_after_several_disk_losses` shows it.

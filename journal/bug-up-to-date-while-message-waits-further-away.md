@@ -17,4 +17,4 @@ requested, which left a camp catching up for ever on seed 200000024.
 A model that retested this switched the origin off. Its messages then move by search, which the report did not cover, so the camp was up to date for 22
 minutes. Fetches for an absent origin now count too. A period of about 6 minutes remains, until the search has started and lasted 3 minutes.
 
-**Test.** `relay_delays` in the simulator's suite.
+**Test.** `relay_delays` in the simulator's suite. Both seeds pass now.

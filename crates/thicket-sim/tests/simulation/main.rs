@@ -5,6 +5,7 @@ mod catch_up;
 mod contacts;
 mod defective_nodes;
 mod disk_loss;
+mod failing_seeds;
 mod faults;
 mod forwarding;
 mod gaps;
