@@ -94,6 +94,12 @@ pub fn read_file_page(connection: &Connection, index: u32) -> rusqlite::Result<O
 /// Fails if a page in use is damaged, or, if `compares_indexes`, if an index disagrees with its table.
 pub fn check_integrity(connection: &Connection, compares_indexes: bool) -> rusqlite::Result<()> {
     let sql = if compares_indexes { "PRAGMA integrity_check(1)" } else { "PRAGMA quick_check(1)" };
+    run_integrity_pragma(connection, sql)?;
+    // The check of the whole database can omit the free list, which that of the schema table always includes.
+    run_integrity_pragma(connection, "PRAGMA quick_check(sqlite_schema)")
+}
+
+fn run_integrity_pragma(connection: &Connection, sql: &str) -> rusqlite::Result<()> {
     let error_count = count_read_errors();
     let result = connection.query_row(sql, [], |row| row.get::<_, String>(0));
     match result {

@@ -157,3 +157,25 @@ fn restore_after_loss_of_users_returns_accounts_of_backup_without_tokens() {
     let summary = restore_backup(&backup_path, directory.path(), &create_identity(), UnsentPolicy::Protect).unwrap();
     assert!(!summary.has_current_accounts && find_user(&open_writer(directory.path()), "amina").unwrap().is_some());
 }
+
+#[test]
+fn backup_and_scan_find_a_damaged_trunk_of_the_free_list() {
+    let (directory, mut storage) = create_storage();
+    commit_messages(&mut storage, 0..3);
+    let expected = read_committed_timeline(&storage);
+    storage.write(|connection| connection.execute_batch("CREATE TABLE unused (value); DROP TABLE unused")).unwrap();
+    storage.commit().unwrap();
+    storage.close().unwrap();
+    let path = directory.path().join(DATABASE_FILE_NAME);
+    let mut bytes = fs::read(&path).unwrap();
+    let trunk_page = u32::from_be_bytes(bytes[32..36].try_into().unwrap()) as usize;
+    bytes[(trunk_page - 1) * 4096 + 4000] ^= 4;
+    fs::write(path, bytes).unwrap();
+
+    create_backup(directory.path(), &directory.path().join("damaged.db")).unwrap_err();
+    let scan_result = thicket_store::ReaderPool::new(directory.path())
+        .read(|connection| PageScan::default().scan_pages(connection, u32::MAX));
+    assert!(scan_result.is_err(), "the scan has passed");
+    Repair::begin(directory.path()).unwrap().finish(Default::default()).unwrap();
+    assert_eq!(read_committed_timeline(&open_verified_storage(directory.path())), expected);
+}
