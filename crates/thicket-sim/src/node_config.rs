@@ -93,7 +93,7 @@ pub fn build_node_configs(
 }
 
 /// Returns the roster's entry for `room`. An unsigned room of the founding needs none.
-pub(crate) fn build_room_seed(id: RoomId, room: &Room) -> RoomSeed {
+pub fn build_room_seed(id: RoomId, room: &Room) -> RoomSeed {
     RoomSeed {
         id,
         description: Description { name: room.name.clone(), access: Access::Open, is_urgent: false },

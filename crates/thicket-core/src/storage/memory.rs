@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::relations::TargetIndex;
 use super::undo_map::UndoMap;
 use super::{Account, AcknowledgementState, Order, Relation, StateEntry, Storage, StorageError, StoredAcknowledgement};
-use crate::message::{Delivery, Gap, LogId, Message, MessageId, RoomId};
+use crate::message::{Delivery, Gap, LogId, Message, MessageId, MessageKind, RoomId};
 
 /// State writes enter the hash table in batches of this length, so that their cache misses overlap.
 const STATE_BATCH_LENGTH: usize = 32;
@@ -156,6 +156,11 @@ impl Storage for MemoryStorage {
         let rows = self.logs.get(&log).map_or(&[][..], Vec::as_slice);
         let rows = rows[find_first_row(rows, sequences.start)..].iter().take_while(|row| row.sequence < sequences.end);
         Ok(rows.take(limit).map(|row| row.message.clone()).collect())
+    }
+
+    fn read_records(&mut self, kind: MessageKind) -> Result<Vec<Arc<Message>>, StorageError> {
+        let messages = self.logs.values().flatten().map(|row| &row.message);
+        Ok(messages.filter(|message| message.kind == kind).cloned().collect())
     }
 
     fn show_message(&mut self, message: &Arc<Message>, delivery: Delivery) -> Result<bool, StorageError> {

@@ -59,6 +59,8 @@ pub(crate) enum StateKey {
     UrgentOnlyServers,
     /// For how long this server has searched for the messages of retired origins.
     RetiredWaits,
+    /// The servers that were in each room whenever this server wrote in it, in one of its logs.
+    ConstantMembers(LogId),
 }
 
 impl StateKey {
