@@ -220,7 +220,8 @@ impl Roster {
 /// Returns the text of an update file: every entry of `roster` that changed after the federation was founded.
 pub fn format_update_file(roster: &Roster, key: &CoalitionKey) -> String {
     let histories = roster.list_room_history_updates().into_iter().map(Update::Room);
-    let updates = roster.list_updates().into_iter().chain(histories).map(|update| ("", update));
+    // A server applies each update on arrival, and a room's update has its full effect only together with its history.
+    let updates = histories.chain(roster.list_updates()).map(|update| ("", update));
     let format_update =
         |(prefix, update): (&str, Update)| format!("# {update}\n{prefix}{}\n", hex::encode(update.sign_payload(key)));
     updates
@@ -311,6 +312,24 @@ mod tests {
         updates.iter().for_each(|(update, _)| latest.check_update(update).unwrap());
         roster.apply_updates(&Vec::from_iter(updates.into_iter().rev().map(|(_, payload)| payload)));
         assert_eq!(roster, latest);
+    }
+
+    #[test]
+    fn no_prefix_of_an_update_file_restricts_a_room_without_its_unrestricted_version() {
+        let key = CoalitionKey::generate();
+        let mut founding = create_roster(&key);
+        founding.rooms.push(RosterRoom { name: "orders".to_owned(), ..RosterRoom::default() });
+        let mut latest = founding.clone();
+        let room = &mut latest.rooms[0];
+        (room.version, room.founding_servers, room.restricted) = (1, Some(Vec::new()), true);
+        room.unrestricted_version = Some(0);
+        let updates = parse_update_file(&format_update_file(&latest, &key), &founding).unwrap();
+        let payloads = Vec::from_iter(updates.into_iter().map(|(_, payload)| payload));
+        for count in 0..=payloads.len() {
+            let mut roster = founding.clone();
+            roster.apply_updates(&payloads[..count]);
+            assert_eq!(&roster, if count < payloads.len() { &founding } else { &latest }, "count={count}");
+        }
     }
 
     #[test]
