@@ -50,6 +50,15 @@ impl UnservedInvitee {
     }
 }
 
+/// What this server's own invitations had in their history.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct SentInvitations {
+    /// The union of their frontiers.
+    frontier: Frontier,
+    /// The [`Invitation::exit_count`] of each invited server.
+    exit_counts: BTreeMap<ServerId, u64>,
+}
+
 pub(super) struct PlannedHistory {
     invitation: Invitation,
     /// Oldest first.
@@ -150,11 +159,27 @@ impl Room {
         !is_addressed(own_server, message) && self.extension.entry.as_ref().is_some_and(is_earlier)
     }
 
+    fn record_sent_invitation(&mut self, invitation: &Invitation) {
+        let sent = self.extension.sent_invitations.get_or_insert_default();
+        sent.frontier.merge(&invitation.frontier);
+        let exit_count = sent.exit_counts.entry(invitation.server).or_default();
+        *exit_count = invitation.exit_count.max(*exit_count);
+    }
+
+    /// Returns whether this server has invited `server`, which has had no exit since, before it had shown `message`.
+    fn follows_sent_invitation(&self, server: ServerId, message: &Message) -> bool {
+        self.extension.sent_invitations.as_ref().is_some_and(|sent| {
+            sent.exit_counts.get(&server) == Some(&self.state.count_exits(server))
+                && message.get_rank() > sent.frontier.get_rank(message.id.log.origin)
+        })
+    }
+
     /// Records what `invitation` requires of `own_server`, which has sent it from a disk that is lost. What that server has
     /// written since may not name the invitee.
     pub(super) fn recover_invitation(&mut self, own_server: ServerId, invitation: &Invitation) {
         self.local.sponsored_servers.insert(invitation.server);
         self.extension.recovered_frontier.merge(&invitation.frontier);
+        self.record_sent_invitation(invitation);
         self.add_unserved_invitee(invitation.server, UnservedInvitee::new(invitation, own_server));
     }
 
@@ -233,6 +258,7 @@ impl Directory {
     pub(super) fn send_history(&mut self, room: &mut Room, history: PlannedHistory) {
         let server = history.invitation.server;
         self.send_enclosures(room, &[server], &history.messages, false);
+        room.record_sent_invitation(&history.invitation);
         // This server's latest messages are not in its history while they are held.
         room.add_unserved_invitee(server, UnservedInvitee::new(&history.invitation, self.server));
     }
@@ -291,6 +317,7 @@ impl Directory {
                     };
                     is_responsible
                         && (index < latest_count
+                            || room.follows_sent_invitation(server, message)
                             || has_returned && self.is_missed_revision(store, &room, server, message))
                         && self.needs_forwarding(store, &room, server, message, compare_messages)
                 };

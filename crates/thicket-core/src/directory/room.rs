@@ -9,7 +9,7 @@ use super::certificates::Certificate;
 use super::confirmations::WithdrawalIds;
 use super::direct::WrittenText;
 use super::frontier::Frontier;
-use super::history::UnservedInvitee;
+use super::history::{SentInvitations, UnservedInvitee};
 use super::keys::RoomKey;
 use super::marks::{Mark, MarkKind};
 use super::record::Invitation;
@@ -110,6 +110,7 @@ pub(super) struct RoomExtension {
     pub previewed_ranks: BTreeSet<u64>,
     /// The minutes that replace that of `entry` for these origins.
     pub entry_minutes: BTreeMap<ServerId, u32>,
+    pub sent_invitations: Option<SentInvitations>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

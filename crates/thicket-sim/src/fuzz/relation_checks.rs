@@ -163,7 +163,10 @@ impl RelationChecker {
                 }
             }
             for (&id, sent) in self.acknowledgements.iter().filter(|(_, sent)| sent.order.get_origin() == origin) {
-                let may_be_unreadable = sent.needs_key && may_lack_key(losses, id, origin);
+                // The creator's record has the only key of a new room, and lost disks can destroy it along with the order.
+                let is_room_destroyed = is_destroyed(simulator, sent.order.id)
+                    && list_servers(simulator).all(|server| find_room(simulator, server, sent.order.room).is_none());
+                let may_be_unreadable = sent.needs_key && (may_lack_key(losses, id, origin) || is_room_destroyed);
                 if !may_be_unreadable
                     && !is_destroyed(simulator, id)
                     && !list_acknowledging_users(&mut disk, sent.order).contains(&sent.user)

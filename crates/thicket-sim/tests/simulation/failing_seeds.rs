@@ -5,18 +5,6 @@ use thicket_sim::fuzz::FuzzMode;
 use crate::support::assert_seeds_pass;
 
 #[test]
-#[should_panic(expected = "lacks acknowledgement")]
-fn known_issue_acknowledgement_is_missing_after_both_servers_of_a_room_lost_their_disks() {
-    assert_seeds_pass(269..270, FuzzMode::Rooms);
-}
-
-#[test]
-#[should_panic(expected = "had not shown at the invitation")]
-fn known_issue_invitee_lacks_a_text_after_its_inviter_and_the_origin_lost_their_disks() {
-    assert_seeds_pass(300_010_342..300_010_343, FuzzMode::Rooms);
-}
-
-#[test]
 #[should_panic(expected = "and the only copy")]
 fn known_issue_origin_does_not_count_its_only_copy_after_several_disk_losses() {
     assert_seeds_pass(300_000_093..300_000_094, FuzzMode::Rooms);

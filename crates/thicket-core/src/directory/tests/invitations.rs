@@ -275,6 +275,32 @@ fn inviter_forwards_text_that_it_got_during_its_recovery() {
 }
 
 #[test]
+fn inviter_forwards_all_texts_of_a_long_cut_that_it_got_during_its_recovery() {
+    for is_wiped in [true, false] {
+        let mut cluster = Cluster::new();
+        let room = cluster.create_joined_room(&["jean@1"]);
+        (0..110).for_each(|_| drop(cluster.send_text("jean@1", room, "history")));
+        cluster.synchronize_all();
+        (0..120).for_each(|_| drop(cluster.send_text("jean@1", room, "concurrent")));
+        cluster.invite_user("amina@0", room, "jean@2");
+        cluster.pass_whole_log(0, 0);
+        if is_wiped {
+            cluster.wipe_server(0);
+        }
+        cluster.call_directory(0, |directory, _, store| directory.handle_rollback(store));
+        (0..2).for_each(|origin| cluster.pass_whole_log(0, origin));
+        cluster.restart_server(0);
+        cluster.call_directory(0, |directory, now, store| directory.finish_recovery(now, store));
+        cluster.synchronize_servers(&[0, 2]);
+        assert_eq!(
+            cluster.list_texts(2),
+            [&["history"; 100][..], &["concurrent"; 120]].concat(),
+            "is_wiped={is_wiped}"
+        );
+    }
+}
+
+#[test]
 fn inviter_sends_text_that_it_wrote_while_its_invitation_was_on_a_lost_disk() {
     let mut cluster = Cluster::new();
     let room = cluster.create_joined_room(&["jean@1"]);
