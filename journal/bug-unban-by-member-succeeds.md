@@ -6,9 +6,8 @@
 
 **Cause.** In a private room the request did nothing, without a check.
 
-**Fix.** Only an administrator gets 200. It still changes nothing: Matrix shows a removed user as having left, and in Matrix too an unbanned user needs an invitation to an invite-only room.
+**Fix.** Only an administrator gets 200. [A later fix](bug-unban-keeps-user-removed.md) made it end the removal.
 
 **Rejected.** Inviting the user, which would give a camp the room's key and history although nobody had asked for that.
 
 **Test.** `only_an_administrator_can_unban_in_a_private_room` in the daemon's `matrix_sync.rs`.
-`known_issue_unban_in_a_private_room_leaves_its_user_removed` shows the rest.

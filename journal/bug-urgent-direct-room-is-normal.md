@@ -6,7 +6,6 @@
 
 **Cause.** A pair of users has one direct room, which the request returned without comparing it.
 
-**Fix.** Such a request gets 409. It still opens the room for a user who had left it, since only the directory's plan names the pair's room.
-`known_issue_refused_request_for_an_urgent_direct_room_joins_the_normal_one` shows that.
+**Fix.** Such a request gets 409. The first fix compared the room after the change, and so [rejoined it](bug-refused-direct-room-is-joined.md).
 
 **Test.** `request_for_an_urgent_direct_room_does_not_return_a_normal_one` in the daemon's `matrix_sync.rs`.

@@ -27,6 +27,8 @@ pub enum Change {
     Invite(UserId),
     /// The user cannot join again without an invitation.
     Remove(UserId),
+    /// In an invite-only room, turns a removal into a leave. The user still needs an invitation.
+    Unban(UserId),
     SetRole {
         user: UserId,
         role: Role,
@@ -84,6 +86,8 @@ pub enum RoomError {
     OpenRoom,
     #[error("a direct room has exactly two users, and no administrator")]
     DirectRoom,
+    #[error("the two users have a direct room, and it is not urgent; mark each message as urgent instead")]
+    NormalDirectRoom,
     #[error("a direct room cannot be signed, since only its two servers have the key that authenticates its messages")]
     SignedDirectRoom,
     #[error("the room would list more than {MAX_MEMBER_COUNT} users")]
@@ -203,6 +207,9 @@ impl Directory {
             }
         };
         let mut plan = Plan::new(self.copy_room(id), author);
+        if description.is_urgent && plan.room.get_description().is_some_and(|existing| !existing.is_urgent) {
+            return Err(RoomError::NormalDirectRoom);
+        }
         plan.state.description.get_or_insert(description);
         if access == Access::Open {
             plan.room.local.has_history = true;
@@ -319,6 +326,7 @@ impl Directory {
             Change::Invite(user) if access == Access::Open && !plan.room.is_removed(user) => {
                 return Err(RoomError::OpenRoom);
             }
+            Change::Unban(_) if access == Access::Open => return Err(RoomError::OpenRoom),
             _ if !plan.room.is_administrator(&self.get_local_user(&plan.author)) => {
                 return Err(RoomError::NotAdministrator(plan.author.clone()));
             }
@@ -337,9 +345,18 @@ impl Directory {
         }
         match change {
             Change::Invite(user) => self.add_invitation(store, plan, access, &user)?,
-            Change::Remove(user) if !plan.room.is_removed(&user) => {
+            Change::Remove(user) if plan.room.get_membership(&user) != Some(Membership::Removed) => {
                 plan.priority = Priority::Urgent;
                 plan.state.edit_member(&user).marks.add(MarkKind::REMOVED, self.draw_tag());
+            }
+            Change::Unban(user) if plan.room.is_removed(&user) => {
+                if self.roster.get_server(user.server).is_none_or(|entry| entry.is_retired) {
+                    return Err(RoomError::UnknownServer(user.server));
+                }
+                let marks = &mut plan.state.edit_member(&user).marks;
+                for tag in Vec::from_iter(marks.list_active_tags(MarkKind::REMOVED)) {
+                    marks.add(MarkKind::UNBANNED, tag);
+                }
             }
             Change::SetRole { user, role, is_granted } => {
                 // An author who administers the room only because nobody was named stays an administrator.

@@ -33,6 +33,8 @@ impl MarkKind {
     pub const SUBSCRIBED: Self = Self(13);
     /// On a user or a room: the tag identifies the administrator who has made a change to it; see `revocations`.
     pub const AUTHOR: Self = Self(14);
+    /// In a private room: the removal with this tag counts as a leave. It stays in force, since only an invitation gives access.
+    pub const UNBANNED: Self = Self(15);
 
     /// The kinds that end a membership.
     pub const EXITS: [Self; 3] = [Self::LEFT, Self::REMOVED, Self::UNKNOWN];

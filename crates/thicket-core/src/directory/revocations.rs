@@ -147,6 +147,10 @@ impl Room {
             marks.add(MarkKind::REMOVED, tag);
             return true;
         }
+        let is_banned = |room: &Self| room.get_membership(&change.user) == Some(Membership::Removed);
+        if change.marks.has_active(&[MarkKind::UNBANNED]) && is_banned(previous) && !is_banned(self) {
+            marks.add(MarkKind::REMOVED, tag);
+        }
         // The user's server may have undone an invitation of the revoker's.
         for tag in change.marks.list_active_tags(MarkKind::REMOVED) {
             if marks.list_active_tags(MarkKind::AUTHOR).any(|author_tag| author_tag == tag) {

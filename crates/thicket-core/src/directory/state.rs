@@ -80,8 +80,10 @@ impl Member {
     /// Returns `None` if the user is known only as an author or by a role.
     pub fn get_membership(&self, access: Access) -> Option<Membership> {
         let invited = if access == Access::Direct { Membership::Joined } else { Membership::Invited };
+        let is_unbanned = |tag| self.marks.list_active_tags(MarkKind::UNBANNED).any(|other| other == tag);
+        let has_ended_removals = self.marks.list_active_tags(MarkKind::REMOVED).all(is_unbanned);
         let by_precedence = [
-            (MarkKind::REMOVED, Membership::Removed),
+            (MarkKind::REMOVED, if has_ended_removals { Membership::Left } else { Membership::Removed }),
             (MarkKind::LEFT, Membership::Left),
             (MarkKind::UNKNOWN, Membership::Unknown),
             (MarkKind::ACCOUNT_LOST, Membership::Unknown),

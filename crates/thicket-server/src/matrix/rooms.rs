@@ -167,21 +167,17 @@ async fn remove_user(
     apply_change(&service, session, &room_id, change).await.map(build_empty_reply)
 }
 
-/// A user who has left a private room needs an invitation just as a removed one does, and an unban must not grant that.
+/// In a private room an invitation would also give the user's server the room's key and history.
 async fn unban_user(
-    state: ServiceState,
-    client: Client,
-    room_id: Path<String>,
-    request: JsonBody<UserRequest>,
+    State(service): ServiceState,
+    Client(session): Client,
+    Path(room_id): Path<String>,
+    JsonBody(request): JsonBody<UserRequest>,
 ) -> Reply {
-    let room = state.rooms.describe_joined_room(&client.0, parse_room_id(&state, &client.0, &room_id.0)?)?;
-    if room.access == Access::Open {
-        invite_user(state, client, room_id, request).await
-    } else if room.administrator {
-        Ok(build_empty_reply(()))
-    } else {
-        Err(Error::Forbidden(format!("only an administrator of room {:?} can end a removal", room.name)))
-    }
+    let room = service.rooms.describe_joined_room(&session, parse_room_id(&service, &session, &room_id)?)?;
+    let user = resolve_user_id(&service, &request.user_id)?;
+    let change = if room.access == Access::Open { Change::Invite(user) } else { Change::Unban(user) };
+    apply_change(&service, session, &room_id, change).await.map(build_empty_reply)
 }
 
 /// Returns a joined room and its members, which for an open room include its recent senders.

@@ -115,6 +115,7 @@ impl From<RoomError> for Error {
             NotAdministrator(_) => (Self::Forbidden, Some("not_administrator")),
             NotPoster(_) => (Self::Forbidden, Some("not_poster")),
             UnknownTarget(_) => (Self::NotFound, Some("unknown_message")),
+            NormalDirectRoom => (Self::Conflict, None),
             Withdrawn(_) => (Self::Conflict, Some("withdrawn")),
             NotAuthor(..) => (Self::Forbidden, Some("not_author")),
             Unreachable(_) => (Self::Conflict, Some("unreachable_user")),

@@ -69,14 +69,8 @@ impl RoomChanges {
                     Error::Conflict(format!("a room with the name {:?} exists", other.name)).with_reason("name_taken")
                 ));
             }
-            let (is_open, is_urgent) = (description.access == Access::Open, description.is_urgent);
+            let is_open = description.access == Access::Open;
             let room = node.create_room_with_signing(now, &user, description, invitees, is_signed)?;
-            let description = node.get_room_table().and_then(|table| table.get_room(room)?.get_description());
-            if is_urgent && description.is_some_and(|description| !description.is_urgent) {
-                let message =
-                    "the two users have a direct room, and it is not urgent; mark each message as urgent instead";
-                return Ok(Err(Error::Conflict(message.to_owned())));
-            }
             if is_open {
                 node.get_storage_mut().write(|connection| rooms::set_member(connection, &user, room, true))?;
             }

@@ -277,3 +277,26 @@ fn known_issue_removed_administrators_change_stays_if_the_remover_loses_its_disk
     cluster.synchronize_all();
     assert_eq!(cluster.list_administrators(2, room), [get_user("amina@0")], "the appointment stays");
 }
+
+#[test]
+fn unban_gives_no_access_and_is_undone_if_its_author_was_removed() {
+    for (is_author_removed, expected) in [(false, Membership::Left), (true, Membership::Removed)] {
+        let (mut cluster, room) = Cluster::create_room_with_two_administrators(Access::InviteOnly);
+        cluster.change_room("amina@0", room, Change::Remove(get_user("jean@2"))).unwrap();
+        cluster.synchronize_all();
+        if is_author_removed {
+            cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+        }
+        cluster.change_room("jean@1", room, Change::Unban(get_user("jean@2"))).unwrap();
+        (0..4).for_each(|_| cluster.synchronize_all());
+        cluster.restart_server(0);
+        let message = cluster.send_text("amina@0", room, "secret").unwrap();
+        cluster.synchronize_all();
+        assert_eq!(cluster.get_membership(0, room, "jean@2"), Some(expected));
+        assert!(!cluster.can_decrypt(2, &message) && cluster.change_room("jean@2", room, Change::Join).is_err());
+
+        cluster.invite_user("amina@0", room, "jean@2");
+        cluster.synchronize_all();
+        assert_eq!(cluster.change_room("jean@2", room, Change::Join), Ok(()));
+    }
+}
