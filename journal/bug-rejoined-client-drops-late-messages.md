@@ -14,6 +14,6 @@ That is repeated when a room returns that was not yet recovered, or that the cli
 
 **Rejected.** Sending the empty timeline first, with which a bot would miss the latest messages.
 
-**Limits.** A room that was left before the last 16 comes back with the end of its history.
+A room that was left before the last 16 [needed a further fix](bug-rejoin-after-many-leaves.md).
 
 **Tests.** `timeline_after_a_rejoin_has_only_what_arrived_since_the_leave`, `room_that_returns_later_after_a_lost_disk_is_read_again_too` and `second_sync_after_a_lost_disk_makes_the_client_read_its_timelines_again` in the daemon's `matrix_sync.rs`.

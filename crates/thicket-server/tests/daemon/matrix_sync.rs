@@ -116,6 +116,40 @@ async fn check_reset_of_returning_room(is_leave_synced: bool) {
 }
 
 #[tokio::test]
+async fn room_that_was_left_before_many_others_is_read_again_after_a_rejoin() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let jean = add_matrix_user(&server, "jean");
+    jean.call_api("POST /createRoom", json!({"name": "medical"})).await;
+    show_message(&server, &build_message(&server, 100, Priority::Normal, "known")).await;
+    wait_for_feed(&jean).await;
+    let mut response = jean.fetch_json("/sync").await;
+    jean.call_api(&format!("POST /rooms/{OPERATIONS}/leave"), json!({})).await;
+    for index in 0..16 {
+        let room =
+            get_string(&jean.call_api("POST /createRoom", json!({"name": format!("team{index}")})).await, "room_id");
+        response = fetch_next_sync(&jean, &response).await;
+        jean.call_api(&format!("POST /rooms/{room}/leave"), json!({})).await;
+    }
+    show_message(&server, &build_message(&server, 1, Priority::Normal, "late")).await;
+    response = fetch_next_sync(&jean, &response).await;
+    jean.call_api(&format!("POST /join/{OPERATIONS}"), json!({})).await;
+    wait_for_feed(&jean).await;
+    response = fetch_next_sync(&jean, &response).await;
+    send_event(&jean, OPERATIONS, "1", "next").await;
+
+    response = fetch_next_sync(&jean, &response).await;
+    assert_eq!(Vec::from_iter(response["rooms"]["join"].as_object().unwrap().keys()), [OPERATIONS]);
+    let timeline = &response["rooms"]["join"][OPERATIONS]["timeline"];
+    assert_eq!(json!([timeline["limited"], timeline["events"]]), json!([true, []]));
+    let from = get_string(timeline, "prev_batch");
+    let page = jean.fetch_json(&format!("/rooms/{OPERATIONS}/messages?dir=b&from={from}")).await;
+    assert_eq!(list_strings(&page["chunk"], "/content/body"), ["late", "known"]);
+    response = fetch_next_sync(&jean, &response).await;
+    assert_eq!(list_strings(&response["rooms"]["join"][OPERATIONS]["timeline"]["events"], "/content/body"), ["next"]);
+}
+
+#[tokio::test]
 async fn request_for_an_urgent_direct_room_does_not_return_a_normal_one() {
     let deployment = Deployment::new(SINGLE_CAMP);
     let server = deployment.start_server("hq").await;
@@ -129,23 +163,25 @@ async fn request_for_an_urgent_direct_room_does_not_return_a_normal_one() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the unban did not end the removal")]
-async fn known_issue_unban_in_a_private_room_leaves_its_user_removed() {
+async fn unban_in_a_private_room_ends_the_removal_without_an_invitation() {
     let deployment = Deployment::new(SINGLE_CAMP);
     let server = deployment.start_server("hq").await;
-    let [amina, _] = ["amina", "omar"].map(|name| add_matrix_user(&server, name));
+    let [amina, omar] = ["amina", "omar"].map(|name| add_matrix_user(&server, name));
     let request = json!({"name": "medical", "invite": ["@omar:hq"]});
     let room = get_string(&amina.call_api("POST /createRoom", request).await, "room_id");
-    for action in ["ban", "unban"] {
+    for (action, expected) in
+        [("ban", "removed"), ("unban", "left")].repeat(2).into_iter().chain([("invite", "invited")])
+    {
+        assert_eq!(omar.fetch_json("/joined_rooms").await["joined_rooms"], json!([OPERATIONS]));
         amina.call_api(&format!("POST /rooms/{room}/{action}"), json!({"user_id": "@omar:hq"})).await;
+        let view = Client::new(&server, &amina.token).fetch_json("/v1/rooms/medical").await;
+        assert_eq!(list_strings(&view["members"], "/membership"), ["joined", expected]);
+        assert_eq!(omar.send_request(&format!("POST /join/{room}"), json!({})).await.0 == 200, action == "invite");
     }
-    let view = Client::new(&server, &amina.token).fetch_json("/v1/rooms/medical").await;
-    assert!(!list_strings(&view["members"], "/membership").contains(&"removed"), "the unban did not end the removal");
 }
 
 #[tokio::test]
-#[should_panic(expected = "the refused request joined the room")]
-async fn known_issue_refused_request_for_an_urgent_direct_room_joins_the_normal_one() {
+async fn refused_request_for_an_urgent_direct_room_does_not_join_the_normal_one() {
     let deployment = Deployment::new(SINGLE_CAMP);
     let server = deployment.start_server("hq").await;
     let [amina, _] = ["amina", "jean"].map(|name| add_matrix_user(&server, name));

@@ -77,11 +77,15 @@ impl ResponseBuilder {
             }
             _ => (state.response_permits.acquire().await.ok(), self.find_room_changes(state, is_full_state).await?),
         };
+        let (left_rooms, has_unlisted_rooms) = self.list_left_rooms();
+        let reset_rooms = self.list_reset_rooms(&changes.newly_joined);
         let mut token = SyncToken {
             omitted_previews: OmittedPositions::default(),
             omitted_revisions: OmittedPositions::default(),
-            left_rooms: self.list_left_rooms(),
-            needs_reset: self.stale_token.is_some() || self.has_recovered_room(),
+            left_rooms,
+            has_unlisted_rooms,
+            needs_reset: reset_rooms.is_some(),
+            reset_rooms: reset_rooms.unwrap_or_default(),
             private_cursor: self.session.are_private_rooms_closed().then(|| {
                 self.since
                     .as_ref()
@@ -105,7 +109,7 @@ impl ResponseBuilder {
                 let timeline = self.read_timeline(id, is_new).await?;
                 let joined_room = self.format_joined_room(&room, state_events, &timeline, is_new).await?;
                 rooms.join.insert(format_room_id(id), joined_room);
-                if timeline.is_limited && (is_new || !self.needs_reset()) {
+                if timeline.is_limited && (is_new || !self.needs_reset(id)) {
                     let since = self.since.as_ref().filter(|_| !is_new);
                     gap_starts.insert(id, since.map_or(0, |since| since.position.cursor.position));
                 }
@@ -134,8 +138,22 @@ impl ResponseBuilder {
         })
     }
 
-    fn needs_reset(&self) -> bool {
-        self.since.as_ref().is_some_and(|since| since.needs_reset)
+    fn needs_reset(&self, room: RoomId) -> bool {
+        let is_listed = |since: &SyncToken| since.reset_rooms.is_empty() || since.reset_rooms.contains(&room);
+        self.since.as_ref().is_some_and(|since| since.needs_reset && is_listed(since))
+    }
+
+    /// Returns [`SyncToken::reset_rooms`] after a response that has `new_rooms`, or `None` if no reset is needed.
+    fn list_reset_rooms(&self, new_rooms: &BTreeSet<RoomId>) -> Option<Vec<RoomId>> {
+        let mut rooms = Vec::new();
+        if let Some(since) = self.since.as_ref().filter(|since| since.has_unlisted_rooms) {
+            let is_unlisted = |&room: &RoomId| since.left_rooms.iter().all(|&(left_room, _)| left_room != room);
+            rooms.extend(new_rooms.iter().copied().filter(is_unlisted).filter(|&room| self.session.has_joined(room)));
+        }
+        if self.stale_token.is_some() || self.has_recovered_room() || rooms.len() > MAX_LEFT_ROOM_COUNT {
+            return Some(Vec::new());
+        }
+        (!rooms.is_empty()).then_some(rooms)
     }
 
     /// Returns whether a room returns that the client may still have from before a lost disk.
@@ -144,8 +162,8 @@ impl ResponseBuilder {
         left_rooms.any(|&(room, cursor)| cursor.position == 0 && self.session.has_joined(room))
     }
 
-    /// Returns [`SyncToken::left_rooms`] after this response.
-    fn list_left_rooms(&self) -> Vec<(RoomId, Cursor)> {
+    /// Returns [`SyncToken::left_rooms`] and [`SyncToken::has_unlisted_rooms`] after this response.
+    fn list_left_rooms(&self) -> (Vec<(RoomId, Cursor)>, bool) {
         let cursor = self.since.as_ref().map(|since| since.position.cursor).unwrap_or_default();
         let joined_rooms = self.known_rooms.iter().flatten().filter(|&(_, &is_joined)| is_joined);
         let earlier_rooms = self.since.iter().flat_map(|since| &since.left_rooms).copied();
@@ -153,7 +171,9 @@ impl ResponseBuilder {
         let rooms =
             earlier_rooms.chain(stale_rooms.chain(joined_rooms.map(|(room, _)| room)).map(|&room| (room, cursor)));
         let mut rooms = Vec::from_iter(rooms.filter(|&(room, _)| !self.session.has_joined(room)));
-        rooms.split_off(rooms.len().saturating_sub(MAX_LEFT_ROOM_COUNT))
+        let last_rooms = rooms.split_off(rooms.len().saturating_sub(MAX_LEFT_ROOM_COUNT));
+        let had_unlisted_rooms = self.since.iter().chain(&self.stale_token).any(|token| token.has_unlisted_rooms);
+        (last_rooms, had_unlisted_rooms || !rooms.is_empty())
     }
 
     /// Returns [`SyncToken::omitted_previews`] after a response with `sent_entries`. A timeline omits a preview if it is
@@ -221,7 +241,7 @@ impl ResponseBuilder {
             .find(|&&(id, cursor)| id == room && cursor.position > 0);
         let limit = self.timeline_limit.unwrap_or(DEFAULT_PAGE_LIMIT);
         match (&self.since, left, due) {
-            (Some(since), ..) if !is_new && since.needs_reset => Ok(build_reset_timeline(end)),
+            _ if !is_new && self.needs_reset(room) => Ok(build_reset_timeline(end)),
             (Some(since), ..) if !is_new => {
                 read_incremental_timeline(
                     service,
@@ -244,7 +264,7 @@ impl ResponseBuilder {
     fn has_updates(&self, id: RoomId) -> bool {
         let concerns_room =
             |notice: &Notice| matches!(notice, Notice::Typing(room) | Notice::Read { room, .. } if *room == id);
-        self.needs_reset()
+        self.needs_reset(id)
             || self.updates.notices.iter().any(concerns_room)
             || self.timeline_limit.and(self.updates.unreached_end).is_some()
             || self.updates.entries.iter().any(|entry| self.service.history.is_entry_in_room(entry, id))

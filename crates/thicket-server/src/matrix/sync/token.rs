@@ -19,8 +19,9 @@ pub type KnownRooms = BTreeMap<RoomId, bool>;
 
 /// Its text form is a cursor, followed by the other fields in hexadecimal, separated by dots. `rooms` is written as
 /// its length and, for each room, twice its ID plus 1 if it is joined. `-`, `omitted_previews`, `r` and
-/// `omitted_revisions` follow. Then come `l`, the ID, `.` and the cursor for each of `left_rooms`, `x` if `needs_reset`, and `-` and
-/// `private_cursor` if that is set.
+/// `omitted_revisions` follow. Then come `l`, the ID, `.` and the cursor for each of `left_rooms`, and `z` if `has_unlisted_rooms`.
+/// `x` stands for `needs_reset`, and has `.` and the ID after it for each of `reset_rooms`. Last are `-` and `private_cursor` if
+/// that is set.
 pub struct SyncToken {
     pub position: FeedPosition,
     pub process_tag: u64,
@@ -36,8 +37,12 @@ pub struct SyncToken {
     /// The rooms that the client has left, oldest first, and how far each was sent. It may have kept their timelines.
     /// The position is 0 if a lost disk has made that unknown.
     pub left_rooms: Vec<(RoomId, Cursor)>,
-    /// Whether the next sync has to make the client discard its timelines, which are from before a lost disk.
+    /// Whether the client may have left rooms that `left_rooms` lacks.
+    pub has_unlisted_rooms: bool,
+    /// Whether the next sync has to make the client discard timelines whose content is unknown, as after a lost disk.
     pub needs_reset: bool,
+    /// The rooms of those timelines, or none for all rooms.
+    pub reset_rooms: Vec<RoomId>,
     /// While the private rooms are closed: how far they were sent.
     pub private_cursor: Option<Cursor>,
 }
@@ -60,12 +65,16 @@ impl SyncToken {
             _ => return Err(describe_error()),
         };
         let position = FeedPosition { cursor: parse_token_cursor(text)?.arrival, notice_count };
-        let (omissions, needs_reset) = omissions.strip_suffix('x').map_or((omissions, false), |rest| (rest, true));
+        let (omissions, reset) = omissions.split_once('x').map_or((omissions, None), |(rest, ids)| (rest, Some(ids)));
+        let parse_room = |text: &str| u64::from_str_radix(text, 16).ok().map(RoomId);
+        let reset_rooms = reset.unwrap_or_default().split('.').skip(1).map(parse_room).collect::<Option<_>>();
+        let (omissions, has_unlisted_rooms) =
+            omissions.strip_suffix('z').map_or((omissions, false), |rest| (rest, true));
         let mut sections = omissions.split('l');
         let omissions = sections.next().unwrap_or_default();
         let parse_left_room = |text: &str| {
             let (room, cursor) = text.split_once('.')?;
-            Some((RoomId(u64::from_str_radix(room, 16).ok()?), cursor.parse().ok()?))
+            Some((parse_room(room)?, cursor.parse().ok()?))
         };
         let left_rooms = sections.map(parse_left_room).collect::<Option<_>>().ok_or_else(describe_error)?;
         let parse_positions = |text| OmittedPositions::parse(text).ok_or_else(describe_error);
@@ -84,7 +93,9 @@ impl SyncToken {
             omitted_previews,
             omitted_revisions,
             left_rooms,
-            needs_reset,
+            has_unlisted_rooms,
+            needs_reset: reset.is_some(),
+            reset_rooms: reset_rooms.ok_or_else(describe_error)?,
             private_cursor,
         })
     }
@@ -109,7 +120,9 @@ impl std::fmt::Display for SyncToken {
         }
         write!(formatter, "-{}r{}", self.omitted_previews, self.omitted_revisions)?;
         self.left_rooms.iter().try_for_each(|(room, cursor)| write!(formatter, "l{:x}.{cursor}", room.0))?;
+        formatter.write_str(if self.has_unlisted_rooms { "z" } else { "" })?;
         formatter.write_str(if self.needs_reset { "x" } else { "" })?;
+        self.reset_rooms.iter().try_for_each(|room| write!(formatter, ".{:x}", room.0))?;
         self.private_cursor.map_or(Ok(()), |cursor| write!(formatter, "-{cursor}"))
     }
 }
