@@ -10,6 +10,6 @@
 
 A model that retested this withdrew two, and the first retry used up both. Each now causes a refusal of its own.
 
-**Cost.** Such a refusal can hit a new message. A disk loss causes none, since it would refuse the new orders of programs that predate the reason. There a retry still publishes the text again.
+**Cost.** Such a refusal can hit a new message. [A disk loss](bug-retry-after-disk-loss-restores-withdrawn-text.md) has a narrower rule.
 
 **Test.** `retry_after_a_repair_does_not_publish_a_withdrawn_text_again` in the daemon's `idempotency_keys.rs`.

@@ -306,6 +306,28 @@ async fn each_withdrawn_message_whose_key_a_repair_has_lost_refuses_one_retry() 
 }
 
 #[tokio::test]
+async fn retry_after_a_disk_loss_does_not_publish_a_withdrawn_text_again() {
+    // A send is no retry if its mode says so, or if the server outlasted the withdrawn message by over 10 minutes.
+    for (mode, age_s, expected_status) in [(None, 0.0, 409), (Some("new"), 0.0, 201), (None, 3600.0, 201)] {
+        let deployment = Deployment::new(&build_chain(""));
+        let [hq, relay] = [deployment.start_server("hq").await, deployment.start_server("relay").await];
+        let [amina, jean] = ["amina", "jean"].map(|name| Client::add_user(&hq, name));
+        inject_faults(&hq, InjectedFaults { clock_offset_s: -age_s, ..Default::default() }).await;
+        let id = get_string(&send_order(&amina, "first", None).await.1, "message_id");
+        inject_faults(&hq, InjectedFaults::default()).await;
+        amina.call_api(&format!("POST {MESSAGES_PATH}/{id}/withdrawal"), json!({})).await;
+        jean.send_text("operations", "last").await;
+        Client::add_user(&relay, "omar").wait_for_bodies("operations", &["[withdrawn]", "last"]).await;
+        wipe_server(hq).await;
+        let hq = deployment.start_server("hq").await;
+        let amina = Client::add_user(&hq, "amina");
+        amina.wait_for_bodies("operations", &["[withdrawn]", "last"]).await;
+        assert_eq!(send_order(&amina, "first", mode).await.0, expected_status, "mode={mode:?} age_s={age_s}");
+        assert_eq!(send_order(&amina, "second", mode).await.0, 201);
+    }
+}
+
+#[tokio::test]
 async fn retry_right_after_a_disk_loss_waits_for_its_message() {
     let deployment = Deployment::new(&build_chain(""));
     let id = lose_order(&deployment).await;

@@ -163,7 +163,7 @@ pub fn take_text_without_key(
         }
     }
     let Some(&(last_minute, last_id)) = matches.iter().max() else {
-        return take_withdrawn_text_without_key(connection, draft);
+        return take_withdrawn_text_without_key(connection, draft, needs_valid_token);
     };
     let mut deletion = connection.prepare_cached("DELETE FROM texts_without_key WHERE log = ? AND sequence = ?")?;
     for (minute, id) in matches {
@@ -174,23 +174,34 @@ pub fn take_text_without_key(
     Ok(Some(last_id))
 }
 
-/// Returns a withdrawn message of the user and the room of `draft` whose key was lost without its sender's token. Any text may be
-/// its retry, so only one counts that is within [`RETRY_PERIOD_MINUTES`] of the last such message, and each only once.
-fn take_withdrawn_text_without_key(connection: &Connection, draft: &Draft) -> Result<Option<MessageId>> {
+/// Returns a withdrawn message of the user and the room of `draft` whose key is lost. Any text may be its retry, so each counts
+/// only once, and only if it is within [`RETRY_PERIOD_MINUTES`] of that user's last such text there. After a disk loss, that is
+/// the last text of any user, since the server would have answered a retry while it ran.
+fn take_withdrawn_text_without_key(
+    connection: &Connection,
+    draft: &Draft,
+    needs_valid_token: bool,
+) -> Result<Option<MessageId>> {
     let mut withdrawn_texts = connection.prepare_cached(
-        "SELECT log, sequence FROM texts_without_key WHERE user = ?1 AND room = ?2 AND bit_count = -1 AND has_valid_token",
+        "SELECT log, sequence, has_valid_token, sent_minute FROM texts_without_key AS text JOIN messages USING (log, sequence)
+         WHERE text.user = ? AND text.room = ? AND text.bit_count = -1 AND has_valid_token >= ?",
     )?;
     let room = draft.room.0 as i64;
-    let keys: Vec<(i64, u32)> =
-        withdrawn_texts.query_map(params![draft.user, room], |row| row.try_into())?.collect::<Result<_>>()?;
-    let mut recent_text = connection.prepare_cached(
-        "SELECT 1 FROM messages AS withdrawn WHERE log = ?1 AND sequence = ?2 AND NOT EXISTS (
-             SELECT 1 FROM texts_without_key AS later JOIN messages USING (log, sequence)
-             WHERE later.user = ?3 AND later.room = ?4 AND messages.sent_minute > withdrawn.sent_minute + ?5)",
+    let texts = withdrawn_texts.query_map(params![draft.user, room, needs_valid_token], |row| row.try_into())?;
+    let texts: Vec<(i64, u32, bool, u32)> = texts.collect::<Result<_>>()?;
+    if texts.is_empty() {
+        return Ok(None);
+    }
+    let (last_minute, last_user_minute): (u32, u32) = connection.query_row(
+        "SELECT max(sent_minute), max(sent_minute) FILTER (WHERE text.user = ? AND text.room = ?)
+         FROM texts_without_key AS text JOIN messages USING (log, sequence)",
+        params![draft.user, room],
+        |row| row.try_into(),
     )?;
-    for (log, sequence) in keys {
+    for (log, sequence, has_valid_token, minute) in texts {
         connection.execute("DELETE FROM texts_without_key WHERE log = ? AND sequence = ?", (log, sequence))?;
-        if recent_text.exists(params![log, sequence, draft.user, room, RETRY_PERIOD_MINUTES])? {
+        let end_minute = if has_valid_token { last_user_minute } else { last_minute };
+        if end_minute - minute <= RETRY_PERIOD_MINUTES {
             return Ok(Some(MessageId { log: decode_log(log), sequence }));
         }
     }
