@@ -1,11 +1,14 @@
-# A repair of the messages and their index revokes every token
-
-**Status.** Open, and not attempted.
+# A repair of the messages and their index revoked every token
 
 **Found by** a model that retested the repair on real processes.
 
-**How it shows.** The damage takes a lineage record of the server itself. Once that has returned, every token gets 401. Passwords still work.
+**How it showed.** The damage took a lineage record of the server itself. Once that had returned, every token got 401. Passwords still worked.
 
-**Cause.** Nothing names the lost record, so it is in no gap, and its return looks like that of a record from a lost future.
+**Cause.** Nothing named the lost record, so it was in no gap, and its return looked like that of a record from a lost future.
 
-**Test.** `known_issue_repair_of_messages_and_their_index_revokes_every_token` in the server's `tests/recovery/pages.rs`.
+**Fix.** A returning record reveals lost commits only after a log that the state of its own log does not list as a predecessor yet. That list outlasts the
+record. A record of a lost future is still noticed, since it lengthens a log. If the state is lost too, the recovery already expects any log.
+
+**Rejected.** Listing every own log as expected, which would also hide the later messages of an old image's last log.
+
+**Test.** `repair_of_messages_and_their_index_revokes_no_token` in the server's `tests/recovery/pages.rs`.

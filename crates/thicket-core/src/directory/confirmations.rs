@@ -15,7 +15,7 @@ use super::persistence::{EntryKey, put_entry};
 use super::record::{Record, encode_value};
 use super::state::get_digest_prefix;
 use super::{Action, Directory, Outgoing, Room};
-use crate::message::{Message, MessageId, MessageKind, Priority, ServerId};
+use crate::message::{Message, MessageId, MessageKind, Priority, RoomId, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
 
@@ -60,8 +60,15 @@ impl Directory {
         if plaintext.id.log.origin != self.server || !self.is_withdrawal_outdated(store, &room, plaintext.id) {
             self.record_verified_withdrawal(now, store, plaintext.id);
         }
-        self.stale_hints.insert(Obstacle::Authority(room.id).get_hint());
-        self.retry_pending_messages(now, store, |_| false);
+        self.retry_deferred_tombstones(now, store, room.id);
+    }
+
+    /// Follows the storing of a verified withdrawal in `room`. Only a signed room defers tombstones.
+    pub fn retry_deferred_tombstones(&mut self, now: Instant, store: &mut Store, room: RoomId) {
+        if self.is_signed(room) {
+            self.stale_hints.insert(Obstacle::Authority(room).get_hint());
+            self.retry_pending_messages(now, store, |_| false);
+        }
     }
 
     /// Records the withdrawals that an earlier release has shown as verified.

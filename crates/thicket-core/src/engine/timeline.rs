@@ -77,6 +77,9 @@ impl Engine {
             self.directory.handle_shown_message(now, store, &message, &mut |store, id, end| {
                 self.logs.compare_messages(store, id, end)
             });
+        } else if message.kind == MessageKind::WITHDRAWAL {
+            // After a repair, it returns to its previous position, and its tombstones may have returned before it.
+            self.directory.retry_deferred_tombstones(now, store, message.room);
         }
         self.events.extend(is_new.then_some(Event::Shown(message, delivery)));
     }

@@ -350,8 +350,8 @@ impl Logs {
         self.writer.record_rank(message);
         self.release_if_late(store, index, message);
         if message.kind == MessageKind::Lineage {
-            self.apply_lineage(store, index, message);
             self.record_named_logs(index, message);
+            self.apply_lineage(store, index, message);
         }
         self.mark_ready(index);
         Insertion::New

@@ -258,6 +258,9 @@ impl Logs {
 
     /// Returns whether the next message of log `index` is certain to be newer than those of its origin that were shown.
     fn record_shown_message(&mut self, store: &mut Store, index: LogIndex) -> Delivery {
+        if self.may_precede_pending_log(index) {
+            return Delivery::Recovered;
+        }
         let index = self.mark_log_shown(store, index);
         let is_newest = self[index].is_newest
             || self.supersede_shown_logs(store, index) && !self.continues_headerless_log(store, index)

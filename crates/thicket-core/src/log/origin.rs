@@ -127,14 +127,17 @@ impl Logs {
     }
 
     /// If this disk has lost the new lineage record `message`, it has also lost commits after each log which that record names.
+    /// It precedes the application of the record.
     pub(super) fn record_named_logs(&mut self, index: LogIndex, message: &Message) {
-        // A record that a repair has lost is in a gap.
-        if self[index].is_own && !self[index].state.gaps.iter().any(|gap| gap.contains(&message.id.sequence)) {
+        // A record that a repair has lost is in a gap, or else the state of its log still has the logs that it names.
+        let Log { is_own, state, .. } = &self.logs[index];
+        if *is_own && !state.gaps.iter().any(|gap| gap.contains(&message.id.sequence)) {
             let entries = decode_lineage(&message.payload).unwrap_or_default().entries;
+            let incarnations = entries.iter().map(|entry| entry.get_log().0);
             self.writer.revealed_logs.extend(
-                entries
-                    .iter()
-                    .map(|entry| (message.id.log, LogId { incarnation: entry.get_log().0, ..message.id.log })),
+                incarnations
+                    .filter(|incarnation| !state.predecessors.contains(incarnation))
+                    .map(|incarnation| (message.id.log, LogId { incarnation, ..message.id.log })),
             );
         }
     }

@@ -21,6 +21,7 @@ pub struct StoredLog {
     pub expired_end: u32,
     /// The messages below this are shown, stored or reported as lost. It is 0 if that is unknown.
     pub shown_end: u32,
+    pub has_shown_messages: bool,
     /// In a log of this server, a neighbour has stored the messages below this.
     pub forwarded_end: u32,
     /// Whether the header is known never to have been stored.
@@ -103,6 +104,16 @@ impl Logs {
         Ok(())
     }
 
+    /// Returns whether the origin's last shown log has lost its state, and may follow log `index`. That is known only once a
+    /// record has named it.
+    pub(super) fn may_precede_pending_log(&self, index: LogIndex) -> bool {
+        let origin = self[index].id.origin;
+        let [first, last] = [0, u32::MAX].map(|incarnation| LogId { origin, incarnation });
+        self[index].state.ordered_end > 0
+            && self.repaired.pending.range(first..=last).any(|(_, log)| log.has_shown_messages)
+            && self.list_origin_logs(origin).iter().all(|&other| !self[other].state.is_last_shown)
+    }
+
     /// Stops vouching for the messages of log `index`, so that those which are not stored are requested again.
     fn forget_progress(&mut self, index: LogIndex) {
         let is_own = self[index].is_own;
@@ -138,8 +149,7 @@ impl Logs {
         }
         for (index, is_new, log) in reconciled {
             // A lost message of an earlier log then returns as recovered.
-            let last_id = MessageId { log: log.id, sequence: log.end.saturating_sub(1) };
-            if is_new && store.run_operation(|storage| storage.is_shown(last_id)) {
+            if is_new && log.has_shown_messages {
                 self.mark_log_shown(store, index);
             }
             let is_own = self[index].is_own;

@@ -287,23 +287,41 @@ fn stripes_are_merged_in_send_order_across_changes_and_a_restart() {
     }
 }
 
+fn describe_log(log: &Log) -> crate::StoredLog {
+    crate::StoredLog {
+        id: log.id,
+        text_model: Some(log.state.text_model),
+        end: log.state.known_end,
+        expired_end: 0,
+        shown_end: log.state.shown_end,
+        has_shown_messages: log.state.shown_end > 1,
+        forwarded_end: 0,
+        lacks_header: false,
+        lineage_sequences: vec![0],
+        placement: log.extension.placement.to_bytes(),
+    }
+}
+
+#[test]
+fn refetched_log_is_recovered_before_the_later_log_whose_state_is_lost_is_named() {
+    let (mut reader, (mut run, messages)) = (Run::start_reader(), run_starts(2));
+    reader.receive_messages(&messages);
+    let (mut storage, later_log) = (reader.copy_disk(), describe_log(&reader.logs[reader.find_origin_log(2)]));
+    storage.delete_state(&StateKey::Log(later_log.id).encode()).unwrap();
+    let repair = crate::StateRepair { logs: vec![later_log], needs_refetch: true };
+    storage.put_state(&StateKey::Repair.encode(), &repair.encode()).unwrap();
+    let mut reader = Run::start(READER, 2, storage);
+    assert_eq!(reader.describe_timeline(), "1r");
+    reader.receive_messages(&run.send_text(3));
+    assert_eq!(reader.describe_timeline(), "1r 2 3");
+}
+
 #[test]
 fn stripes_whose_state_is_lost_keep_their_send_order() {
     let (mut run, mut messages) = run_starts(1);
     run.logs.change_placement(&mut run.store, Placement { last_stripe: 1, ..Placement::default() }, || 10);
     messages.extend((2..7).flat_map(|number| run.send_text(number)));
     let mut storage = run.copy_disk();
-    let describe_log = |log: &Log| crate::StoredLog {
-        id: log.id,
-        text_model: Some(log.state.text_model),
-        end: log.state.known_end,
-        expired_end: 0,
-        shown_end: log.state.shown_end,
-        forwarded_end: 0,
-        lacks_header: false,
-        lineage_sequences: vec![0],
-        placement: log.extension.placement.to_bytes(),
-    };
     let logs = Vec::from_iter(run.logs.logs.iter().filter(|log| log.id.incarnation >= 10).map(describe_log));
     for key in logs.iter().flat_map(|log| [StateKey::Log(log.id), StateKey::LogExtension(log.id)]) {
         storage.delete_state(&key.encode()).unwrap();

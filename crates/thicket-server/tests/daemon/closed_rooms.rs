@@ -106,6 +106,7 @@ async fn room_that_waits_for_a_dead_camp_opens_after_the_others_and_is_streamed_
         end: missing_id.sequence + 100,
         expired_end: 0,
         shown_end: 0,
+        has_shown_messages: false,
         forwarded_end: 0,
         lacks_header: false,
         lineage_sequences: Vec::new(),

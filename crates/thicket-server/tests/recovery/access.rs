@@ -264,6 +264,7 @@ fn add_incomplete_log(network: &mut Network) {
         end: 9,
         expired_end: 0,
         shown_end: 0,
+        has_shown_messages: false,
         forwarded_end: 0,
         lacks_header: false,
         lineage_sequences,

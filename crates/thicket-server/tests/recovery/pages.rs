@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use tempfile::TempDir;
 use thicket_core::directory::{Access, Change, Description, UserId};
-use thicket_core::{Delivery, MessageId, MessageKind, RoomId, Storage};
+use thicket_core::{Delivery, MessageId, MessageKind, RoomId, Storage, parse_log_state_key};
 use thicket_store::client::accounts::{Device, find_token, insert_token, insert_user, list_users};
 use thicket_store::rusqlite::Connection;
 use thicket_store::timeline::TimelineItem;
@@ -92,7 +92,7 @@ pub fn find_leaves(network: &Network, condition: &str) -> Vec<usize> {
 }
 
 /// Zeroes the pages with `indexes`, and returns what they held.
-fn zero_pages(network: &Network, indexes: &[usize]) -> String {
+pub fn zero_pages(network: &Network, indexes: &[usize]) -> String {
     let path = network.get_data_directory(FIELD).join(DATABASE_FILE_NAME);
     let (mut bytes, mut content) = (fs::read(&path).unwrap(), String::new());
     for page in
@@ -218,19 +218,31 @@ fn messages_return_to_their_positions_although_their_index_is_lost() {
     assert_eq!(network.read_timeline(FIELD)[..expected.len()], expected);
 }
 
-#[test]
-fn earlier_log_that_a_repair_has_lost_whole_returns_as_recovered() {
+/// Sends `text` in a new room of `HQ` alone. `FIELD` stores it as the second copy, and does not show it.
+pub fn send_unshared_text(network: &mut Network, text: &str) -> MessageId {
+    let (now, description) = (network.now, Description { name: text.into(), access: Access::Open, is_urgent: false });
+    let room = network.get_node(HQ).create_room(now, &"amina".into(), description, Vec::new()).unwrap();
+    let id = network.send_text(HQ, room, text);
+    network.run_for(200);
+    id
+}
+
+/// `FIELD` loses every message and timeline row of an earlier log of `HQ`. `prepare_loss` gets the last message of the later log,
+/// and returns an SQL list of the trees that are lost whole.
+fn assert_earlier_log_returns_as_recovered(prepare_loss: impl FnOnce(&mut Network, MessageId) -> &'static str) {
     let mut network = Network::new();
     [HQ, FIELD].into_iter().for_each(|camp| network.start_node(camp));
+    let mut ids = Vec::new();
     for (text, count) in [("earlier", 3), ("later", 200)] {
         network.restart_node(HQ);
         network.run_for(200);
-        (0..count).for_each(|_| _ = network.send_text(HQ, ROOM, text));
+        ids.extend((0..count).map(|_| network.send_text(HQ, ROOM, text)));
         network.run_for(60);
     }
+    let names = prepare_loss(&mut network, ids[ids.len() - 1]);
     network.stop_node(FIELD);
-    let condition = "name IN ('state', 'messages_by_log') OR name IN ('messages', 'timeline') AND path = '/000/'";
-    assert!(zero_pages(&network, &find_leaves(&network, condition)).contains("earlier"));
+    let condition = format!("name IN ({names}) OR name IN ('messages', 'timeline') AND path = '/000/'");
+    assert!(zero_pages(&network, &find_leaves(&network, &condition)).contains("earlier"));
     network.repair_database(FIELD);
     network.start_node(FIELD);
     network.run_for(SETTLING_S);
@@ -245,6 +257,30 @@ fn earlier_log_that_a_repair_has_lost_whole_returns_as_recovered() {
     };
     assert_eq!(list_deliveries("earlier"), [Delivery::Recovered; 3]);
     assert_eq!(list_deliveries("new"), [Delivery::InOrder]);
+}
+
+#[test]
+fn earlier_log_that_a_repair_has_lost_whole_returns_as_recovered() {
+    assert_earlier_log_returns_as_recovered(|_, _| "'state', 'messages_by_log'");
+}
+
+#[test]
+fn earlier_log_returns_as_recovered_although_the_later_log_ends_with_a_relayed_message() {
+    assert_earlier_log_returns_as_recovered(|network, _| {
+        send_unshared_text(network, "relayed");
+        "'state', 'messages_by_log'"
+    });
+}
+
+#[test]
+fn earlier_log_returns_as_recovered_although_only_the_later_log_has_lost_its_state() {
+    assert_earlier_log_returns_as_recovered(|network, last_id| {
+        let storage = network.get_node(FIELD).get_storage_mut();
+        let mut keys = storage.load_state().unwrap().into_iter().map(|(key, _)| key);
+        storage.delete_state(&keys.find(|key| parse_log_state_key(key) == Some(last_id.log)).unwrap()).unwrap();
+        storage.commit().unwrap();
+        "'messages_by_log'"
+    });
 }
 
 #[test]
@@ -351,8 +387,7 @@ fn repair_without_trees(network: &mut Network, names: &str) {
 }
 
 #[test]
-#[should_panic(expected = "the token is revoked")]
-fn known_issue_repair_of_messages_and_their_index_revokes_every_token() {
+fn repair_of_messages_and_their_index_revokes_no_token() {
     let mut network = copy_fixture();
     [HQ, FIELD].into_iter().for_each(|camp| network.start_node(camp));
     network.run_sql(FIELD, |connection| insert_token(connection, b"token", "user-0", &Device::default()));
@@ -361,8 +396,7 @@ fn known_issue_repair_of_messages_and_their_index_revokes_every_token() {
 }
 
 #[test]
-#[should_panic(expected = "a tombstone is still a gap")]
-fn known_issue_own_tombstone_of_a_signed_room_stays_a_gap_after_a_repair() {
+fn own_tombstone_of_a_signed_room_returns_to_its_position_after_a_repair() {
     let mut network = Network::new();
     [HQ, FIELD].into_iter().for_each(|camp| network.start_node(camp));
     network.run_for(200);

@@ -170,7 +170,7 @@ pub(crate) fn request_state_repair(connection: &Connection, needs_refetch: bool)
         let (id, lineage_sequences) = (decode_log(log), sequences.collect::<Result<_>>()?);
         // Text expires only after it was forwarded, and so after its log's header.
         let lacks_header = !has_header && !needs_refetch && expired_end == 0;
-        let shown_end = if needs_refetch { 0 } else { shown_end };
+        let (has_shown_messages, shown_end) = (shown_end > 0, if needs_refetch { 0 } else { shown_end });
         let placement = read_placement(connection, log)?;
         Ok(StoredLog {
             id,
@@ -179,6 +179,7 @@ pub(crate) fn request_state_repair(connection: &Connection, needs_refetch: bool)
             end,
             expired_end,
             shown_end,
+            has_shown_messages,
             forwarded_end,
             lacks_header,
             lineage_sequences,
