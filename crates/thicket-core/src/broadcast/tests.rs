@@ -180,6 +180,22 @@ fn new_receiver_decodes_restarted_stream_including_unfinished_long_message() {
 }
 
 #[test]
+fn long_message_that_receivers_keep_interrupting_leaves_room_for_other_messages() {
+    for priority in [Priority::Normal, Priority::Urgent] {
+        let mut stream = Stream::new(3);
+        stream.store_normal_messages([1, 2]);
+        stream.store_message(3, SHARED_ROOM, priority, 3 * PART_BITS / 8);
+        stream.outgoing.add_request(stream.log, &(1..3).into(), 1);
+        for _ in 0..20 {
+            stream.outgoing.take_bits(&stream.node.get_view(), &|_, _| stream.rooms.clone(), PART_BITS);
+            stream.outgoing.restart_stream(&stream.node.get_view());
+        }
+        assert!(stream.outgoing.requests.is_empty(), "priority={priority:?}");
+        assert_eq!(stream.receive_sequences(), [3], "priority={priority:?}");
+    }
+}
+
+#[test]
 fn receiver_does_not_request_what_is_overtaken_or_already_requested() {
     let (mut stream, mut incoming) = (Stream::new(1), Incoming::default());
     stream.node.logs.raise_known_end(stream.log, 12);

@@ -150,6 +150,15 @@ impl Medium {
         HEARTBEAT_TIMEOUT_COUNT * self.get_heartbeat_interval_s().max(self.get_budget_interval_s())
     }
 
+    /// The same for a station's own parent, which may save its budget for minutes before each frame.
+    pub fn get_parent_presence_timeout_s(&self) -> f64 {
+        let frame_bytes = self.get_wire_bytes(self.max_datagram_bytes) as f64;
+        let get_saving_s = |budget: Budget| budget.window.as_secs_f64() * frame_bytes / budget.bytes as f64;
+        let saving_s = self.config.budget.map_or(0.0, get_saving_s);
+        let interval_s = saving_s.min(MAX_SAVING_HEARTBEATS * self.get_heartbeat_interval_s());
+        self.get_presence_timeout_s().max(CHILD_TIMEOUT_COUNT * interval_s)
+    }
+
     /// `budget_interval_s` is the one that the child has announced, or 0.
     pub fn get_child_intervals(&self, cycle_s: f64, budget_interval_s: f64) -> ChildIntervals {
         let slowest_s = self.get_budget_interval_s().max(budget_interval_s);

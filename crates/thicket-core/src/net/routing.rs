@@ -189,7 +189,7 @@ impl Router {
         let mut candidates = Vec::new();
         for (index, station) in stations.iter().enumerate() {
             let Some(term) = station.election.term else { continue };
-            for (other, neighbor) in station.neighbors.list_present(now, &station.medium) {
+            for (other, neighbor) in station.list_possible_parents(now) {
                 let parent = Parent { net: NetId(index), station: other };
                 // A parent or a coordinator sends regularly. One that has been replaced as the coordinator is given up sooner.
                 let is_expected = neighbor.report.is_none() || neighbor.is_feeding;
@@ -274,8 +274,7 @@ fn find_feeder(now: Instant, station: &NetStation, own_path: Path) -> Option<usi
     // A coordinator does not take a station that listens to it as its parent.
     let needs_parent = |path: Path| own_path.add_hop().is_some_and(|offered| offered.get_rank() > path.get_rank());
     let is_feeding = station
-        .neighbors
-        .list_present(now, &station.medium)
+        .list_possible_parents(now)
         .any(|(other, neighbor)| other == coordinator && neighbor.is_feeding && !needs_parent(neighbor.path));
     (is_feeding && station.children.outbound.is_none()).then_some(coordinator)
 }

@@ -74,8 +74,15 @@ impl Outgoing {
         true
     }
 
+    /// Call it when nothing else waits. Returns whether a transfer remains.
+    pub(super) fn resume_deferred_transfer(&mut self) -> bool {
+        self.transfers.front_mut().map(|transfer| transfer.deferred_until = 0).is_some()
+    }
+
     pub(super) fn write_part(&mut self, view: &View) -> bool {
-        let Some(mut transfer) = self.transfers.pop_front() else { return false };
+        let position = self.writer.get_position();
+        let index = self.transfers.iter().position(|transfer| transfer.deferred_until <= position);
+        let Some(mut transfer) = index.and_then(|index| self.transfers.remove(index)) else { return false };
         let (log, sequence) = (transfer.log, transfer.message.id.sequence);
         if transfer.is_live {
             self.announce_log(view, log);
@@ -89,6 +96,10 @@ impl Outgoing {
         if transfer.rest.is_some() {
             self.transfers.push_front(transfer);
         } else if std::mem::take(&mut transfer.needs_repetition) {
+            // A station that keeps entering the stream would otherwise stop all else, so further repetitions get half of it.
+            if std::mem::replace(&mut transfer.is_repeated, true) {
+                transfer.deferred_until = self.writer.get_position() + transfer.count_remaining_bits() as u64;
+            }
             self.add_transfer(transfer);
         } else {
             self.record_answer(view, log, sequence..sequence + 1, Some(&transfer.message), transfer.is_live);

@@ -60,12 +60,24 @@ struct Transfer {
     rest: Option<Payload>,
     /// A receiver has entered the stream after the first part.
     needs_repetition: bool,
+    is_repeated: bool,
+    /// Until the stream has reached this position, the transfer starts only if nothing else waits.
+    deferred_until: u64,
 }
 
 impl Transfer {
     fn new(log: LogIndex, message: Arc<Message>, is_live: bool, is_new: bool) -> Self {
         let is_urgent = is_new && message.priority == Priority::Urgent;
-        Self { log, message, is_live, is_urgent, rest: None, needs_repetition: false }
+        Self {
+            log,
+            message,
+            is_live,
+            is_urgent,
+            rest: None,
+            needs_repetition: false,
+            is_repeated: false,
+            deferred_until: 0,
+        }
     }
 
     fn count_remaining_bits(&self) -> usize {

@@ -44,7 +44,7 @@ impl Outgoing {
             let is_live = self.catch_up_credit <= 0
                 && (self.write_current_request(view, find_rooms) || self.write_queued(view, Priority::Normal));
             if !is_live && !self.write_catch_up(view, find_rooms) {
-                if std::mem::take(&mut self.catch_up_credit) > 0 {
+                if std::mem::take(&mut self.catch_up_credit) > 0 || self.resume_deferred_transfer() {
                     continue;
                 }
                 self.writer.pad_symbol();
@@ -59,9 +59,11 @@ impl Outgoing {
 
     /// The parts of two messages cannot alternate, so an urgent one also speeds up the transfer before it.
     fn write_urgent(&mut self, view: &View, find_rooms: FindRooms) -> bool {
+        let position = self.writer.get_position();
+        let is_due = |transfer: &Transfer| transfer.is_urgent && transfer.deferred_until <= position;
         self.write_queued(view, Priority::Urgent)
             || self.write_requested_urgent(view, find_rooms, true)
-            || self.transfers.iter().any(|transfer| transfer.is_urgent) && self.write_part(view)
+            || self.transfers.iter().any(is_due) && self.write_part(view)
     }
 
     fn write_control(&mut self, view: &View) -> bool {

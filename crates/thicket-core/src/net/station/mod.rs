@@ -113,6 +113,19 @@ impl NetStation {
         events.push(NetEvent::ParentChanged { net: self.id, parent });
     }
 
+    /// Iterates over the stations that are present, and over the parent until it has missed several frames with data too.
+    pub fn list_possible_parents(&self, now: Instant) -> impl Iterator<Item = (usize, &Neighbor)> {
+        let presence_timeout_s = self.medium.get_presence_timeout_s();
+        (0..self.medium.count_stations()).filter_map(move |station| {
+            let timeout_s = match &self.parent {
+                Some(session) if session.parent == station => self.medium.get_parent_presence_timeout_s(),
+                _ => presence_timeout_s,
+            };
+            let neighbor = self.neighbors.get(station)?;
+            (now.get_seconds_since(neighbor.heard_at) < timeout_s).then_some((station, neighbor))
+        })
+    }
+
     fn list_outbound(&self) -> impl Iterator<Item = &Outbound> {
         self.parent.iter().map(|session| &session.outbound).chain(&self.children.outbound)
     }

@@ -41,6 +41,21 @@ fn parent_without_budget_keeps_child_that_can_pay_for_three_frames_an_hour() {
 }
 
 #[test]
+fn child_keeps_its_session_if_it_loses_three_frames_of_parent_that_saves_minutes_for_each() {
+    let budget = Some(Budget { bytes: 3000, window: Duration::from_secs(7200) });
+    let mut channel = Channel::with_config(&NetConfig { bps: 100.0, budget, ..build_net_config() });
+    channel.advance_time(7200.0);
+    let session_count = channel.get_status(0).counters.session_count;
+    channel.ends[GATEWAY].source.bytes = build_bytes(0, 2000);
+    for (muted_station, duration_s) in [(None, 2000.0), (Some(GATEWAY), 1000.0), (None, 12_000.0)] {
+        channel.muted_station = muted_station;
+        channel.advance_time(duration_s);
+    }
+    assert_eq!(channel.get_status(0).counters.session_count, session_count);
+    assert!(channel.ends[0].received[GATEWAY] == build_bytes(0, 2000));
+}
+
+#[test]
 fn budget_below_two_frames_or_without_window_is_refused() {
     for (bytes, window_s, expected) in [
         (0, 10, Err("nets[0].budget.bytes")),

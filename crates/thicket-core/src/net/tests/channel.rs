@@ -138,6 +138,11 @@ impl Channel {
         panic!("{MAX_STEP_COUNT} steps did not advance the time from {:?} to {deadline:?}", self.now);
     }
 
+    /// Gives `station` a datagram that no key opens.
+    pub fn receive_noise(&mut self, station: usize) {
+        self.ends[station].nets.handle_datagram(self.now, NET, &[0x55; 40], &mut self.rng);
+    }
+
     fn deliver_frames(&mut self) {
         for frame in self.in_flight.extract_if(.., |frame| frame.arrives_at <= self.now) {
             for (station, end) in self.ends.iter_mut().enumerate() {

@@ -118,6 +118,24 @@ fn net_is_idle_although_coordinator_cannot_take_better_path_of_its_own_subtree()
 }
 
 #[test]
+fn net_is_idle_although_unreadable_datagram_has_scheduled_grant_to_retired_station() {
+    let mut net = NetConfig { bps: 100.0, ..build_net_config() };
+    net.stations[3].is_retired = true;
+    let mut channel = Channel::with_config(&net);
+    channel.ends[3].is_running = false;
+    let measure_airtime_s = |channel: &mut Channel| {
+        channel.advance_time(3600.0);
+        channel.airtime_s = 0.0;
+        channel.advance_time(3600.0);
+        channel.airtime_s
+    };
+    let idle_s = measure_airtime_s(&mut channel);
+    channel.receive_noise(0);
+    let airtime_s = measure_airtime_s(&mut channel);
+    assert!(airtime_s < 1.2 * idle_s, "airtime_s={airtime_s} idle_s={idle_s}");
+}
+
+#[test]
 fn child_keeps_its_session_on_idle_slow_net_if_its_last_acknowledgement_is_lost() {
     let mut channel =
         Channel::with_config(&NetConfig { bps: 100.0, preamble: Duration::from_secs(20), ..build_net_config() });
