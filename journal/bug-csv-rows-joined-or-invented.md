@@ -10,6 +10,8 @@ marks in two rows. A note below the table became a camp.
 **Fix.** CR counts as a line ending. A quotation that starts at a cell boundary, and has a line break and a row's delimiters, is
 refused. So are rows of a single value below an empty row, if rows above have more. A first version also required that the
 quotation end at a cell boundary and span a whole row, which missed short rows and inch marks. A note directly below the last row
-still counts as data, because a camp needs only a name. `provision` lists every camp that it creates.
+looks like a camp without an address, so the rest of the federation file decides: that row is refused if it has only a name and no link,
+net or room mentions it. A file without any link or net gives no such sign.
 
-**Test.** `refuses_rows_that_would_be_joined_or_invented` in `thicket-server/src/spreadsheet.rs`.
+**Test.** `refuses_rows_that_would_be_joined_or_invented` in `thicket-server/src/spreadsheet.rs`, and
+`note_directly_below_a_table_of_camps_is_refused`.

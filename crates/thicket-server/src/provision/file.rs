@@ -121,17 +121,43 @@ impl FederationFile {
     pub fn load(path: &Path) -> Result<Self> {
         let mut file: Self = read_toml(path)?;
         let directory = path.parent().unwrap_or(Path::new(""));
+        let inline_camp_count = file.camps.len();
         if let Some(camps_file) = &file.camps_file {
             file.camps.extend(read_rows::<Camp>(&directory.join(camps_file), &["name"])?);
         }
         if let Some(links_file) = &file.links_file {
             file.links.extend(read_rows::<Link>(&directory.join(links_file), &["a", "b"])?);
         }
+        if let Some((camps_file, last_row)) = file.camps_file.as_ref().zip(file.camps[inline_camp_count..].last()) {
+            ensure!(
+                !file.is_probable_note(last_row),
+                "{} is invalid: {:?} looks like a note below the table, since it has no other value and no link or net; \
+                 delete it, or move it up if it is a camp",
+                directory.join(camps_file).display(),
+                last_row.name
+            );
+        }
         let describe_file = || format!("{} is invalid", path.display());
         file.find_problems().into_result().with_context(describe_file)?;
         file.nets.extend(convert_shared_links(&mut file.links, &file.camps).with_context(describe_file)?);
         file.find_problems().into_result().with_context(describe_file)?;
         Ok(file)
+    }
+
+    /// Returns whether `camp` has only a name, and this file connects other camps but never mentions that one.
+    fn is_probable_note(&self, camp: &Camp) -> bool {
+        let link_ends = self.links.iter().flat_map(|link| [&link.a, &link.b]);
+        let mut connected = link_ends.chain(self.nets.iter().flat_map(|net| &net.stations)).peekable();
+        let members = self.rooms.iter().flat_map(|room| room.camps.iter().flatten());
+        let Camp { name, public_key: None, address: None, retired: false, keep_config: false, planning, settings } =
+            camp
+        else {
+            return false;
+        };
+        matches!(planning, CampPlanning { latitude: None, longitude: None, staff: None, hours: None })
+            && settings.is_empty()
+            && connected.peek().is_some()
+            && !connected.chain(members).any(|other| other == name)
     }
 
     pub fn find_camp(&self, name: &str) -> Option<&Camp> {

@@ -197,3 +197,21 @@ fn new_coalition_key_signs_the_replaced_keys_of_servers() {
     assert_eq!(cut_off_roster.replaced_keys.get("east"), Some(&[keys[0]].into()));
     updates.iter().for_each(|update| cut_off_roster.check_update(update).unwrap());
 }
+
+#[test]
+fn note_directly_below_a_table_of_camps_is_refused() {
+    let deployment = Deployment::new_empty();
+    let provision_rows = |rows: &str| {
+        std::fs::write(deployment.get_path("camps.csv"), format!("name,address\nhq,127.0.0.1:7400\n{rows}")).unwrap();
+        deployment.provision_text(
+            "camps_file = 'camps.csv'\nlinks = [{ a = 'hq', b = 'North Ridge', bps = 300, latency_ms = 900 }]",
+        )
+    };
+    let error = format!("{:#}", provision_rows("North Ridge,\nUpdated 9 Jan by Amina\n").unwrap_err());
+    assert!(error.contains("\"Updated 9 Jan by Amina\" looks like a note"), "{error}");
+    assert!(!deployment.get_path("roster.toml").exists());
+
+    provision_rows("North Ridge,\n").unwrap();
+    provision_rows("North Ridge,\nplanned,127.0.0.1:7401\n").unwrap();
+    provision_rows("planned,\nNorth Ridge,\n").unwrap();
+}
