@@ -17,4 +17,10 @@ requested, which left a camp catching up for ever on seed 200000024.
 A model that retested this switched the origin off. Its messages then move by search, which the report did not cover, so the camp was up to date for 22
 minutes. Fetches for an absent origin now count too. A period of about 6 minutes remains, until the search has started and lasted 3 minutes.
 
-**Test.** `relay_delays` in the simulator's suite. Both seeds pass now.
+An origin left its own messages out of the report, so their recipients were up to date while they waited for its link. They count
+now, on real processes too.
+
+**Limit.** A message that waits for under 3 minutes at each of several relays is in no report. Its recipient sees the same as if the
+message had not been written, unless every short wait is reported on every link. A relay of 3ade0ca passes no report on.
+
+**Test.** `relay_delays` in the simulator's suite, with one expected failure for the short waits. Both seeds pass now.

@@ -62,3 +62,22 @@ fn member_is_not_up_to_date_while_a_message_of_a_stopped_origin_waits_beyond_the
     assert_eq!(simulator.get_disk(MEMBER).contents.get_timeline().len(), 3);
     assert!(!simulator.get_status(MEMBER).unwrap().is_catching_up);
 }
+
+#[test]
+fn member_is_not_up_to_date_while_a_message_waits_at_its_origin() {
+    let mut scenario = build_slow_branch();
+    scenario.links[0].bps = 100;
+    scenario.links[1].bps = 2000;
+    assert_only_members_report_delay(start_simulator(&scenario), SENT_S);
+}
+
+#[test]
+#[should_panic(expected = "the member is up to date")]
+fn known_issue_member_is_up_to_date_while_a_message_waits_briefly_at_each_of_several_relays() {
+    let mut scenario = build_slow_branch();
+    scenario.links[..3].iter_mut().for_each(|link| link.bps = 550);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, SENT_S + 360.0);
+    assert!(simulator.get_disk(MEMBER).contents.get_timeline().is_empty(), "the message has arrived already");
+    assert!(simulator.get_status(MEMBER).unwrap().is_catching_up, "the member is up to date after 6 minutes");
+}

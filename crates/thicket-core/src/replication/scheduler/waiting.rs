@@ -36,8 +36,7 @@ impl Replicator {
         fetches.filter(move |&(log, _)| is_absent(view.logs[log].id.origin))
     }
 
-    /// Samples the chat messages of other origins that wait for `link`, and that servers beyond its peer may need. The server's
-    /// own are in its `unsent_count`.
+    /// Samples the chat messages that wait for `link`, and that servers beyond its peer may need.
     pub fn sample_waiting_messages(&self, view: &View, link: LinkId, is_absent: impl Fn(ServerId) -> bool) -> Delays {
         let mut delays = Delays::default();
         let Some(peer) = self.peers.get(&link) else { return delays };
@@ -50,11 +49,7 @@ impl Replicator {
                         .get_filter(view, key.replica)
                         .map_or_else(|| is_absent(message.id.log.origin), |rooms| rooms.matches(message))
             });
-            if is_awaited
-                && message.kind.is_chat()
-                && message.id.log.origin != view.config.server
-                && !view.forest.is_leaf_child(tree, link)
-            {
+            if is_awaited && message.kind.is_chat() && !view.forest.is_leaf_child(tree, link) {
                 let recipients = &message.addressing.recipients;
                 let room = Some(message.room).filter(|&room| recipients.is_empty() && room != RoomId::FEDERATION);
                 let room = room.map(Destination::Room);
