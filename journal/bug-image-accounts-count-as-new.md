@@ -1,6 +1,6 @@
 # The accounts of an early image counted as new after its rollback
 
-**Status.** Fixed for an account with which the server had started, on its first disk. Otherwise open.
+**Status.** Fixed for an account with which the server had started, on its first disk, also if that was upgraded. Otherwise open.
 
 **Found by** the model that fixed the rollback of early images, from reading.
 
@@ -10,6 +10,8 @@
 
 **Fix.** Every start has its own log. The server records which new accounts it has at the beginning of each, and which own logs the neighbours reveal. Once it has caught up, it gives an account the roles and
 invitations of its name if every revealed log extends or follows a log that began with the account. No lost state can then have had another account with that name.
+
+An upgraded database counts as a first disk unless it was recovering at the upgrade. No earlier release left a role waiting for the operator, so without the rollback the account would have had every role of its name.
 
 **Failed attempts.** The first version also counted an account that was added while the log was being written. A model that retested it took two images of one run, of which only the second had `amina`.
 It started the first and added another `amina`, whose role then went to the second image's account. Adding an account leaves no trace in the log, so the two futures look the same.
@@ -21,9 +23,9 @@ It started the first and added another `amina`, whose role then went to the seco
 
 Both databases have the same rows. The neighbours return the same records, since accounts never cross the links. The first account should have the role and the second must not.
 
-**Also open.** A database that replaces a lost one, or that was restored, repaired, rolled back before or upgraded, may have had an earlier account with the name. A role that returns does not say which of the two it was for,
+**Also open.** A database that replaces a lost one, or that was restored, repaired or rolled back before, may have had an earlier account with the name. A role that returns does not say which of the two it was for,
 so all still wait for the operator.
 
 **Cost.** One row for each start with a new account, and a few for each lost log.
 
-**Tests.** The daemon's `early_images.rs`, with `known_issue_account_in_image_from_before_the_next_start_counts_as_new`.
+**Tests.** The daemon's `early_images.rs`, with `known_issue_account_in_image_from_before_the_next_start_counts_as_new`, and `account_in_an_early_image_of_an_upgraded_server_keeps_its_role` in `upgrade.rs`.

@@ -1,17 +1,25 @@
-# A restore dropped a retired camp's messages
+# A restore dropped the messages of a dead or retired camp
 
-**Found by** a model that tested the operator's tools independently on real processes.
+**Found by** a model that tested the operator's tools independently on real processes, and by one that retested the first fix.
 
-**How it showed.** A camp reported in a room of two camps after the backup, and was retired. The restore succeeded, and those reports were gone without a gap.
+**How it showed.** A camp reported in a room of two camps after the backup, and then died or was retired. The restore succeeded, and those reports were gone without a gap.
 
-**Cause.** A restore leaves all later messages to the catch-up, but nobody else had these.
+**Cause.** A restore left all later messages to the catch-up, but nobody else had these.
 
-**Fix.** It stores the later messages of retired servers from the replaced database, and the server shows them as if they had just arrived.
+**Fix.** A restore queues every readable message of another origin that the backup lacks, in the table `restored_messages`. The protocol takes 250 in each transaction, in their order of arrival, along the path of a
+neighbour's catch-up. Two more facts come from the replaced database's state:
 
-**Failed attempts.** The first version copied only what followed the backup's last message of a log, and so skipped a backlog that an urgent message had overtaken. A model that retested it found that.
+- Each log's descriptor, which no message gives. Without it, the messages are stored, and shown once a record names the log.
+- The ranges that its timeline had passed. Otherwise the first sequence number of another room would hold the rest, since only the dead origin can cover it. They exclude unreadable messages, hold only for the rooms of
+  the backup and for private rooms, and are taken only if the backup's last cursor is valid in the replaced database. The server vouches to others only for its configured rooms, as after any start.
 
-**Rejected.** Copying every origin's messages: weeks of them would be shown in one transaction at the start.
+A tombstone whose withdrawal the restore discards is not queued, since its text is valid everywhere else.
 
-**Still open.** The messages of a dead camp that is not retired yet are not copied, so retire it before the restore. A log that began after the backup is shown only once another server has named it.
+**Failed attempts.** The first version copied only what followed the backup's last message of a log, and so skipped a backlog that an urgent message had overtaken. The second stored the messages of retired camps directly. It
+needed the retirement to precede the restore, and hid a later log that nobody named.
 
-**Tests.** `messages_of_a_retired_server_outlast_a_restore`, `backlog_of_a_retired_server_outlasts_a_backup_that_has_only_its_urgent_message` and two `known_issue_restore_` tests in the server's `tests/recovery/restores.rs`.
+**Rejected.** Storing every origin's messages directly. Weeks of them would be shown in one transaction, and a notice of a disk loss would not renew the copies that its origin had held.
+
+**Cost.** A restore reads the replaced database's messages twice more, and needs space for the queue. It saves the airtime of fetching them.
+
+**Tests.** The server's `tests/recovery/restored_messages.rs`, and the two `_of_a_dead_server_` tests in `restores.rs`.

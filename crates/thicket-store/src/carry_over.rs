@@ -3,22 +3,21 @@
 use std::collections::BTreeSet;
 
 use rusqlite::{Connection, Result};
-use thicket_core::{LogId, MessageKind, ServerId, get_followed_rooms_key, parse_log_state_key};
+use thicket_core::{MessageId, MessageKind, ServerId, get_followed_rooms_key, parse_log_state_key};
 
 use crate::client::accounts::advance_access_version;
 use crate::client::messages::insert_indexed_key;
 use crate::client::rooms::carry_over_rooms;
-use crate::error::is_read_error;
+use crate::error::is_system_error;
 use crate::integrity::ChangeCount;
 use crate::integrity::digests::{ACCESS_TABLES, is_outdated};
 use crate::list_roster_payloads;
 use crate::recovery;
 use crate::repair::request_state_repair;
 use crate::retention::delete_text;
-use crate::rows::{MESSAGE_COLUMNS, decode_log, decode_wire_message, encode_kind, encode_log};
-use crate::storage::{insert_message_row, parse_archive_key};
+use crate::rows::{MESSAGE_COLUMNS, decode_id, decode_log, decode_wire_message, encode_kind, encode_log};
+use crate::storage::parse_archive_key;
 use crate::table_copy::TableCopy;
-use crate::timeline::GAP_ROOM;
 use crate::tombstones::replace_message;
 
 /// The tables whose rows in a later state supersede all those of the backup. The triggers of each change the later ones.
@@ -33,19 +32,14 @@ fn try_step<T>(restored: &Connection, step: impl FnOnce() -> Result<T>) -> Resul
     restored.execute_batch("SAVEPOINT step")?;
     match step() {
         Ok(value) => restored.execute_batch("RELEASE step").map(|()| Some(value)),
-        Err(cause) if is_read_error(&cause) => Err(cause),
+        Err(cause) if is_system_error(&cause) => Err(cause),
         Err(_) => restored.execute_batch("ROLLBACK TO step; RELEASE step").map(|()| None),
     }
 }
 
 /// Returns whether `replaced` is a later state of `restored`, so that its accounts were kept. Damage is the usual reason for a
 /// restore, so a damaged table costs only what depends on it.
-pub(crate) fn carry_over_state(
-    replaced: &Connection,
-    restored: &Connection,
-    server: ServerId,
-    retired_servers: &[ServerId],
-) -> Result<bool> {
+pub(crate) fn carry_over_state(replaced: &Connection, restored: &Connection, server: ServerId) -> Result<bool> {
     let is_older = try_step(restored, || is_older_than_backup(replaced, restored))? == Some(true);
     recovery::forget_started_logs(restored)?;
     try_step(restored, || delete_expired_text(replaced, restored))?;
@@ -60,7 +54,7 @@ pub(crate) fn carry_over_state(
         for table in MERGED_TABLES {
             // The rows before any damage are kept.
             match TableCopy::new(replaced, restored, table)?.copy_rows("", [])?.source_error {
-                Some(cause) if is_read_error(&cause) => return Err(cause),
+                Some(cause) if is_system_error(&cause) => return Err(cause),
                 Some(_) if table == "sent_messages" => {
                     try_step(restored, || copy_indexed_keys(replaced, restored))?;
                     recovery::mark_keys_lost(restored)?
@@ -68,10 +62,9 @@ pub(crate) fn carry_over_state(
                 _ => {}
             }
         }
-        if try_step(restored, || recovery::has_lost_keys(replaced))? != Some(false) {
+        if try_step(restored, || recovery::has_any_lost_key(replaced))? != Some(false) {
             recovery::mark_keys_lost(restored)?;
         }
-        try_step(restored, || copy_retired_messages(replaced, restored, retired_servers))?;
         try_step(restored, || copy_followed_rooms(replaced, restored))?;
         let knows_lost_logs = try_step(restored, || copy_own_logs(replaced, restored, server))?;
         // Without the list of expected logs, the return of these would prove a rollback.
@@ -106,7 +99,7 @@ fn is_older_than_backup(replaced: &Connection, restored: &Connection) -> Result<
     };
     match ChangeCount::query(replaced) {
         Ok(count) => Ok(ChangeCount::query(restored)?.exceeds(count)),
-        Err(cause) if is_read_error(&cause) => Err(cause),
+        Err(cause) if is_system_error(&cause) => Err(cause),
         Err(_) => Ok(get_last_row_id(replaced)? < get_last_row_id(restored)?),
     }
 }
@@ -140,30 +133,29 @@ fn copy_indexed_keys(replaced: &Connection, restored: &Connection) -> Result<()>
     entries.try_for_each(|entry| insert_indexed_key(restored, &entry?))
 }
 
-/// Stores the messages of `retired_servers` that the backup lacks, as if they had just arrived. The replaced database may
-/// have their only copy. Those before any damage are kept.
-fn copy_retired_messages(replaced: &Connection, restored: &Connection, retired_servers: &[ServerId]) -> Result<()> {
-    let mut selection = replaced
-        .prepare(&format!("SELECT {MESSAGE_COLUMNS} FROM messages WHERE log BETWEEN ? AND ? ORDER BY log, sequence"))?;
-    // The protocol shows a message in one of the backup's gaps only if it is new to the store.
-    let mut lookup = restored.prepare(
-        "SELECT 1 FROM lost_messages WHERE log = ?1 AND sequence = ?2
-         UNION ALL SELECT 1 FROM timeline WHERE room = ?3 AND gap_log = ?1 AND gap_start <= ?2 AND ?2 < gap_end",
-    )?;
-    let mut has_copies = false;
-    for &origin in retired_servers {
-        let logs = [0, u32::MAX].map(|incarnation| encode_log(LogId { origin, incarnation }));
-        for message in selection.query_map(logs, decode_wire_message)? {
-            match message {
-                Ok(message)
-                    if lookup.exists((encode_log(message.id.log), message.id.sequence, GAP_ROOM.0 as i64))? => {}
-                Ok(message) => has_copies |= insert_message_row(restored, &message)?,
-                Err(cause) if is_read_error(&cause) => return Err(cause),
-                Err(_) => {}
-            }
-        }
-    }
-    if has_copies { request_state_repair(restored, false) } else { Ok(()) }
+/// Starts a query with the table `withdrawn (id, will_return)`: each withdrawn message, and whether a withdrawal of it is
+/// from another origin than `server` or has been forwarded.
+fn build_withdrawn_clause(server: ServerId) -> String {
+    let ([withdrawal, correction], ServerId(server)) =
+        ([MessageKind::WITHDRAWAL, MessageKind::CORRECTION].map(encode_kind), server);
+    format!(
+        "WITH targets AS MATERIALIZED (
+             SELECT target_log, target_sequence, max(log >> 32 != {server} OR EXISTS (
+                 SELECT 1 FROM sent_messages WHERE log = messages.log AND sequence = messages.sequence AND is_forwarded)) AS will_return
+             FROM relations JOIN messages ON id = message WHERE relations.kind = {withdrawal} GROUP BY target_log, target_sequence),
+         withdrawn AS MATERIALIZED (
+             SELECT id, will_return FROM targets JOIN messages ON log = target_log AND sequence = target_sequence
+             UNION SELECT message, will_return FROM targets JOIN relations USING (target_log, target_sequence) WHERE kind = {correction})"
+    )
+}
+
+/// Returns the tombstones whose withdrawals the restore discards.
+pub(crate) fn list_discarded_tombstones(replaced: &Connection, server: ServerId) -> Result<BTreeSet<MessageId>> {
+    let mut statement = replaced.prepare(&format!(
+        "{} SELECT log, sequence FROM messages WHERE id IN (SELECT id FROM withdrawn GROUP BY id HAVING NOT max(will_return))",
+        build_withdrawn_clause(server)
+    ))?;
+    statement.query_map([], decode_id)?.collect()
 }
 
 /// Applies the tombstones whose withdrawal returns from the neighbours. If the restore discards a withdrawal, the text is valid at
@@ -171,23 +163,15 @@ fn copy_retired_messages(replaced: &Connection, restored: &Connection, retired_s
 /// restore, or has arrived as such. A damaged page costs only the tombstones from there on.
 fn delete_withdrawn_text(replaced: &Connection, restored: &Connection, server: ServerId) -> Result<()> {
     let mut statement = replaced.prepare(&format!(
-        "WITH targets AS MATERIALIZED (
-             SELECT target_log, target_sequence, max(log >> 32 != ?2 OR EXISTS (
-                 SELECT 1 FROM sent_messages WHERE log = messages.log AND sequence = messages.sequence AND is_forwarded)) AS will_return
-             FROM relations JOIN messages ON id = message WHERE relations.kind = ?1 GROUP BY target_log, target_sequence),
-         withdrawn AS MATERIALIZED (
-             SELECT id, will_return FROM targets JOIN messages ON log = target_log AND sequence = target_sequence
-             UNION SELECT message, will_return FROM targets JOIN relations USING (target_log, target_sequence) WHERE kind = ?4)
-         SELECT {MESSAGE_COLUMNS} FROM messages WHERE kind = ?3 AND id IN (SELECT id FROM withdrawn WHERE will_return)
+        "{} SELECT {MESSAGE_COLUMNS} FROM messages WHERE kind = ?1 AND id IN (SELECT id FROM withdrawn WHERE will_return)
          UNION ALL SELECT {MESSAGE_COLUMNS} FROM messages
-         WHERE kind = ?3 AND timeline_position NOT NULL AND id NOT IN (SELECT id FROM withdrawn)"
+         WHERE kind = ?1 AND timeline_position NOT NULL AND id NOT IN (SELECT id FROM withdrawn)",
+        build_withdrawn_clause(server)
     ))?;
-    let [withdrawal, tombstone, correction] =
-        [MessageKind::WITHDRAWAL, MessageKind::TOMBSTONE, MessageKind::CORRECTION].map(encode_kind);
-    for tombstone in statement.query_map((withdrawal, server.0, tombstone, correction), decode_wire_message)? {
+    for tombstone in statement.query_map([encode_kind(MessageKind::TOMBSTONE)], decode_wire_message)? {
         match tombstone {
             Ok(tombstone) => replace_message(restored, &tombstone)?,
-            Err(cause) if is_read_error(&cause) => return Err(cause),
+            Err(cause) if is_system_error(&cause) => return Err(cause),
             Err(_) => {}
         }
     }

@@ -58,6 +58,20 @@ pub(crate) fn is_read_error(cause: &rusqlite::Error) -> bool {
     cause.sqlite_error().is_some_and(|error| error.extended_code.get() == rusqlite::ffi::SQLITE_IOERR_READ)
 }
 
+pub(crate) fn is_write_error(cause: &rusqlite::Error) -> bool {
+    use rusqlite::ffi::{
+        SQLITE_FULL, SQLITE_IOERR_FSYNC, SQLITE_IOERR_SHMSIZE, SQLITE_IOERR_TRUNCATE, SQLITE_IOERR_WRITE,
+    };
+    let codes = [SQLITE_FULL, SQLITE_IOERR_FSYNC, SQLITE_IOERR_SHMSIZE, SQLITE_IOERR_TRUNCATE, SQLITE_IOERR_WRITE];
+    cause.sqlite_error().is_some_and(|error| codes.contains(&error.extended_code.get()))
+}
+
+/// Returns whether the disk or the host has failed, and not the content of a database.
+pub(crate) fn is_system_error(cause: &rusqlite::Error) -> bool {
+    use ErrorCode::{CannotOpen, DiskFull, OutOfMemory, ReadOnly, SystemIoFailure};
+    matches!(cause.sqlite_error_code(), Some(CannotOpen | DiskFull | OutOfMemory | ReadOnly | SystemIoFailure))
+}
+
 pub(crate) fn convert_error(cause: rusqlite::Error) -> StorageError {
     let description = cause.to_string();
     match cause.sqlite_error_code() {

@@ -49,7 +49,7 @@ pub(crate) fn claim_database(connection: &Connection, path: &Path, identity: &Se
     connection.execute("REPLACE INTO owner VALUES (0, ?, ?, ?)", parameters).map(drop).map_err(convert_error)
 }
 
-fn find_owner(connection: &Connection) -> rusqlite::Result<Option<ServerIdentity>> {
+pub(crate) fn find_owner(connection: &Connection) -> rusqlite::Result<Option<ServerIdentity>> {
     let row = connection.query_row("SELECT server, name, coalition_key FROM owner", [], |row| row.try_into());
     row.map(|(id, name, coalition_key)| ServerIdentity { id: ServerId(id), name, coalition_key }).optional()
 }

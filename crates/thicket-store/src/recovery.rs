@@ -162,6 +162,11 @@ pub(crate) fn has_lost_keys(connection: &Connection) -> Result<bool> {
     read_flag(connection, "has_lost_keys")
 }
 
+/// Like [`has_lost_keys`], but also if that message is stored, which it may not be after a restore.
+pub(crate) fn has_any_lost_key(connection: &Connection) -> Result<bool> {
+    read_flag(connection, "has_lost_keys OR EXISTS (SELECT 1 FROM texts_without_key WHERE has_valid_token)")
+}
+
 pub(crate) fn mark_keys_lost(connection: &Connection) -> Result<()> {
     connection.execute("UPDATE recovery SET has_lost_keys = 1", []).map(drop)
 }
@@ -209,7 +214,8 @@ pub(crate) fn keep_roster_updates(connection: &Connection, payloads: &[Vec<u8>])
 
 /// Returns the roster updates that apply here, but that no stored message carries to the other servers.
 pub fn list_lost_roster_updates(connection: &Connection) -> Result<Vec<Vec<u8>>> {
-    let sql = "SELECT payload FROM restored_roster_updates EXCEPT SELECT payload FROM messages WHERE kind = 2";
+    let sql = "SELECT payload FROM restored_roster_updates EXCEPT SELECT payload FROM messages WHERE kind = 2
+               EXCEPT SELECT payload FROM restored_messages WHERE kind = 2";
     connection.prepare(sql)?.query_map([], |row| row.get(0))?.collect()
 }
 

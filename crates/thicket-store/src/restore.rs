@@ -13,12 +13,13 @@ use crate::client::rooms::carry_over_rooms;
 use crate::directory::{
     DATABASE_FILE_NAME, exclude_commands, has_database, lock_directory, lock_opening, open_existing_database,
 };
-use crate::error::is_read_error;
-use crate::identity::claim_database;
+use crate::error::{is_read_error, is_system_error, is_write_error};
+use crate::identity::{claim_database, find_owner};
 use crate::integrity::{ChangeCount, open_connection};
 use crate::replacement::{
     REPLACED_PREFIX, complete_replacement, create_archive_directory, create_copy_file, replace_database,
 };
+use crate::restored_messages::queue_messages;
 use crate::rows::{encode_kind, encode_log};
 use crate::{OpenError, ServerIdentity, recovery, schema};
 
@@ -40,26 +41,15 @@ pub struct RestoreSummary {
     pub has_current_accounts: bool,
 }
 
-/// Like [`restore_backup_with_retired`], in a federation without a retired server.
+/// Verifies `backup_path` and installs a copy of it in `data_directory`. The previous database is kept, and its messages
+/// from other servers are added to the copy.
+///
+/// Fails if the backup belongs to another server than `identity`.
 pub fn restore_backup(
     backup_path: &Path,
     data_directory: &Path,
     identity: &ServerIdentity,
     unsent_policy: UnsentPolicy,
-) -> Result<RestoreSummary, OpenError> {
-    restore_backup_with_retired(backup_path, data_directory, identity, unsent_policy, &[])
-}
-
-/// Verifies `backup_path` and installs a copy of it in `data_directory`. The previous database is kept, and its messages of
-/// `retired_servers` are added to the copy.
-///
-/// Fails if the backup belongs to another server than `identity`.
-pub fn restore_backup_with_retired(
-    backup_path: &Path,
-    data_directory: &Path,
-    identity: &ServerIdentity,
-    unsent_policy: UnsentPolicy,
-    retired_servers: &[ServerId],
 ) -> Result<RestoreSummary, OpenError> {
     let _locks = (exclude_commands(data_directory)?, lock_opening(data_directory)?, lock_directory(data_directory)?);
     complete_replacement(data_directory)?;
@@ -85,6 +75,9 @@ pub fn restore_backup_with_retired(
     };
     let has_lost_nothing = replaced.is_some() && matches!(newer_count, Ok(0));
     match (unsent_policy, newer_count) {
+        (_, Err(OpenError::Sqlite { path, cause })) if is_write_error(&cause) => {
+            return Err(OpenError::Sqlite { path, cause });
+        }
         // Damage is the usual reason for a restore.
         (UnsentPolicy::Discard, _) | (_, Ok(0) | Err(OpenError::Damaged { .. })) => {}
         (_, Ok(count)) => return Err(OpenError::UnsentMessages { path, count }),
@@ -92,15 +85,31 @@ pub fn restore_backup_with_retired(
     }
     let carry_over = |replaced| {
         let transaction = restored.unchecked_transaction()?;
-        let is_current = carry_over_state(&replaced, &transaction, identity.id, retired_servers)?;
+        let is_current = carry_over_state(replaced, &transaction, identity.id)?;
         transaction.commit().map(|()| is_current)
     };
-    let has_current_accounts = match replaced.map_or(Ok(false), carry_over) {
-        Err(cause) if is_read_error(&cause) && unsent_policy == UnsentPolicy::Protect => {
-            return Err(OpenError::ComparisonFailed { cause: OpenError::from_sqlite(&path, cause).into() });
+    // Only an unreadable database may cost what it has. After a failed write, the operator can repeat the restore.
+    let check_error = |cause| match (is_read_error(&cause), unsent_policy) {
+        (true, UnsentPolicy::Protect) => {
+            Err(OpenError::ComparisonFailed { cause: OpenError::from_sqlite(&path, cause).into() })
         }
-        result => result.unwrap_or(false),
+        (false, _) if is_system_error(&cause) => Err(OpenError::from_sqlite(data_directory, cause)),
+        _ => Ok(()),
     };
+    let has_current_accounts =
+        replaced.as_ref().map_or(Ok(false), carry_over).or_else(|cause| check_error(cause).map(|()| false))?;
+    let is_same_server = |replaced: &Connection| {
+        find_owner(replaced).ok().flatten().map_or(has_current_accounts, |owner| owner.is_same_server(identity))
+    };
+    if let Some(replaced) = replaced.filter(is_same_server) {
+        let queue_later_messages = || {
+            let transaction = restored.unchecked_transaction()?;
+            let source_error = queue_messages(&replaced, &transaction, identity.id)?;
+            transaction.commit().map(|()| source_error)
+        };
+        let source_error = queue_later_messages().map_err(|cause| OpenError::from_sqlite(data_directory, cause))?;
+        source_error.map_or(Ok(()), check_error)?;
+    }
     secure_restored_database(&restored, has_current_accounts, has_lost_nothing).map_err(convert_error)?;
     drop(restored);
 

@@ -20,6 +20,11 @@ pub(crate) fn decode_log(value: i64) -> LogId {
     LogId { origin: ServerId((value >> 32) as u16), incarnation: value as u32 }
 }
 
+/// Reads a row that starts with a log and a sequence number.
+pub(crate) fn decode_id(row: &Row<'_>) -> rusqlite::Result<MessageId> {
+    Ok(MessageId { log: decode_log(row.get(0)?), sequence: row.get(1)? })
+}
+
 pub(crate) fn encode_kind(kind: MessageKind) -> u16 {
     match kind {
         MessageKind::Text => 0,
@@ -88,7 +93,7 @@ pub(crate) fn decode_row(row: &Row<'_>) -> rusqlite::Result<(Message, Ciphertext
     let (addressing, ciphertext) =
         addressing_bytes.as_ref().and_then(|bytes| postcard::from_bytes(bytes).ok()).unwrap_or_default();
     let message = Message {
-        id: MessageId { log: decode_log(row.get(0)?), sequence: row.get(1)? },
+        id: decode_id(row)?,
         room: RoomId(row.get::<_, i64>(2)? as u64),
         kind: decode_kind(row, 3)?,
         priority: if row.get(4)? { Priority::Urgent } else { Priority::Normal },

@@ -28,7 +28,7 @@ use crate::rows::{
     encode_log, update_message,
 };
 use crate::timeline::{GAP_ROOM, PREVIEW_DELIVERY, find_preview_position};
-use crate::{DATABASE_FILE_NAME, OpenError, ReaderPool, ServerIdentity, relations, tombstones};
+use crate::{DATABASE_FILE_NAME, OpenError, ReaderPool, ServerIdentity, relations, restored_messages, tombstones};
 
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(5);
 /// The node's thread waits this long for readers to finish, and otherwise tries again after the interval. The timeout doubles
@@ -253,14 +253,14 @@ impl SqliteStorage {
     }
 }
 
-/// Returns `false` if a message with the same ID is stored.
-pub(crate) fn insert_message_row(connection: &Connection, message: &Message) -> rusqlite::Result<bool> {
-    let mut statement = connection.prepare_cached(
-        "INSERT INTO messages
+/// Returns `false` if `table` has a message with the same ID.
+pub(crate) fn insert_message_row(connection: &Connection, table: &str, message: &Message) -> rusqlite::Result<bool> {
+    let mut statement = connection.prepare_cached(&format!(
+        "INSERT INTO {table}
          (log, sequence, room, kind, is_urgent, user, sent_minute, text_model, bit_count, payload, checksum,
           addressing, room_clock)
          VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
-    )?;
+    ))?;
     let addressing = encode_addressing(message, None);
     let row_count = statement.execute(params![
         encode_log(message.id.log),
@@ -406,7 +406,7 @@ impl Storage for SqliteStorage {
             self.needs_count_sync = true;
             self.write(|connection| crate::recovery::check_own_message(connection, message.id))?;
         }
-        self.write(|connection| insert_message_row(connection, message))
+        self.write(|connection| insert_message_row(connection, "messages", message))
     }
 
     fn read_messages(
@@ -577,6 +577,14 @@ impl Storage for SqliteStorage {
 
     fn record_rollback(&mut self, log: LogId, predecessor: LogId, is_covered: bool) -> Result<bool, StorageError> {
         self.write(|connection| crate::recovery::record_rollback(connection, log, predecessor, is_covered))
+    }
+
+    fn take_restored_message(&mut self) -> Result<Option<Message>, StorageError> {
+        self.write(restored_messages::take_message)
+    }
+
+    fn find_restored_message(&mut self, logs: RangeInclusive<LogId>) -> Result<Option<MessageId>, StorageError> {
+        self.read(|connection| restored_messages::find_message(connection, logs))
     }
 
     fn commit(&mut self) -> Result<(), StorageError> {

@@ -109,6 +109,8 @@ pub(crate) struct Engine {
     start_recovery: StartRecovery,
     /// Whether the store has the consequences of every rollback that this run can learn of.
     has_recorded_rollback: bool,
+    /// When to take more of the messages that a restore has queued.
+    restore_at: Instant,
     pub receipts: ReceiptQueries,
     pub admission: Admission,
     reachability: Reachability,
@@ -153,6 +155,7 @@ impl Engine {
             admission: Admission::load(now, &config, &logs, store),
             start_recovery: StartRecovery::new(now),
             has_recorded_rollback: false,
+            restore_at: recovery::find_restore_time(now, store),
             catch_up: CatchUp::default(),
             completeness: Completeness::new(&logs),
             collection: Collection::new(now),
@@ -206,6 +209,7 @@ impl Engine {
 
     /// Derives from the inputs since the last call what to show, request, send and save.
     pub fn apply_changes(&mut self, now: Instant, store: &mut Store) {
+        self.accept_restored_messages(now, store);
         self.run_timers(now, store);
         self.update_net_routes(now, store);
         self.start_recovery.nets = self.get_net_progress(now);
@@ -318,6 +322,7 @@ impl Engine {
             .min(self.nets.get_timeout())
             .min(self.directory.get_timeout())
             .min(self.collection.review_at)
+            .min(self.restore_at)
             .max(now)
     }
 }

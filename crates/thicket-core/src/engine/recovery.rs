@@ -1,11 +1,49 @@
-//! The protocol's part in the recovery from lost commits and from a repair of the database.
+//! The protocol's part in the recovery from lost commits, and from a repair or a restore of the database.
+
+use std::sync::Arc;
 
 use super::Engine;
-use crate::message::MessageId;
+use crate::message::{LogId, MessageId, MessageKind, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
 
+/// The queued messages of a restore that one transaction stores, so that they delay a send only briefly.
+const RESTORE_BATCH_COUNT: usize = 250;
+
+/// Returns `now` if a restore has queued messages.
+pub(super) fn find_restore_time(now: Instant, store: &mut Store) -> Instant {
+    let logs = MessageId::MIN.log..=LogId { origin: ServerId(u16::MAX), incarnation: u32::MAX };
+    store.run_operation(|storage| storage.find_restored_message(logs)).map_or(Instant::NEVER, |_| now)
+}
+
 impl Engine {
+    /// Handles the next messages that a restore has queued like a neighbour's catch-up.
+    pub(super) fn accept_restored_messages(&mut self, now: Instant, store: &mut Store) {
+        if self.restore_at == Instant::NEVER {
+            return;
+        }
+        for _ in 0..RESTORE_BATCH_COUNT {
+            let Some(message) = store.run_operation(|storage| storage.take_restored_message()).map(Arc::new) else {
+                break;
+            };
+            match self.logs.find_restored_log(store, message.id.log) {
+                Some(log) if self.store_message(now, store, log, &message, false) => {
+                    self.start_recovery.history_count += 1;
+                    self.publish_message(now, store, log, &message, false);
+                }
+                Some(_) => {}
+                // These take effect when they arrive, so they are fetched once their log is known.
+                None if [MessageKind::DISK_LOSS, MessageKind::URGENT_ONLY].contains(&message.kind) => {}
+                None => {
+                    self.logs.store_unnamed_message(store, &message);
+                    self.apply_stored_message(store, &message);
+                }
+            }
+        }
+        self.logs.save_repaired_logs(store);
+        self.restore_at = find_restore_time(now, store);
+    }
+
     /// Tells the store of the own logs that have turned out to be longer than it knew, in the same transaction.
     pub(super) fn record_rollback(&mut self, store: &mut Store) {
         for (log, predecessor) in self.logs.take_revealed_logs() {

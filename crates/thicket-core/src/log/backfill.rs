@@ -138,7 +138,7 @@ impl Logs {
         if backfill.is_empty() {
             return;
         }
-        let (mut messages, mut end) = self.read_complete_run(store, index, backfill.clone());
+        let (mut messages, mut end) = self.read_complete_run(store, index, backfill.clone(), 0);
         if end == backfill.start {
             let Some(gap_end) = self.find_gap_end(store, index, end) else { return };
             let expired = self.find_expired_history(index, backfill.end);

@@ -14,6 +14,7 @@ mod ordering;
 mod origin;
 mod persistence;
 mod repair;
+mod restore;
 mod send_order;
 #[cfg(test)]
 mod tests;
@@ -26,6 +27,7 @@ use coverage::Coverage;
 pub use ordering::Release;
 pub use origin::WrittenMessage;
 pub use repair::{StateRepair, StoredLog};
+pub use restore::{ReplacedLogs, StateSnapshot};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;

@@ -81,15 +81,18 @@ impl Logs {
         }
     }
 
-    /// Returns the first stored messages of `sequences` before which nothing is missing, and the end of that run.
+    /// Returns the first stored messages of `sequences` before which nothing is missing, and the end of that run. Nothing is missing
+    /// below `restored_end`.
     pub(super) fn read_complete_run(
         &self,
         store: &mut Store,
         index: LogIndex,
         sequences: Range<u32>,
+        restored_end: u32,
     ) -> (Vec<Arc<Message>>, u32) {
         let log = &self[index];
-        let covered_end = log.coverage.find_first_uncovered(sequences.start, &self.own_rooms).min(sequences.end);
+        let covered_end =
+            log.coverage.find_first_uncovered(sequences.start.max(restored_end), &self.own_rooms).min(sequences.end);
         // A stripe passes one message and then waits for the others, so the rest of a full batch would be read again.
         let limit = if log.extension.placement.last_stripe > 0 { 2 } else { READ_BATCH };
         let messages = store.read_messages(log.id, sequences.start..sequences.end.min(covered_end + 1), limit);
@@ -101,7 +104,9 @@ impl Logs {
     /// Passes one run of messages or one gap.
     fn advance_log(&mut self, store: &mut Store, index: LogIndex, may_pass_header: bool) {
         let start = self[index].state.shown_end;
-        let (messages, mut end) = self.read_complete_run(store, index, start..self[index].state.known_end);
+        let restored_end = self.find_restored_end(store, index, start);
+        let (messages, mut end) =
+            self.read_complete_run(store, index, start..self[index].state.known_end, restored_end);
         if end == start && (may_pass_header || self.may_pass_gap(store, index, start)) {
             end = self.find_gap_end(store, index, start).unwrap_or(start);
             self.release_gaps(index, &RangeSet::from(start..end).get_difference(&self.find_expired_history(index, 0)));
@@ -124,6 +129,10 @@ impl Logs {
         if end > start {
             self.edit_state(index).shown_end = end;
             let log = &mut self.logs[index];
+            // As at a start, what has been passed is covered only for the rooms that the server has always been in.
+            if restored_end > start {
+                log.coverage.insert(start..end.min(restored_end), &self.configured_rooms);
+            }
             self.ready.extend(log.waiters.extract_if(.., |waiter| waiter.1 <= end).map(|(waiter, _)| waiter));
             log.waiters.shrink_to_fit();
             self.mark_ready(index);

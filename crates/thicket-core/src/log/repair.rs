@@ -1,11 +1,12 @@
 //! Makes the state of the logs agree with the stored messages, after a repair of the database has lost part of either.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{LogExtension, LogIndex, Logs};
-use crate::message::{LogId, MessageId};
+use super::{LogExtension, LogIndex, Logs, ReplacedLogs};
+use crate::message::{LogId, Message, MessageId, MessageKind};
 use crate::range_set::RangeSet;
 use crate::storage::{StateKey, StorageError, Store, StoredState};
 use crate::wire::descriptor::{LogDescriptor, Placement};
@@ -29,6 +30,25 @@ pub struct StoredLog {
     pub lineage_sequences: Vec<u32>,
     /// What [`Storage::record_placement`](crate::Storage::record_placement) was told.
     pub placement: [u8; 3],
+}
+
+impl StoredLog {
+    fn new(id: LogId) -> Self {
+        let (text_model, end, expired_end, shown_end, has_shown_messages) = Default::default();
+        let (forwarded_end, lacks_header, lineage_sequences, placement) = Default::default();
+        Self {
+            id,
+            text_model,
+            end,
+            expired_end,
+            shown_end,
+            has_shown_messages,
+            forwarded_end,
+            lacks_header,
+            lineage_sequences,
+            placement,
+        }
+    }
 }
 
 /// The value that a repair leaves in the protocol's state, for the next start.
@@ -61,6 +81,8 @@ pub(super) struct RepairedLogs {
     pending: BTreeMap<LogId, StoredLog>,
     /// Those of `pending` that are in memory, each with whether its state is new.
     added: Vec<(LogIndex, bool)>,
+    /// The logs whose state a restore has set back.
+    pub replaced: ReplacedLogs,
 }
 
 impl RepairedLogs {
@@ -72,13 +94,15 @@ impl RepairedLogs {
 impl Logs {
     /// Follows the loading of the stored logs, and precedes the start of a new one.
     pub(super) fn apply_state_repair(&mut self, stored: &StoredState, store: &mut Store) -> Result<(), StorageError> {
-        let Some(StateRepair { logs, needs_refetch }) = stored.get_value(StateKey::Repair)? else { return Ok(()) };
+        let Some(StateRepair { logs, needs_refetch }) = stored.get_value(StateKey::Repair)? else {
+            return self.load_replaced_logs(stored, store);
+        };
         if needs_refetch {
             self.load_archived_logs(store);
             (0..self.logs.len()).for_each(|index| self.forget_progress(index));
         }
         let loaded = Vec::from_iter(logs.iter().filter_map(|log| Some((self.find_or_load_log(store, log.id)?, false))));
-        self.repaired = RepairedLogs { pending: logs.iter().map(|log| (log.id, log.clone())).collect(), added: loaded };
+        (self.repaired.pending, self.repaired.added) = (logs.iter().map(|log| (log.id, log.clone())).collect(), loaded);
         for log in &logs {
             if let Some((extension, text_model)) =
                 stored.get_value::<LogExtension>(StateKey::LogExtension(log.id))?.zip(log.text_model)
@@ -101,7 +125,18 @@ impl Logs {
         }
         self.reconcile_logs(store);
         self.save_repaired_logs(store);
-        Ok(())
+        self.load_replaced_logs(stored, store)
+    }
+
+    /// Stores `message`, whose log is unknown. That log is completed like one whose state is lost, once a record has named it.
+    /// The caller then calls [`Self::save_repaired_logs`].
+    pub fn store_unnamed_message(&mut self, store: &mut Store, message: &Arc<Message>) {
+        let MessageId { log: id, sequence } = message.id;
+        if store.run_operation(|storage| storage.insert_message(message)) {
+            let log = self.repaired.pending.entry(id).or_insert_with(|| StoredLog::new(id));
+            log.end = log.end.max(sequence + 1);
+            log.lineage_sequences.extend((message.kind == MessageKind::Lineage).then_some(sequence));
+        }
     }
 
     /// Returns whether the origin's last shown log has lost its state, and may follow log `index`. That is known only once a
@@ -182,7 +217,7 @@ impl Logs {
         self.mark_ready(index);
     }
 
-    fn save_repaired_logs(&self, store: &mut Store) {
+    pub fn save_repaired_logs(&self, store: &mut Store) {
         if self.repaired.pending.is_empty() {
             store.run_operation(|storage| storage.delete_state(&StateRepair::get_key()));
         } else {

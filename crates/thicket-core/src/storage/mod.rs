@@ -166,6 +166,16 @@ pub trait Storage {
         Ok(true)
     }
 
+    /// Removes the first of the other servers' messages that a restore has queued, because its backup lacked them.
+    fn take_restored_message(&mut self) -> Result<Option<Message>, StorageError> {
+        Ok(None)
+    }
+
+    /// Returns the lowest ID of `logs` in that queue.
+    fn find_restored_message(&mut self, _logs: RangeInclusive<LogId>) -> Result<Option<MessageId>, StorageError> {
+        Ok(None)
+    }
+
     /// Makes all writes of the open transaction durable, or none. Does nothing if no transaction is open.
     fn commit(&mut self) -> Result<(), StorageError>;
 

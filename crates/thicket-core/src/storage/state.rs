@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{StorageError, Store};
+use super::{StateEntry, StorageError, Store};
 use crate::message::{LogId, MessageId, ServerId};
 
 /// A build reads the state of earlier versions, and refuses that of later ones.
@@ -61,6 +61,8 @@ pub(crate) enum StateKey {
     RetiredWaits,
     /// The servers that were in each room whenever this server wrote in it, in one of its logs.
     ConstantMembers(LogId),
+    /// What the database that a restore has replaced knew of the other origins' logs.
+    ReplacedLogs,
 }
 
 impl StateKey {
@@ -83,10 +85,14 @@ pub fn get_followed_rooms_key() -> Vec<u8> {
 pub(crate) struct StoredState(BTreeMap<StateKey, Vec<u8>>);
 
 impl StoredState {
+    pub fn from_entries(entries: Vec<StateEntry>) -> Result<Self, StorageError> {
+        let decode_key = |(key, value): StateEntry| Ok((postcard::from_bytes(&key).map_err(describe_damage)?, value));
+        entries.into_iter().map(decode_key).collect::<Result<_, _>>().map(Self)
+    }
+
     /// Reads all values, and marks the state as that of this version.
     pub fn load(store: &mut Store) -> Result<Self, StorageError> {
-        let decode_key = |(key, value): (Vec<u8>, _)| Ok((postcard::from_bytes(&key).map_err(describe_damage)?, value));
-        let state = Self(store.storage.load_state()?.into_iter().map(decode_key).collect::<Result<_, StorageError>>()?);
+        let state = Self::from_entries(store.storage.load_state()?)?;
         let version: u32 = state.get_value(StateKey::Version)?.unwrap_or_default();
         if version > STATE_VERSION {
             return Err(StorageError::Other(format!(

@@ -8,13 +8,16 @@ use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
+use serde_json::json;
 use thicket_core::{BUILTIN_TEXT_MODEL, Message};
 use thicket_server::Server;
-use thicket_server::config::UdpConfig;
+use thicket_server::accounts::Accounts;
+use thicket_server::config::{ServerConfig, UdpConfig};
 use thicket_store::DATABASE_FILE_NAME;
+use thicket_store::client::room_requests::list_requests;
 use thicket_store::timeline::{TimelineItem, TimelineQuery, read_rows};
 
-use crate::client::Client;
+use crate::client::{Client, list_strings, open_accounts};
 use crate::support::*;
 
 /// The name of each fixture, and the ID of its private room.
@@ -100,4 +103,35 @@ async fn message_that_was_fetched_with_the_wrong_model_gets_its_text_back() {
     };
     let texts = Vec::from_iter(rows.into_iter().map(|row| row.item).filter_map(decode_text));
     assert!(OPEN_TEXTS.iter().all(|&text| texts.contains(&text.to_owned())), "{texts:?}");
+}
+
+#[tokio::test]
+async fn account_in_an_early_image_of_an_upgraded_server_keeps_its_role() {
+    let (deployment, [hq_address, east_address]) = (Deployment::new_empty(), [(); 2].map(|()| allocate_udp_address()));
+    let (east, _) =
+        start_upgraded_server(&deployment, (RELEASES[1].0, "east", false), [east_address, hq_address]).await;
+    let (config, image) = (ServerConfig::clone(&east.get_context().config), deployment.get_path("image"));
+    east.stop().await.unwrap();
+    Accounts::open(&config).unwrap().add_user("jean", None, &[]).unwrap();
+    let east = Server::start(config.clone()).await.unwrap();
+    // No later log names an empty one.
+    send_text(&east, "cut off").await.unwrap();
+    east.stop().await.unwrap();
+    copy_files(&config.data_directory, &image);
+    let (_hq, lena) =
+        start_upgraded_server(&deployment, (RELEASES[1].0, "hq", false), [hq_address, east_address]).await;
+    let start_east = async || {
+        let east = Server::start(config.clone()).await.unwrap();
+        wait_until("the catch-up", async || east.get_context().readers.read(list_requests).unwrap().is_empty()).await;
+        (Client::new(&east, &open_accounts(&east).create_token("jean").unwrap().token), east)
+    };
+    let (jean, east) = start_east().await;
+    crate::rooms::create_room(&jean, json!({"name": "water", "access": "open"})).await;
+    lena.wait_for_reply("/v1/rooms", |list| list_strings(&list["rooms"], "/name").contains(&"water")).await;
+    east.stop().await.unwrap();
+
+    copy_files(&image, &config.data_directory);
+    let (jean, _east) = start_east().await;
+    jean.call_api("POST /v1/rooms/water/join", json!({})).await;
+    assert_eq!(jean.fetch_json("/v1/rooms/water").await["administrator"], true);
 }

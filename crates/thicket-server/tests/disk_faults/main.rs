@@ -13,6 +13,7 @@ use std::path::PathBuf;
 use support::*;
 use system_calls::*;
 use thicket_server::Server;
+use thicket_store::client::accounts::{find_user, insert_user};
 use thicket_store::client::open_shared_connection;
 use thicket_store::repair::{Repair, list_reports};
 use thicket_store::rusqlite::Connection;
@@ -185,4 +186,23 @@ async fn full_destination_is_named() {
     fs::create_dir(deployment.get_path("medium")).unwrap();
     let medium = FULL_DIRECTORY.get_or_init(|| deployment.get_path("medium").canonicalize().unwrap());
     assert_contains(create_backup(path.parent().unwrap(), &medium.join("backup.db")).unwrap_err(), &["medium", "full"]);
+}
+
+#[tokio::test]
+async fn restore_fails_or_keeps_the_later_accounts_whichever_write_fails() {
+    let (_turn, (deployment, path)) = (TURN.lock().await, create_stopped_server().await);
+    let (original, identity) = (path.parent().unwrap(), deployment.load_identity("hq"));
+    insert_user(&open_shared_connection(original, &identity).unwrap(), "amina", None).unwrap();
+    let directory = original.canonicalize().unwrap().with_file_name("copy");
+    for (write_count, error_number) in (0..).step_by(5).zip([ENOSPC, EIO].into_iter().cycle()) {
+        copy_files(original, &directory);
+        *FAILING_WRITE.lock().unwrap() = Some((directory.clone(), write_count, error_number));
+        let result = restore_backup(&deployment.get_path("backup.db"), &directory, &identity, UnsentPolicy::Discard);
+        let is_last = FAILING_WRITE.lock().unwrap().take().is_some();
+        let user = find_user(&open_shared_connection(&directory, &identity).unwrap(), "amina").unwrap();
+        assert!(user.is_some(), "write {write_count}: {result:?}");
+        if is_last {
+            return assert!(write_count > 0 && result.unwrap().has_current_accounts);
+        }
+    }
 }

@@ -8,8 +8,8 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, OnceLock};
 
-const EIO: c_int = 5;
-const ENOSPC: c_int = 28;
+pub const EIO: c_int = 5;
+pub const ENOSPC: c_int = 28;
 
 unsafe extern "C" {
     fn preadv64(descriptor: c_int, buffers: *const IoSliceMut<'_>, count: c_int, offset: i64) -> isize;
@@ -28,6 +28,9 @@ pub static WATCHED_SYNC: Mutex<Option<(PathBuf, Vec<u8>)>> = Mutex::new(None);
 
 /// No file in this directory can be written.
 pub static FULL_DIRECTORY: OnceLock<PathBuf> = OnceLock::new();
+
+/// A directory, and how many writes in it succeed before one fails with this error number. It is `None` after that.
+pub static FAILING_WRITE: Mutex<Option<(PathBuf, u32, c_int)>> = Mutex::new(None);
 
 pub fn fail_reads(path: &Path, offsets: Range<i64>) {
     *FAILING_READS.lock().unwrap() = Some((fs::metadata(path).unwrap().ino(), offsets));
@@ -79,12 +82,17 @@ extern "C" fn fdatasync(descriptor: c_int) -> c_int {
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pwrite64(descriptor: c_int, buffer: *const c_void, length: usize, offset: i64) -> isize {
-    let is_inside =
-        |directory| fs::read_link(format!("/proc/self/fd/{descriptor}")).is_ok_and(|path| path.starts_with(directory));
+    let is_inside = |directory: &PathBuf| {
+        fs::read_link(format!("/proc/self/fd/{descriptor}")).is_ok_and(|path| path.starts_with(directory))
+    };
+    let is_due = |(directory, count, _): &mut (PathBuf, u32, c_int)| {
+        is_inside(directory) && count.checked_sub(1).inspect(|&remaining| *count = remaining).is_none()
+    };
+    let fault = FAILING_WRITE.lock().unwrap().take_if(is_due).map(|(_, _, number)| number);
     // SAFETY: The caller passes a buffer of `length` bytes, and `IoSlice` has the layout of `iovec`.
     unsafe {
-        if FULL_DIRECTORY.get().is_some_and(is_inside) {
-            *__errno_location() = ENOSPC;
+        if let Some(number) = fault.or(FULL_DIRECTORY.get().is_some_and(is_inside).then_some(ENOSPC)) {
+            *__errno_location() = number;
             return -1;
         }
         pwritev64(descriptor, &IoSlice::new(std::slice::from_raw_parts(buffer.cast(), length)), 1, offset)

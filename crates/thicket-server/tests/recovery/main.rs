@@ -3,6 +3,7 @@
 mod access;
 mod network;
 mod pages;
+mod restored_messages;
 mod restores;
 #[expect(dead_code)]
 #[path = "../daemon/support.rs"]

@@ -3,17 +3,17 @@
 use std::path::PathBuf;
 
 use thicket_core::directory::{Access, Description};
-use thicket_core::{Draft, MessageKind, Priority, ServerId};
-use thicket_store::{DATABASE_FILE_NAME, UnsentPolicy, create_backup, restore_backup_with_retired};
+use thicket_core::{Draft, MessageKind, Priority};
+use thicket_store::{DATABASE_FILE_NAME, UnsentPolicy, create_backup, restore_backup};
 
 use crate::network::*;
 use crate::pages::find_leaves;
 
 /// Shorter than the search for a lost message.
-const SETTLING_S: u64 = 200;
+pub const SETTLING_S: u64 = 200;
 
 /// Returns the path of a backup of `FIELD` that has one text of each camp.
-fn start_with_backup() -> (Network, PathBuf) {
+pub fn start_with_backup() -> (Network, PathBuf) {
     let mut network = Network::new();
     [HQ, FIELD].into_iter().for_each(|camp| network.start_node(camp));
     network.run_for(SETTLING_S);
@@ -24,10 +24,10 @@ fn start_with_backup() -> (Network, PathBuf) {
     (network, backup_path)
 }
 
-fn restore_field(network: &mut Network, backup_path: &std::path::Path, retired_servers: &[ServerId]) {
+pub fn restore_field(network: &mut Network, backup_path: &std::path::Path) {
     network.stop_node(FIELD);
     let (directory, identity) = (network.get_data_directory(FIELD), get_identity(FIELD));
-    restore_backup_with_retired(backup_path, &directory, identity, UnsentPolicy::Discard, retired_servers).unwrap();
+    restore_backup(backup_path, &directory, identity, UnsentPolicy::Discard).unwrap();
 }
 
 #[test]
@@ -45,7 +45,7 @@ fn own_text_that_has_expired_since_the_backup_holds_back_no_new_message() {
             ids.iter().for_each(|id| network.get_node(camp).expire_text(id.log, id.sequence + 1));
         }
         network.run_for(1);
-        restore_field(&mut network, &backup_path, &[]);
+        restore_field(&mut network, &backup_path);
         network.start_node(FIELD);
         network.send_text(FIELD, ROOM, "new");
         network.run_for(SETTLING_S);
@@ -60,7 +60,7 @@ fn own_text_that_has_expired_since_the_backup_holds_back_no_new_message() {
 }
 
 #[test]
-fn messages_of_a_retired_server_outlast_a_restore() {
+fn messages_of_a_dead_server_outlast_a_restore() {
     let (mut network, backup_path) = start_with_backup();
     let ids = ["report", "wrong report", "last report"].map(|text| network.send_text(HQ, ROOM, text));
     let now = network.now;
@@ -68,7 +68,7 @@ fn messages_of_a_retired_server_outlast_a_restore() {
     network.run_for(SETTLING_S);
     network.stop_node(HQ);
     for _ in 0..2 {
-        restore_field(&mut network, &backup_path, &[get_identity(HQ).id]);
+        restore_field(&mut network, &backup_path);
         network.start_node(FIELD);
         network.run_for(SETTLING_S);
         assert_eq!(network.list_texts(FIELD), ["first", "first", "report", "[withdrawn]", "last report"]);
@@ -84,7 +84,7 @@ fn withdrawn_text_stays_deleted_in_a_second_restore() {
     let now = network.now;
     network.get_node(HQ).send_relation(now, build_draft(ROOM, MessageKind::WITHDRAWAL, ""), id).unwrap();
     network.run_for(SETTLING_S);
-    (0..2).for_each(|_| restore_field(&mut network, &backup_path, &[]));
+    (0..2).for_each(|_| restore_field(&mut network, &backup_path));
     network.start_node(FIELD);
     assert_eq!(network.list_texts(FIELD), ["first", "first", "[withdrawn]"]);
 }
@@ -104,13 +104,13 @@ fn restore_over_an_outdated_page_of_the_rooms_closes_the_private_ones() {
     let mut bytes = std::fs::read(&path).unwrap();
     bytes[offset..][..4096].copy_from_slice(&old_bytes[offset..][..4096]);
     std::fs::write(path, bytes).unwrap();
-    restore_field(&mut network, &backup_path, &[]);
+    restore_field(&mut network, &backup_path);
     network.start_node(FIELD);
     assert!(network.get_node(FIELD).get_room_table().unwrap().are_private_rooms_closed());
 }
 
 #[test]
-fn backlog_of_a_retired_server_outlasts_a_backup_that_has_only_its_urgent_message() {
+fn backlog_of_a_dead_server_outlasts_a_backup_that_has_only_its_urgent_message() {
     let (mut network, _) = start_with_backup();
     network.is_cut = true;
     (0..10).for_each(|index| _ = network.send_text(HQ, ROOM, &format!("report {index} {}", "x".repeat(2000))));
@@ -127,36 +127,23 @@ fn backlog_of_a_retired_server_outlasts_a_backup_that_has_only_its_urgent_messag
     create_backup(&network.get_data_directory(FIELD), &backup_path).unwrap();
     network.run_for(SETTLING_S);
     network.stop_node(HQ);
-    restore_field(&mut network, &backup_path, &[get_identity(HQ).id]);
+    restore_field(&mut network, &backup_path);
     network.start_node(FIELD);
     network.run_for(SETTLING_S);
     assert_eq!(network.list_texts(FIELD).len(), 13);
 }
 
-/// `HQ` reports after the backup, and never runs again.
-fn assert_report_outlasts_restore(is_restarted: bool, retired_servers: &[ServerId]) {
+#[test]
+fn restore_remembers_the_keys_that_a_repair_has_lost() {
     let (mut network, backup_path) = start_with_backup();
-    if is_restarted {
-        network.restart_node(HQ);
-    }
-    network.send_text(HQ, ROOM, "report");
+    let id = network.send_text(FIELD, ROOM, "order");
     network.run_for(SETTLING_S);
-    assert_eq!(network.list_texts(FIELD).len(), 3);
-    network.stop_node(HQ);
-    restore_field(&mut network, &backup_path, retired_servers);
+    network.stop_node(FIELD);
+    crate::pages::zero_pages(&network, &find_leaves(&network, "name = 'sent_messages'"));
+    network.repair_database(FIELD);
+    restore_field(&mut network, &backup_path);
     network.start_node(FIELD);
     network.run_for(SETTLING_S);
-    assert!(network.list_texts(FIELD).len() == 3, "the report is gone");
-}
-
-#[test]
-#[should_panic(expected = "the report is gone")]
-fn known_issue_restore_drops_messages_of_a_dead_server_that_is_not_retired() {
-    assert_report_outlasts_restore(false, &[]);
-}
-
-#[test]
-#[should_panic(expected = "the report is gone")]
-fn known_issue_restore_hides_a_later_log_of_a_retired_server_that_nobody_names() {
-    assert_report_outlasts_restore(true, &[get_identity(HQ).id]);
+    let sql = "SELECT has_valid_token FROM texts_without_key WHERE sequence = ?";
+    assert!(network.run_sql(FIELD, |connection| connection.query_row(sql, [id.sequence], |row| row.get::<_, bool>(0))));
 }

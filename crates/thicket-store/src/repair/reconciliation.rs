@@ -8,6 +8,7 @@ use super::losses::Losses;
 use super::lost_messages::record_losses;
 use crate::client::messages::insert_indexed_key;
 use crate::recovery;
+use crate::restored_messages::{QUEUE_TABLE, forget_complete_ranges};
 use crate::rows::{decode_log, encode_kind, encode_log};
 use crate::timeline::GAP_ROOM;
 
@@ -63,6 +64,9 @@ pub(super) fn reconcile_tables(connection: &Connection, losses: &Losses, report:
     }
     if losses.has_unknown_messages || has_lost("state") {
         request_state_repair(connection, losses.has_unknown_messages)?;
+    }
+    if has_lost_messages || has_lost(QUEUE_TABLE) {
+        forget_complete_ranges(connection)?;
     }
     // The table `recovery` may have asked for a replay.
     if ["directory", "relations", "acknowledgements", "recovery"].into_iter().any(has_lost)

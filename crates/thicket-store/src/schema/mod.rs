@@ -38,6 +38,7 @@ const MIGRATIONS: [&[&str]; 3] = [
         include_str!("version_4/recovery.sql"),
         include_str!("version_4/second_copies.sql"),
         include_str!("version_4/repair.sql"),
+        include_str!("version_4/restore.sql"),
     ],
 ];
 

@@ -16,13 +16,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use history::{ROOM_COUNT, build_draft, write_history};
+use thicket_core::MessageId;
 use thicket_server::Server;
 use thicket_server::config::ServerConfig;
 use thicket_server::provision::{FederationFile, provision_federation};
 use thicket_server::roster::Roster;
-use thicket_store::DATABASE_FILE_NAME;
 use thicket_store::repair::Repair;
-use thicket_store::timeline::get_last_position;
+use thicket_store::timeline::find_position;
+use thicket_store::{DATABASE_FILE_NAME, encode_log};
 
 const SERVER_COUNT: usize = 300;
 const TIMED_SEND_COUNT: usize = 2000;
@@ -128,11 +129,14 @@ impl Deployment {
     /// Returns the median time of a durable send, and the time until the other server has shown the whole backlog.
     async fn measure_traffic(&self) -> Result<(Duration, Duration)> {
         let supplier = self.start_server(0).await?;
-        let get_position = |server: &Server| server.get_context().readers.read(get_last_position);
-        let (node, final_position) = (&supplier.get_context().node, get_position(&supplier)? + BACKLOG_COUNT as u64);
+        let node = &supplier.get_context().node;
+        // A preview takes a position too, so only a message's own position shows the progress.
+        let is_shown = |server: &Server, id| {
+            Ok(server.get_context().readers.read(|connection| find_position(connection, id))?.is_some())
+        };
         // The first message is shown once the server stops waiting for its absent neighbour.
-        node.call(|node, now| node.send_message(now, build_draft(0))).await??;
-        wait_until(|| Ok(final_position - get_position(&supplier)? < BACKLOG_COUNT as u64)).await?;
+        let first_id = node.call(|node, now| node.send_message(now, build_draft(0))).await??;
+        wait_until(|| is_shown(&supplier, first_id)).await?;
         let mut send_times = Vec::new();
         for index in 1..TIMED_SEND_COUNT {
             let start = Instant::now();
@@ -141,20 +145,27 @@ impl Deployment {
         }
         send_times.sort();
         let sends = node.call(|node, now| {
-            (TIMED_SEND_COUNT..BACKLOG_COUNT).try_for_each(|index| node.send_message(now, build_draft(index)).map(drop))
+            (TIMED_SEND_COUNT..BACKLOG_COUNT)
+                .try_fold(MessageId::MIN, |_, index| node.send_message(now, build_draft(index)))
         });
-        sends.await??;
+        let last_id = sends.await??;
         supplier.stop().await?;
 
         let (supplier, receiver) = (self.start_server(0).await?, self.start_server(1).await?);
-        wait_until(|| Ok(final_position - get_position(&receiver)? < BACKLOG_COUNT as u64)).await?;
+        wait_until(|| is_shown(&receiver, first_id)).await?;
         let start = Instant::now();
-        wait_until(|| Ok(get_position(&receiver)? >= final_position)).await?;
+        wait_until(|| is_shown(&receiver, last_id)).await?;
         let catch_up_time = start.elapsed();
         // The supplier records only periodically that its backlog was forwarded.
         tokio::time::sleep(Duration::from_secs(7)).await;
         for server in [supplier, receiver] {
-            ensure!(get_position(&server)? == final_position, "a timeline does not end at position {final_position}");
+            let sql = "SELECT count(*) FROM timeline WHERE position >= (SELECT timeline_position FROM messages WHERE log = ? AND sequence = ?)";
+            let parameters = (encode_log(first_id.log), first_id.sequence);
+            let row_count: u32 = server
+                .get_context()
+                .readers
+                .read(|connection| connection.query_row(sql, parameters, |row| row.get(0)))?;
+            ensure!(row_count as usize == BACKLOG_COUNT, "a timeline has {row_count} new rows, not {BACKLOG_COUNT}");
             server.stop().await?;
         }
         Ok((send_times[send_times.len() / 2], catch_up_time))

@@ -3,9 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use thicket_core::ServerId;
 use thicket_server::roster::Roster;
-use thicket_store::{ReaderPool, UnsentPolicy, list_roster_payloads, restore_backup_with_retired};
+use thicket_store::{UnsentPolicy, restore_backup};
 
 use super::operator_client::ConfigArgument;
 use crate::output::print_line;
@@ -45,20 +44,9 @@ pub struct RestoreArguments {
 impl RestoreArguments {
     pub fn restore_backup(self) -> Result<()> {
         let config = self.source.config.load_config()?;
-        let mut roster = Roster::load(&config.roster_file)?;
-        let identity = roster.get_identity(&config.name)?;
-        // The database may be missing or damaged.
-        roster.apply_updates(&ReaderPool::new(&config.data_directory).read(list_roster_payloads).unwrap_or_default());
-        let retired_servers =
-            Vec::from_iter((0..).zip(&roster.servers).filter(|(_, server)| server.retired).map(|(id, _)| ServerId(id)));
+        let identity = Roster::load(&config.roster_file)?.get_identity(&config.name)?;
         let policy = if self.discard_unsent { UnsentPolicy::Discard } else { UnsentPolicy::Protect };
-        let summary = restore_backup_with_retired(
-            &self.source.backup_file,
-            &config.data_directory,
-            &identity,
-            policy,
-            &retired_servers,
-        )?;
+        let summary = restore_backup(&self.source.backup_file, &config.data_directory, &identity, policy)?;
         print_line!("restored {} messages; the server fetches newer ones when it starts", summary.message_count)?;
         print_line!("{}", if summary.has_current_accounts { ACCOUNTS_KEPT } else { ACCOUNTS_REVERTED })?;
         if let Some(directory) = summary.replaced_directory {
