@@ -19,8 +19,8 @@
 **Options that were rejected without code.** Renewing whenever any recipient is unreachable needs no announcement, but some camp of a large room always is, so each dead gateway
 would make its net carry all retained history again. Asking for receipts floods the room for each origin and room after a relay's death, and uses up the users' quota of such queries.
 
-**Limits.** The state is bounded at 512 pairs of a holder and a log whose recipients are reachable. Three reachable camps still end a renewal wrongly if all joined a private or seeded room after the message,
-or switched to urgent messages while they or the origin ran 3ade0ca (`known_issue_members_that_switched_to_urgent_messages_before_upgrade_of_origin_end_renewal`). No fix for those was tried.
+**Limits.** This fix left out [later members](bug-later-members-end-renewal.md), many starts, [records from before the upgrade](bug-upgrade-ignores-urgent-only-records.md)
+and [members that run 3ade0ca](bug-unannounced-urgent-only-members.md).
 
 **Cost.** After an hour without its holder, the whole retained history of each room with unreachable recipients counts as unsent and crosses one more link, where it was two days' at most. That happens once for each
 neighbour. On a link the neighbour fetches only what it lacks; a net carries all of it. Rooms that only this server has are offered once after the upgrade. Two new state keys.

@@ -201,6 +201,7 @@ impl Engine {
         self.write_timeline(now, store);
         while let Some(WrittenMessage { log, message, author }) = self.logs.poll_written() {
             self.admission.backlog.add_user_message(log, &message, &author);
+            self.record_members(store, &message);
             self.publish_message(now, store, log, &message, true);
         }
         self.admission.backlog.requesting_user = None;

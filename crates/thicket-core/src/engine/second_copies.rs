@@ -6,7 +6,7 @@ use std::ops::Range;
 use super::Engine;
 use crate::federation::Federation;
 use crate::log::LogIndex;
-use crate::message::{MessageId, RoomId, ServerId};
+use crate::message::{Message, MessageId, RoomId, ServerId};
 use crate::replication::{Audience, CopyReview, Presence, UrgentOnlyServers, View};
 use crate::storage::Store;
 use crate::time::Instant;
@@ -15,7 +15,31 @@ fn is_configured_urgent_only(federation: &Federation, server: ServerId, room: Ro
     federation.get_configured_rooms(server).is_some_and(|rooms| rooms.contains_urgent(room) && !rooms.contains(room))
 }
 
+/// Returns whether `server` gets the messages of `audience` whenever they were sent. A founding member of a room does so even while
+/// it is removed.
+fn is_permanent_receiver(federation: &Federation, server: ServerId, audience: &Audience) -> bool {
+    audience.room == RoomId::FEDERATION
+        || audience.recipients.binary_search(&server).is_ok()
+        || federation.get_configured_rooms(server).is_some_and(|rooms| rooms.contains(audience.room))
+}
+
 impl Engine {
+    /// Returns the servers that get the messages of `audience` only while they are in its room, or `None` without such a room.
+    fn list_temporary_members(&self, audience: &Audience) -> Option<BTreeSet<ServerId>> {
+        let room = self.directory.get_table().get_room(audience.room).map(|room| room.list_servers());
+        let mut servers = room.or_else(|| audience.room.get_configured_index().map(|_| BTreeSet::new()))?;
+        servers.retain(|&server| !is_permanent_receiver(&self.config.federation, server, audience));
+        Some(servers)
+    }
+
+    /// Records who is in the room of `message`, which this server has just written.
+    pub(super) fn record_members(&mut self, store: &mut Store, message: &Message) {
+        let audience = Audience::from_message(message);
+        if let Some(servers) = self.list_temporary_members(&audience) {
+            self.replicator.copies.members.intersect_servers(store, message.id.log, &audience, servers);
+        }
+    }
+
     /// Records that `holder` has stored `sequences` of this server's `log`.
     pub(super) fn record_forwarded(
         &mut self,
@@ -36,10 +60,10 @@ impl Engine {
         }
     }
 
-    /// Tells the other servers of each room that they can no longer rely on this one for its normal messages.
+    /// Tells the other servers of each room that they cannot rely on this one for its normal messages, also after a switch back.
     fn announce_urgent_only_rooms(&mut self, now: Instant, store: &mut Store) {
-        let (server, own_rooms) = (self.config.server, self.logs.get_own_rooms().clone());
-        for index in own_rooms.iter().filter_map(RoomId::get_urgent_index) {
+        let server = self.config.server;
+        for index in Vec::from_iter(self.logs.list_switched_rooms()) {
             if !self.replicator.urgent_only_servers.contains_server(server, index)
                 && !is_configured_urgent_only(&self.config.federation, server, RoomId::from_configured_index(index))
             {
@@ -62,28 +86,38 @@ impl Engine {
             Ok(_) => Presence::Unreachable,
             Err(_) => Presence::Reachable,
         };
-        let get_audience_presence = |Audience { room, recipients }: &Audience| {
+        let get_audience_presence = |audience: &Audience, constant_members: Option<&BTreeSet<ServerId>>| {
+            let Audience { room, recipients } = audience;
             let federation = &self.config.federation;
             let members = match (self.directory.get_table().get_room(*room), room.get_configured_index()) {
                 _ if *room == RoomId::FEDERATION => servers.clone().collect(),
                 (Some(room), _) => Vec::from_iter(room.list_servers()),
                 (None, index) => index.and_then(|index| federation.get_rooms().get(index)).cloned().unwrap_or_default(),
             };
-            // A server that has switched may have switched back, so it still counts while it is unreachable.
-            let has_switched = |server| {
-                room.get_seed_index()
-                    .is_some_and(|index| self.replicator.urgent_only_servers.contains_server(server, index))
-                    && get_server_presence(server) == Presence::Reachable
+            // Such a server may have been a recipient of other messages of the entry, so it still counts while it is unreachable.
+            let may_lack_messages = |server| {
+                let switches = &self.replicator.urgent_only_servers;
+                let has_switched = room.get_seed_index().is_some_and(|index| switches.contains_server(server, index));
+                let has_joined_later = constant_members.is_some_and(|members| !members.contains(&server))
+                    && !is_permanent_receiver(federation, server, audience);
+                (has_switched || has_joined_later) && get_server_presence(server) == Presence::Reachable
             };
             let members = members
                 .into_iter()
-                .filter(|&server| !is_configured_urgent_only(federation, server, *room) && !has_switched(server));
+                .filter(|&server| !is_configured_urgent_only(federation, server, *room) && !may_lack_messages(server));
             let members = members.filter(|server| recipients.binary_search(server).is_err());
             Presence::combine_servers(members.chain(recipients.iter().copied()).map(get_server_presence))
         };
         let (get_server_presence, get_audience_presence) = (&get_server_presence, &get_audience_presence);
         let review = CopyReview { now, is_connected, get_server_presence, get_audience_presence };
         let mut copies = std::mem::take(&mut self.replicator.copies);
+        if !self.is_catching_up() {
+            // The roster says who was in a founding room all along.
+            copies.add_missing_members(store, |audience| match audience.room.get_configured_index() {
+                Some(_) => Some(BTreeSet::new()),
+                None => self.list_temporary_members(audience),
+            });
+        }
         copies.review_entries(&review, &mut self.logs, store, |logs, store, log, audience| {
             let (minute, config, links, forest) = (self.minute, &*self.config, &self.links, &self.forest);
             let view = View { now, minute, config, links, logs, forest, messages: store.into() };

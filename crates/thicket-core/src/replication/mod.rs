@@ -76,7 +76,7 @@ impl Replicator {
     ) -> Result<Self, StorageError> {
         let mut replicator = Self {
             copies: SecondCopies::load(stored, logs, store)?,
-            urgent_only_servers: UrgentOnlyServers::load(stored)?,
+            urgent_only_servers: UrgentOnlyServers::load(stored, store)?,
             ..Self::default()
         };
         replicator.searches.retired_waits = RetiredWaits::load(stored)?;

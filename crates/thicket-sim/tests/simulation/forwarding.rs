@@ -1,8 +1,11 @@
 //! Every message gets a copy beyond its origin, and the origin knows which ones have one.
 
-use thicket_core::directory::{Access, Description, UserId};
-use thicket_core::{Draft, Event, MessageId, MessageKind, RoomId, ServerId, Storage};
+use std::sync::Arc;
+
+use thicket_core::directory::{Access, Description, RoomSeed, UserId};
+use thicket_core::{Draft, Event, Message, MessageId, MessageKind, RoomId, ServerId, Storage};
 use thicket_sim::fuzz::{FIRST_ROSTER_SEED, FuzzMode};
+use thicket_sim::node_config::build_room_seed;
 use thicket_sim::scenario::{Budget, FaultKind, NodeFault, Priority, Room, Scenario};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
@@ -246,6 +249,16 @@ fn assert_running_origin_can_close(mut simulator: Simulator, time_s: f64) {
 
 #[test]
 fn copy_is_renewed_for_recipient_that_was_behind_for_days() {
+    assert_renewal_after_long_backlog(0);
+}
+
+#[test]
+#[should_panic(expected = "the message is lost")]
+fn known_issue_copy_is_not_renewed_after_many_starts_of_origin() {
+    assert_renewal_after_long_backlog(520);
+}
+
+fn assert_renewal_after_long_backlog(restart_count: u32) {
     // Link 1 carries about 250 messages a day, and link 6 is cut until the origin has closed.
     let mut scenario = build_network(1200, [(0, 1), (0, 2), (0, 3), (0, 4), (1, 3), (3, 4), (2, 3)]);
     [4, 5].into_iter().for_each(|link| scenario.links[link].bps = 300);
@@ -258,6 +271,11 @@ fn copy_is_renewed_for_recipient_that_was_behind_for_days() {
     for index in 0..800 {
         let body = if index == 650 { "order".to_owned() } else { format!("{index:0150}") };
         scenario.add_room_message(SEND_S + 5.0 * f64::from(index), 1, 2, Priority::Normal, &body);
+    }
+    scenario.rooms.push(Room::new("other".to_owned(), vec![0, 1]));
+    for at_s in (0..restart_count).map(|index| START_S + 20_000.0 + 300.0 * f64::from(index)) {
+        scenario.add_room_message(at_s, 1, 3, Priority::Normal, "report");
+        scenario.add_node_fault(at_s + 60.0, Some(5.0), 1, NodeFault::Kill);
     }
     scenario.add_node_fault(death_s, None, 0, NodeFault::Kill);
     let simulator = Simulator::new(&scenario, SimulatorOptions { tree_count: 1, ..build_options() }).unwrap();
@@ -276,41 +294,151 @@ fn downgrade_origin_state(simulator: &mut Simulator) {
     simulator.call_node(1, |core, _| remove_new_keys(core.get_storage_mut())).unwrap();
 }
 
-#[test]
-fn members_that_switched_to_urgent_messages_do_not_end_renewal() {
-    assert_renewal_despite_urgent_only_members(false);
-}
-
-#[test]
-#[should_panic(expected = "the message is lost")]
-fn known_issue_members_that_switched_to_urgent_messages_before_upgrade_of_origin_end_renewal() {
-    assert_renewal_despite_urgent_only_members(true);
-}
-
-fn assert_renewal_despite_urgent_only_members(is_before_upgrade: bool) {
+/// Node 1 sends "order" to a room with the other `members`, and its holder, the root, dies while node 2 is off.
+fn build_room_with_reachable_members(members: &[usize]) -> Scenario {
     // Nodes 4 to 6 have only a link to the origin, so they stay reachable when the root dies.
     let root_links = [1, 2, 3, 7, 8].map(|node| (0, node));
     let mut scenario = build_network(1200, root_links.into_iter().chain([(1, 3), (3, 2), (1, 4), (1, 5), (1, 6)]));
     scenario.links[5..].iter_mut().enumerate().for_each(|(index, link)| link.bps = if index < 2 { 200 } else { 100 });
-    scenario.rooms.push(Room::new("supply".to_owned(), vec![1, 2, 4, 5, 6]));
+    scenario.rooms.push(Room::new("supply".to_owned(), [&[1], members].concat()));
     scenario.add_node_fault(START_S, Some(7200.0), 2, NodeFault::Kill);
     scenario.add_room_message(SEND_S, 1, 2, Priority::Normal, "order");
     // A new root fetches the last 128 messages while it is in a minority.
     scenario.add_load(SEND_S + 1.0..SEND_S + 701.0, 5.0, 1..2);
     scenario.add_node_fault(SEND_S + 800.0, Some(10.0), 1, NodeFault::Kill);
     scenario.add_node_fault(SEND_S + 1200.0, None, 0, NodeFault::Kill);
-    let mut simulator = start_simulator(&scenario);
-    run_until_second(&mut simulator, START_S + 300.0);
+    scenario
+}
+
+fn set_urgent_only(simulator: &mut Simulator, time_s: f64, is_urgent_only: bool) {
+    run_until_second(simulator, time_s);
     for node in 4..7 {
-        let outcome =
-            simulator.call_node(node, |core, now| core.set_urgent_only(now, RoomId::from_configured_index(2), true));
+        let room = RoomId::from_configured_index(2);
+        let outcome = simulator.call_node(node, |core, now| core.set_urgent_only(now, room, is_urgent_only));
         outcome.unwrap().unwrap().unwrap();
     }
-    if is_before_upgrade {
-        run_until_second(&mut simulator, SEND_S + 799.99);
-        downgrade_origin_state(&mut simulator);
+}
+
+#[test]
+fn members_that_switched_to_urgent_messages_do_not_end_renewal() {
+    let scenario = build_room_with_reachable_members(&[2, 4, 5, 6]);
+    let mut simulator = start_simulator(&scenario);
+    set_urgent_only(&mut simulator, START_S + 300.0, true);
+    assert_running_origin_can_close(simulator, SEND_S + 2700.0);
+}
+
+#[test]
+fn members_that_switched_to_urgent_messages_before_upgrade_of_origin_do_not_end_renewal() {
+    let scenario = build_room_with_reachable_members(&[2, 4, 5, 6]);
+    let mut simulator = start_simulator(&scenario);
+    set_urgent_only(&mut simulator, START_S + 300.0, true);
+    run_until_second(&mut simulator, SEND_S + 799.99);
+    downgrade_origin_state(&mut simulator);
+    assert_running_origin_can_close(simulator, SEND_S + 2700.0);
+}
+
+#[test]
+fn switch_to_urgent_messages_is_announced_although_it_has_ended() {
+    let scenario = build_room_with_reachable_members(&[2, 4, 5, 6]);
+    let mut simulator = start_simulator(&scenario);
+    // No announcement is due between these, as at a server that upgrades after both.
+    [true, false].into_iter().for_each(|is_urgent_only| set_urgent_only(&mut simulator, START_S, is_urgent_only));
+    run_until_second(&mut simulator, SEND_S);
+    let records = simulator.call_node(1, |core, _| core.get_storage_mut().read_records(MessageKind::URGENT_ONLY));
+    assert_eq!(records.unwrap().unwrap().unwrap().len(), 3);
+}
+
+#[test]
+#[should_panic(expected = "the message is lost")]
+fn known_issue_members_that_do_not_announce_their_switch_to_urgent_messages_end_renewal() {
+    let scenario = build_room_with_reachable_members(&[2, 4, 5, 6]);
+    let mut simulator = start_simulator(&scenario);
+    set_urgent_only(&mut simulator, START_S + 300.0, true);
+    run_until_second(&mut simulator, SEND_S + 799.99);
+    // The origin then has what it would have from members that run the previous release.
+    let remove_announcements = |disk: &mut dyn Storage| {
+        for record in disk.read_records(MessageKind::URGENT_ONLY).unwrap() {
+            let tombstone = Message { kind: MessageKind::TOMBSTONE, ..Message::clone(&record) };
+            disk.replace_with_tombstone(&tombstone.into()).unwrap();
+        }
+    };
+    simulator.call_node(1, |core, _| remove_announcements(core.get_storage_mut())).unwrap();
+    downgrade_origin_state(&mut simulator);
+    assert_running_origin_can_close(simulator, SEND_S + 2700.0);
+}
+
+/// Publishes the next version of the seeded room `id`.
+fn set_room_members(simulator: &mut Simulator, time_s: f64, id: RoomId, members: &[usize]) {
+    run_until_second(simulator, time_s);
+    let mut roster = simulator.get_roster(1).clone();
+    let seeds = &mut Arc::make_mut(&mut roster).rooms;
+    let version = seeds.pop().map_or(1, |seed| seed.version + 1);
+    seeds.push(RoomSeed { version, ..build_room_seed(id, &Room::new("supply".to_owned(), members.to_vec())) }.into());
+    (0..simulator.get_scenario().nodes.len()).for_each(|node| _ = simulator.set_roster(node, roster.clone()).unwrap());
+}
+
+#[test]
+fn members_that_joined_after_message_do_not_end_its_renewal() {
+    let mut scenario = build_room_with_reachable_members(&[2]);
+    scenario.add_room_message(SEND_S + 780.0, 1, 2, Priority::Normal, "welcome");
+    let mut simulator = start_simulator(&scenario);
+    set_room_members(&mut simulator, SEND_S + 750.0, RoomId::from_configured_index(2), &[1, 2, 4, 5, 6]);
+    assert_running_origin_can_close(simulator, SEND_S + 2700.0);
+}
+
+/// Returns the scenario of [`build_room_with_reachable_members`] without its order, for [`send_order_to_added_room`].
+fn build_scenario_for_added_room() -> Scenario {
+    let mut scenario = build_room_with_reachable_members(&[2]);
+    scenario.workload.remove(0);
+    scenario
+}
+
+const ADDED_ROOM: RoomId = RoomId::from_seed_index(3);
+
+fn send_order_to_added_room(simulator: &mut Simulator, members: &[usize]) -> MessageId {
+    set_room_members(simulator, START_S - 300.0, ADDED_ROOM, members);
+    run_until_second(simulator, SEND_S);
+    let (room, user, payload) = (ADDED_ROOM, "amina".into(), b"order".to_vec().into());
+    let draft = Draft { room, kind: MessageKind::Text, priority: thicket_core::Priority::Normal, user, payload };
+    simulator.call_node(1, |core, now| core.send_message(now, draft)).unwrap().unwrap().unwrap()
+}
+
+#[test]
+fn members_that_got_message_spare_its_renewal() {
+    let scenario = build_scenario_for_added_room();
+    let mut simulator = start_simulator(&scenario);
+    let id = send_order_to_added_room(&mut simulator, &[1, 2, 4, 5, 6]);
+    run_until_second(&mut simulator, SEND_S + 5400.0);
+    assert_eq!([3, 4].map(|node| simulator.get_disk(node).contents.has_message(id)), [false, true]);
+    assert_eq!(get_unsent_count(&simulator, 1), 0);
+}
+
+/// Adds three members to the order's room at `join_s`. The origin is upgraded at its restart.
+fn assert_renewal_of_message_from_before_upgrade(join_s: f64) {
+    let scenario = build_scenario_for_added_room();
+    let mut simulator = start_simulator(&scenario);
+    send_order_to_added_room(&mut simulator, &[1, 2]);
+    let mut steps = [(join_s, true), (SEND_S + 799.99, false)];
+    steps.sort_by(|x, y| x.0.total_cmp(&y.0));
+    for (time_s, is_join) in steps {
+        run_until_second(&mut simulator, time_s);
+        match is_join {
+            true => set_room_members(&mut simulator, time_s, ADDED_ROOM, &[1, 2, 4, 5, 6]),
+            false => downgrade_origin_state(&mut simulator),
+        }
     }
     assert_running_origin_can_close(simulator, SEND_S + 2700.0);
+}
+
+#[test]
+fn members_that_joined_after_upgrade_of_origin_do_not_end_renewal() {
+    assert_renewal_of_message_from_before_upgrade(SEND_S + 1150.0);
+}
+
+#[test]
+#[should_panic(expected = "the message is lost")]
+fn known_issue_members_that_joined_before_upgrade_of_origin_end_renewal() {
+    assert_renewal_of_message_from_before_upgrade(SEND_S + 750.0);
 }
 
 #[test]

@@ -6,12 +6,14 @@
 //! An origin is not told of deliveries, so it tracks a message until that expires. The state has one range for each holder, log and
 //! audience, whatever the number of messages.
 
+mod members;
 mod untracked;
 mod urgent_only;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use members::ConstantMembers;
 use serde::{Deserialize, Serialize};
 use untracked::UntrackedMessages;
 pub use urgent_only::UrgentOnlyServers;
@@ -25,14 +27,14 @@ use crate::storage::{StateKey, StorageError, Store, StoredState};
 use crate::time::Instant;
 
 /// Whom a message is for: the servers of `room`, and `recipients`.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Audience {
     pub room: RoomId,
     pub recipients: Vec<ServerId>,
 }
 
 impl Audience {
-    fn from_message(message: &Message) -> Self {
+    pub fn from_message(message: &Message) -> Self {
         Self { room: message.room, recipients: message.addressing.recipients.clone() }
     }
 
@@ -53,7 +55,7 @@ pub enum Presence {
 
 impl Presence {
     /// A reachable server has each message of its audience, or requests it. An audience with an unreachable server is reachable
-    /// only if several others are, since one may have joined later, or run a release that announces no switch to urgent messages.
+    /// only if several others are, since one may run a release that announces no switch to urgent messages.
     pub fn combine_servers(servers: impl Iterator<Item = Self>) -> Self {
         let mut counts = [0; 3];
         servers.for_each(|presence| counts[presence as usize] += 1);
@@ -199,7 +201,8 @@ pub struct CopyReview<'a> {
     pub now: Instant,
     pub is_connected: bool,
     pub get_server_presence: &'a dyn Fn(ServerId) -> Presence,
-    pub get_audience_presence: &'a dyn Fn(&Audience) -> Presence,
+    /// Its second parameter is the audience's set of [`ConstantMembers`], if that is known.
+    pub get_audience_presence: &'a dyn Fn(&Audience, Option<&BTreeSet<ServerId>>) -> Presence,
 }
 
 /// Messages that need a new copy.
@@ -224,6 +227,7 @@ pub enum RenewalScope {
 pub struct SecondCopies {
     groups: BTreeMap<GroupKey, Vec<Entry>>,
     untracked: UntrackedMessages,
+    pub members: ConstantMembers,
     unsaved: BTreeSet<GroupKey>,
     /// The groups in which only durations have changed. They are saved less often.
     aged: BTreeSet<GroupKey>,
@@ -240,7 +244,8 @@ pub struct SecondCopies {
 
 impl SecondCopies {
     pub fn load(stored: &StoredState, logs: &mut Logs, store: &mut Store) -> Result<Self, StorageError> {
-        let mut copies = Self { untracked: UntrackedMessages::load(stored, logs, store)?, ..Self::default() };
+        let (untracked, members) = (UntrackedMessages::load(stored, logs, store)?, ConstantMembers::load(stored)?);
+        let mut copies = Self { untracked, members, ..Self::default() };
         for key in stored.list_keys() {
             if let StateKey::HeldCopies(holder, log) = key {
                 copies.groups.insert((holder, log), stored.get_value(key)?.unwrap_or_default());
@@ -274,15 +279,33 @@ impl SecondCopies {
         self.add_entry((Some(holder), message.id.log), entry);
     }
 
-    /// The holder of a message from before the upgrade is unknown, so it counts as gone.
+    /// The holder of a message from before the upgrade is unknown, so it counts as gone. Nothing says that its audience has been
+    /// reachable, but a whole history must not exhaust an allowance.
     fn add_untracked_messages(&mut self, store: &mut Store) {
         for message in self.untracked.take_messages(store, MAX_COPY_SCAN_LENGTH) {
             let span = message.id.sequence..message.id.sequence + 1;
-            let timers = [ReachabilityTimer::from_passed_end(span.end); 2];
+            let timers = [ReachabilityTimer::default(), ReachabilityTimer::from_passed_end(span.end)];
             self.add_entry(
                 (None, message.id.log),
                 Entry { timers, ..Entry::new(Audience::from_message(&message), span) },
             );
+        }
+    }
+
+    /// Takes the result of `list_members` for the members of the messages that were sent before the upgrade, or on a lost disk.
+    pub fn add_missing_members(
+        &mut self,
+        store: &mut Store,
+        list_members: impl Fn(&Audience) -> Option<BTreeSet<ServerId>>,
+    ) {
+        for (&(_, log), entries) in &self.groups {
+            for Entry { audience, .. } in entries {
+                if self.members.get_servers(log, audience).is_none()
+                    && let Some(servers) = list_members(audience)
+                {
+                    self.members.intersect_servers(store, log, audience, servers);
+                }
+            }
         }
     }
 
@@ -408,6 +431,8 @@ impl SecondCopies {
             self.mark_lost(holder);
         }
         let (mut read_limit, mut unsent) = (MAX_COPY_SCAN_LENGTH, BTreeMap::<_, RangeSet>::new());
+        // A server that restarts often has many entries with the same recipients.
+        let mut presences = BTreeMap::new();
         self.renewals.clear();
         for (&key @ (holder, id), entries) in &mut self.groups {
             let holder_presence = holder.map_or(Presence::Nonexistent, review.get_server_presence);
@@ -417,7 +442,12 @@ impl SecondCopies {
                 let (description, durations) = (describe_entry(entry), (entry.timers, entry.absent_s));
                 entry.remove_below(logs.find_log(id).map_or(0, |log| logs[log].state.expired_end));
                 entry.update_absence(holder_presence, is_informed, elapsed_s);
-                let presence = has_reports.then(|| (review.get_audience_presence)(&entry.audience));
+                let members = self.members.get_servers(id, &entry.audience);
+                let presence = has_reports.then(|| {
+                    *presences
+                        .entry((entry.audience.clone(), members))
+                        .or_insert_with(|| (review.get_audience_presence)(&entry.audience, members))
+                });
                 let presence = presence.filter(|&presence| is_informed || presence != Presence::Reachable);
                 entry.presence = presence.unwrap_or(entry.presence);
                 // A server that is cut off cannot tell that from the end of its holder, and reports only what others wait for.
@@ -470,6 +500,7 @@ impl SecondCopies {
         }
         self.groups.retain(|_, entries| !entries.is_empty());
         self.remove_oldest_group();
+        self.remove_unused_members(logs, store);
         self.unsent_count = unsent.values().map(|sequences| u64::from(sequences.count_below(OPEN_END))).sum();
     }
 
@@ -482,6 +513,13 @@ impl SecondCopies {
             self.groups.remove(&key);
             self.unsaved.insert(key);
         }
+    }
+
+    fn remove_unused_members(&mut self, logs: &Logs, store: &mut Store) {
+        let tracked_logs = BTreeSet::from_iter(self.groups.keys().map(|&(_, log)| log));
+        let may_get_entries = |log| logs.is_current(log) || logs[log].state.forwarded_end < logs[log].state.known_end;
+        self.members
+            .retain_logs(store, |log| tracked_logs.contains(&log) || logs.find_log(log).is_some_and(may_get_entries));
     }
 
     /// Returns up to `limit` stored messages that need a new copy.

@@ -13,9 +13,24 @@ use crate::storage::{StateKey, StorageError, Store, StoredState};
 #[derive(Default)]
 pub struct UrgentOnlyServers(BTreeSet<(ServerId, usize)>);
 
+fn parse_record(message: &Message) -> Option<(ServerId, usize)> {
+    Some((message.id.log.origin, u16::from_be_bytes(*message.payload.bytes.first_chunk()?).into()))
+}
+
 impl UrgentOnlyServers {
-    pub fn load(stored: &StoredState) -> Result<Self, StorageError> {
-        Ok(Self(stored.get_value(StateKey::UrgentOnlyServers)?.unwrap_or_default()))
+    /// At its first start, a release with this state applies the records that an earlier one has stored.
+    pub fn load(stored: &StoredState, store: &mut Store) -> Result<Self, StorageError> {
+        if let Some(servers) = stored.get_value(StateKey::UrgentOnlyServers)? {
+            return Ok(Self(servers));
+        }
+        let servers = store
+            .storage
+            .read_records(MessageKind::URGENT_ONLY)?
+            .iter()
+            .filter_map(|record| parse_record(record))
+            .collect();
+        store.put_value(StateKey::UrgentOnlyServers, &servers);
+        Ok(Self(servers))
     }
 
     pub fn contains_server(&self, server: ServerId, room_index: usize) -> bool {
@@ -30,9 +45,7 @@ impl UrgentOnlyServers {
 
     /// Applies a [`MessageKind::URGENT_ONLY`] record, unless it is malformed.
     pub fn apply_record(&mut self, store: &mut Store, message: &Message) {
-        if let Some(&bytes) = message.payload.bytes.first_chunk()
-            && self.0.insert((message.id.log.origin, u16::from_be_bytes(bytes).into()))
-        {
+        if parse_record(message).is_some_and(|switch| self.0.insert(switch)) {
             store.put_value(StateKey::UrgentOnlyServers, &self.0);
         }
     }
