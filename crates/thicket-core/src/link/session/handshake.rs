@@ -112,9 +112,7 @@ impl Handshaker {
         let mut state = self.build_state(rng, true).ok()?;
         let datagram = write_message(&mut state)?;
         push_bounded(&mut self.initiations, state, MAX_OPEN_HANDSHAKES);
-        if derive_public_key(&self.private_keys[0]) < self.peer_public_key {
-            self.precedence_deadline = response_deadline;
-        }
+        self.precedence_deadline = response_deadline;
         self.private_keys.rotate_left(1);
         Some(datagram)
     }
@@ -143,10 +141,12 @@ impl Handshaker {
         }
         let Some(mut state) = self.read_initiation(datagram, rng) else { return HandshakeOutcome::Unauthenticated };
         push_bounded(&mut self.seen_initiations, tag, MAX_REMEMBERED_INITIATIONS);
-        if now >= self.precedence_deadline {
+        // During a rotation, both ends must compare the key that the peer knows, which is now the first.
+        let has_precedence = derive_public_key(&self.private_keys[0]) < self.peer_public_key;
+        if !has_precedence || now >= self.precedence_deadline {
             // On a link far below its rate, initiations can cross after the deadline. Both ends then answer, and the one with
-            // precedence, which is the only one to have a deadline, must still accept its answer.
-            if self.precedence_deadline == Instant::default() {
+            // precedence must still accept its answer.
+            if !has_precedence {
                 self.initiations.clear();
             }
             self.unsent_response = write_message(&mut state);
@@ -214,11 +214,26 @@ mod tests {
 
     #[test]
     fn initiations_that_cross_after_the_deadline_establish_one_session() {
+        assert_crossing_initiations_establish_one_session(&[1]);
+    }
+
+    #[test]
+    fn initiation_with_a_key_that_the_peer_does_not_know_gives_no_precedence() {
+        for known_key in 3..10 {
+            (10..17).for_each(|new_key| assert_crossing_initiations_establish_one_session(&[new_key, known_key]));
+        }
+    }
+
+    /// The first end has initiated with each of `keys`, and its peer knows only the last.
+    fn assert_crossing_initiations_establish_one_session(keys: &[u8]) {
         let (rng, late) = (&mut ChaCha12Rng::from_seed([0; 32]), Instant::default().add_seconds(60.0));
-        let mut ends =
-            [(1, 2), (2, 1)].map(|(own, peer)| Handshaker::new(vec![[own; 32]], derive_public_key(&[peer; 32])));
-        let initiations =
-            ends.each_mut().map(|end| end.build_initiation(rng, Instant::default().add_seconds(5.0)).unwrap());
+        let mut ends = [(keys, 2), (&[2], keys[keys.len() - 1])].map(|(own, peer)| {
+            Handshaker::new(own.iter().map(|&key| [key; 32]).collect(), derive_public_key(&[peer; 32]))
+        });
+        let initiations = ends.each_mut().map(|end| {
+            let deadline = Instant::default().add_seconds(5.0);
+            (0..end.private_keys.len()).map(|_| end.build_initiation(rng, deadline).unwrap()).last().unwrap()
+        });
         let responses = [0, 1].map(|index| {
             ends[index].handle_datagram(late, &initiations[1 - index], rng);
             ends[index].take_response().unwrap()
