@@ -12,5 +12,5 @@
 
 **Test.** `renewal_resumes_after_rollback_of_origin`.
 
-**Still open.** With later changes, that seed fails again for another message. It has a wiped holder, a restored origin and a second wiped server. The cause is
-not traced. `known_issue_origin_does_not_count_its_only_copy_after_several_disk_losses` shows it.
+**Still open.** An origin that had written nothing since the backup does not learn of its rollback. A holder's notice of its disk loss then resumes the renewal, but not every loss has one.
+`known_issue_renewal_ends_if_neither_holder_nor_origin_learns_of_its_rollback` shows it.

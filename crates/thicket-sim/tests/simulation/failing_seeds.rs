@@ -5,12 +5,6 @@ use thicket_sim::fuzz::FuzzMode;
 use crate::support::assert_seeds_pass;
 
 #[test]
-#[should_panic(expected = "and the only copy")]
-fn known_issue_origin_does_not_count_its_only_copy_after_several_disk_losses() {
-    assert_seeds_pass(300_000_093..300_000_094, FuzzMode::Rooms);
-}
-
-#[test]
 #[should_panic(expected = "omits Reconnection")]
 fn known_issue_server_stays_unreachable_after_a_start_on_a_lossy_metered_link() {
     assert_seeds_pass(200_100_981..200_100_982, FuzzMode::Faults);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use thicket_core::directory::{Access, Description, RoomSeed, UserId};
-use thicket_core::{Draft, Event, Message, MessageId, MessageKind, RoomId, ServerId, Storage};
+use thicket_core::{Draft, Event, Message, MessageId, MessageKind, RoomId, ServerId, Storage, TimelineEntry};
 use thicket_sim::fuzz::{FIRST_ROSTER_SEED, FuzzMode};
 use thicket_sim::node_config::build_room_seed;
 use thicket_sim::scenario::{Budget, FaultKind, NodeFault, Priority, Room, Scenario};
@@ -519,6 +519,37 @@ fn renewal_resumes_after_rollback_of_origin() {
     scenario.add_node_fault(SEND_S + 190.0, Some(10.0), 0, NodeFault::Restore { snapshot_at_s: SEND_S });
     // Convergence requires a second copy of each message.
     run_scenario(&scenario);
+}
+
+/// Node 1 loses its copies, and fetches the probed ones again. Then the origin returns to a disk that lacks only its record of that.
+fn assert_renewal_after_silent_rollback_of_origin(is_loss_announced: bool) {
+    let mut scenario = build_chain(2, 1200);
+    scenario.rooms.push(Room::new("local".to_owned(), vec![0]));
+    (0..300).for_each(|index| scenario.add_room_message(START_S, 0, 2, Priority::Normal, &format!("{index:030}")));
+    scenario.add_node_fault(SEND_S + 100.0, Some(10.0), 1, NodeFault::Wipe);
+    scenario.add_node_fault(SEND_S + 190.0, Some(10.0), 0, NodeFault::Restore { snapshot_at_s: SEND_S });
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, SEND_S + 170.0);
+    if is_loss_announced {
+        let (room, kind, priority) = (RoomId::FEDERATION, MessageKind::DISK_LOSS, thicket_core::Priority::Normal);
+        let notice = Draft { room, kind, priority, user: Arc::default(), payload: Default::default() };
+        simulator.call_node(1, |core, now| core.send_message(now, notice)).unwrap().unwrap().unwrap();
+    }
+    run_until_second(&mut simulator, SEND_S + 3600.0);
+    let TimelineEntry::Message(first, _) = simulator.get_disk(0).contents.get_timeline()[0] else { panic!("a gap") };
+    let mut ids = (first.sequence..first.sequence + 300).map(|sequence| MessageId { sequence, ..first });
+    assert!(ids.all(|id| simulator.get_disk(1).contents.has_message(id)), "a message has no second copy");
+}
+
+#[test]
+fn notice_of_disk_loss_resumes_renewal_after_silent_rollback_of_origin() {
+    assert_renewal_after_silent_rollback_of_origin(true);
+}
+
+#[test]
+#[should_panic(expected = "a message has no second copy")]
+fn known_issue_renewal_ends_if_neither_holder_nor_origin_learns_of_its_rollback() {
+    assert_renewal_after_silent_rollback_of_origin(false);
 }
 
 #[test]
