@@ -11,7 +11,7 @@ the next relay alone. A long message in catch-up was in no report at all while i
 **Fix.** A relay whose link has been behind for 3 minutes reports the rooms and recipients of the waiting messages. The report
 follows the messages' tree in both directions, and is filtered by each child's rooms, so a camp that lacks nothing stays up to
 date. It costs a few bytes on those links when a delay starts and ends. Servers of 3ade0ca skip the record and do not pass it on.
-Messages that wait for a net on their way to the root are not reported. A first version counted a transfer that its peer no longer
+[Nets came later](bug-up-to-date-while-message-waits-for-net.md). A first version counted a transfer that its peer no longer
 requested, which left a camp catching up for ever on seed 200000024.
 
 A model that retested this switched the origin off. Its messages then move by search, which the report did not cover, so the camp was up to date for 22

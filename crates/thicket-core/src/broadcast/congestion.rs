@@ -75,7 +75,7 @@ fn replace_optional(outgoing: &mut Outgoing, kind: u32, bits: Payload) {
 }
 
 /// The length of a queue shows an overload sooner than its age does.
-fn estimate_wait_s(outgoing: &Outgoing, now: Instant, net_bps: f64) -> f64 {
+pub(super) fn estimate_wait_s(outgoing: &Outgoing, now: Instant, net_bps: f64) -> f64 {
     let get_drain_s = |bit_count: usize| bit_count as f64 / (LIVE_RATE_SHARE * net_bps);
     get_drain_s(outgoing.queue.count_bits()).max(outgoing.queue.get_delay_s(now))
         + get_drain_s(outgoing.count_live_transfer_bits())

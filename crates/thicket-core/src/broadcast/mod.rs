@@ -20,6 +20,7 @@ mod source;
 mod tests;
 mod tuning;
 mod upstream;
+mod waiting;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -82,9 +83,10 @@ pub enum Action {
         kind: u32,
         body: Payload,
     },
-    /// A record that the parent on `net` has sent to all its children.
+    /// A report in a stream in `direction`, from a parent to all its children or from a child.
     Announcement {
-        net: NetId,
+        peer: NetPeer,
+        direction: Direction,
         kind: u32,
         body: Payload,
     },

@@ -15,7 +15,7 @@ use crate::wire::net_item::{MAX_PART_BITS, NetItem};
 
 /// All children receive a parent's stream, so a record in it starts with the station that it is for.
 const STATION_BITS: u32 = MAX_NET_STATIONS.ilog2();
-/// The kind of an item that holds a record for all children: the record's kind as `golomb(0)`, and then its body.
+/// The kind of an item that holds a record for all receivers of a stream: the record's kind as `golomb(0)`, and then its body.
 const ANNOUNCEMENT_KIND: u32 = 1;
 
 /// Returns the item of a record for `station` in a stream in `direction`, or `None` if it exceeds [`MAX_PART_BITS`].
@@ -68,13 +68,13 @@ impl Broadcaster {
         }
     }
 
-    /// Queues a record for all children on `net` ahead of the messages, or drops it if it exceeds [`MAX_PART_BITS`].
-    pub fn enqueue_announcement(&mut self, net: NetId, kind: u32, body: &Payload) {
+    /// Queues a record for the parent or all children on `net` ahead of the messages, or drops it if it exceeds [`MAX_PART_BITS`].
+    pub fn enqueue_announcement(&mut self, net: NetId, direction: Direction, kind: u32, body: &Payload) {
         let mut writer = BitWriter::default();
         writer.write_golomb(kind, 0);
         writer.write_payload(body);
         let bits = writer.into_payload();
-        let outgoing = self.get_outgoing_mut(StreamId { net, direction: Direction::Down });
+        let outgoing = self.get_outgoing_mut(StreamId { net, direction });
         if let Some(outgoing) = outgoing.filter(|_| bits.bit_count <= MAX_PART_BITS) {
             outgoing.control.push_back(Control::Item(NetItem::Optional { kind: ANNOUNCEMENT_KIND, bits }));
         }
@@ -82,10 +82,10 @@ impl Broadcaster {
 
     /// Handles an item from `station` on the incoming `stream`.
     pub(super) fn handle_optional(&mut self, view: &View, stream: StreamId, station: usize, kind: u32, bits: &Payload) {
-        let mut reader = BitReader::new(bits);
-        if (stream.direction, kind) == (Direction::Down, ANNOUNCEMENT_KIND) {
+        let (mut reader, peer) = (BitReader::new(bits), NetPeer { net: stream.net, station });
+        if kind == ANNOUNCEMENT_KIND {
             if let (Ok(kind), Ok(body)) = (reader.read_golomb(0), reader.read_payload(reader.get_remaining_bits())) {
-                self.actions.push(Action::Announcement { net: stream.net, kind, body });
+                self.actions.push(Action::Announcement { peer, direction: stream.direction, kind, body });
             }
             return;
         }
@@ -93,7 +93,6 @@ impl Broadcaster {
         let is_addressee =
             stream.direction == Direction::Up || reader.read_bits(STATION_BITS) == Ok(own_station as u32);
         if is_addressee && let Ok(body) = reader.read_payload(reader.get_remaining_bits()) {
-            let peer = NetPeer { net: stream.net, station };
             match kind {
                 PROBE_KIND => self.handle_probe(view, peer, stream.direction, &body),
                 _ => self.actions.push(Action::Optional { peer, kind, body }),

@@ -38,3 +38,7 @@ pub const HINT_TRAFFIC_SHARE: f64 = 0.02;
 pub const MAX_HINT_DEFICIT_S: f64 = 30.0;
 pub const MAX_TRAFFIC_DEFICIT_S: f64 = 180.0;
 pub const MAX_QUEUED_HINTS: usize = 4;
+/// A stream to a parent is behind while its live messages wait this long.
+pub const BEHIND_WAIT_S: f64 = 45.0;
+/// The number of requested messages of each log whose destinations a report of that names.
+pub const SAMPLE_LENGTH: usize = 16;

@@ -102,7 +102,7 @@ impl Engine {
             ReportPeer::Link(link) => {
                 self.is_link_up(now, link) || self.forest.is_parent(link) || !self.is_connected(now)
             }
-            ReportPeer::NetParent(_) | ReportPeer::NetChildren(_) => self.get_uplink_peer() == Some(peer),
+            _ => self.get_uplink_peer() == Some(peer),
         };
         let reports = self.backlog_reports.list_received().filter(move |&(peer, _)| is_current(peer));
         reports.map(|(_, backlog)| backlog.unannounced_count.into())

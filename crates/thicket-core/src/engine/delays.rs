@@ -30,11 +30,16 @@ impl Engine {
     fn list_reported_delays(&self, now: Instant) -> impl Iterator<Item = (ReportPeer, usize, Destination)> {
         let reports = self.delay_reports.list_received();
         let entries = reports.flat_map(|(peer, delays)| delays.iter().map(move |(tree, entry)| (peer, tree, entry)));
-        entries.filter(move |&(peer, tree, _)| {
+        entries.filter(move |&(peer, tree, destination)| {
             tree < self.config.federation.tree_count
                 && match peer {
                     ReportPeer::Link(link) => self.is_link_up(now, link) && self.is_tree_link(tree, link),
-                    ReportPeer::NetParent(_) | ReportPeer::NetChildren(_) => self.get_uplink_peer() == Some(peer),
+                    ReportPeer::NetChild(child) => !self.broadcaster.list_child_servers(child).is_empty(),
+                    // A parent has one report for all its children, so it returns the entries of each.
+                    ReportPeer::NetParent(_) | ReportPeer::NetChildren(_) => {
+                        self.get_uplink_peer() == Some(peer)
+                            && !self.delay_reports.get_sent(peer).is_some_and(|sent| sent.contains(tree, destination))
+                    }
                 }
         })
     }
@@ -57,12 +62,18 @@ impl Engine {
             let sample = || self.replicator.sample_waiting_messages(&view, link, is_absent);
             self.delay_reports.update_sample(now, peer, is_behind, sample);
         }
+        let uplink = self.get_uplink_peer();
+        if let Some(peer @ ReportPeer::NetParent(net)) = uplink {
+            let view = build_view!(self, now, store);
+            let is_behind = self.broadcaster.is_upstream_behind(&view, net);
+            self.delay_reports.update_sample(now, peer, is_behind, || self.broadcaster.sample_upstream(&view, net));
+        }
         if self.delay_reports.is_idle() {
             return;
         }
         let reported = Vec::from_iter(self.list_reported_delays(now));
         let nets = self.list_supplied_nets().into_iter().map(ReportPeer::NetChildren);
-        for peer in heard_links.iter().copied().map(ReportPeer::Link).chain(nets) {
+        for peer in heard_links.iter().copied().map(ReportPeer::Link).chain(nets).chain(uplink) {
             let inherited = reported.iter().filter(|entry| entry.0 != peer).map(|&(_, tree, entry)| (tree, entry));
             let sample = self.delay_reports.get_sample(peer);
             let mut delays = Delays::default();

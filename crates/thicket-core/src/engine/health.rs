@@ -53,8 +53,9 @@ impl Engine {
         let (kind, body) = record.encode();
         match peer {
             ReportPeer::Link(link) => drop(self.links.enqueue_record(link, Record::Optional { kind, body })),
-            ReportPeer::NetChildren(net) => self.broadcaster.enqueue_announcement(net, kind, &body),
-            ReportPeer::NetParent(_) => {}
+            ReportPeer::NetChildren(net) => self.broadcaster.enqueue_announcement(net, Direction::Down, kind, &body),
+            ReportPeer::NetParent(net) => self.broadcaster.enqueue_announcement(net, Direction::Up, kind, &body),
+            ReportPeer::NetChild(_) => {}
         }
     }
 

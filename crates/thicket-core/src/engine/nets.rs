@@ -106,6 +106,7 @@ impl Engine {
                         self.forest.record_child_absence(now, child, &servers);
                     }
                     self.broadcaster.remove_child(net, station);
+                    self.end_reports(ReportPeer::NetChild(NetPeer { net, station }));
                 }
                 NetEvent::Acknowledged { stream, station, symbols } => {
                     self.broadcaster.handle_acknowledgement(stream, station, symbols)
@@ -183,8 +184,12 @@ impl Engine {
                         self.handle_receipt_record(now, store, Neighbor::Net(peer), id, record);
                     }
                 }
-                Action::Announcement { net, kind, body } => {
-                    self.handle_report(ReportPeer::NetParent(net), kind, &body).ok();
+                Action::Announcement { peer, direction, kind, body } => {
+                    let peer = match direction {
+                        Direction::Down => ReportPeer::NetParent(peer.net),
+                        Direction::Up => ReportPeer::NetChild(peer),
+                    };
+                    self.handle_report(peer, kind, &body).ok();
                 }
                 Action::Hint { stream, station, bits } => {
                     let view = build_view!(self, now, store);

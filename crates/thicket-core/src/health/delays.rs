@@ -32,6 +32,11 @@ impl DelayReports {
         self.received.iter().map(|(&peer, delays)| (peer, delays))
     }
 
+    /// Returns the report that `peer` believes.
+    pub fn get_sent(&self, peer: ReportPeer) -> Option<&Delays> {
+        self.sent.get(&peer)?.0.as_ref()
+    }
+
     pub fn handle_report(&mut self, peer: ReportPeer, delays: Delays) {
         self.received.insert(peer, delays);
         self.received.retain(|_, delays| !delays.is_empty());

@@ -14,12 +14,13 @@ pub(crate) use lag::LagReports;
 pub(crate) use reachability::{Reachability, Route};
 pub(crate) use survey::{Survey, SurveyView};
 
-use crate::message::{LinkId, NetId};
+use crate::message::{LinkId, NetId, NetPeer};
 
-/// The other end of a report. On a net, reports go only from a parent to its children, once for all of them.
+/// The other end of a report. On a net, a parent reports once for all its children, and a child reports only its delays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ReportPeer {
     Link(LinkId),
     NetParent(NetId),
     NetChildren(NetId),
+    NetChild(NetPeer),
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::bits::{BitReader, BitWriter, DecodeResult, check_below};
 use super::fields::{read_room, read_server, read_servers, write_room, write_server, write_servers};
 use crate::federation::MAX_TREE_COUNT;
-use crate::message::{Payload, RoomId, ServerId};
+use crate::message::{Message, Payload, RoomId, ServerId};
 use crate::status::Lag;
 
 const UNREACHABLE_KIND: u32 = 0;
@@ -77,6 +77,15 @@ pub enum Destination {
     Server(ServerId),
 }
 
+impl Destination {
+    /// Iterates over the recipients of `message`, or else over its room.
+    pub fn list_for_message(message: &Message) -> impl Iterator<Item = Self> {
+        let recipients = &message.addressing.recipients;
+        let room = Some(message.room).filter(|&room| recipients.is_empty() && room != RoomId::FEDERATION);
+        recipients.iter().copied().map(Self::Server).chain(room.map(Self::Room))
+    }
+}
+
 /// The destinations of messages that wait at a relay, for each tree that has any.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Delays(BTreeMap<usize, BTreeSet<Destination>>);
@@ -104,9 +113,11 @@ impl Delays {
 
     /// Returns whether `other` adds nothing.
     pub fn covers(&self, other: &Self) -> bool {
-        other.iter().all(|(tree, destination)| {
-            self.0.get(&tree).is_some_and(|own| own.contains(&destination) || own.contains(&Destination::All))
-        })
+        other.iter().all(|(tree, destination)| self.contains(tree, destination))
+    }
+
+    pub fn contains(&self, tree: usize, destination: Destination) -> bool {
+        self.0.get(&tree).is_some_and(|own| own.contains(&destination) || own.contains(&Destination::All))
     }
 
     fn write(&self, writer: &mut BitWriter) {

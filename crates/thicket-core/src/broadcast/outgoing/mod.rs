@@ -253,6 +253,25 @@ impl Outgoing {
         self.own_messages.iter().filter(|&&(_, other, _)| other == log).map(|&(.., sequence)| sequence).collect()
     }
 
+    /// Returns whether a long message or a requested answer waits.
+    pub fn has_catch_up(&self) -> bool {
+        !self.transfers.is_empty() || !self.requested_logs.is_empty()
+    }
+
+    /// Lists the queued and the long messages, and the first [`SAMPLE_LENGTH`] requested ones of each log.
+    pub fn sample_messages(&self, view: &View) -> Vec<(LogIndex, Arc<Message>)> {
+        let transfers = self.transfers.iter().map(|transfer| (transfer.log, &transfer.message));
+        let queued = self.queue.list_messages().chain(transfers);
+        let mut messages = Vec::from_iter(queued.map(|(log, message)| (log, message.clone())));
+        for &log in &self.requested_logs {
+            if let Some(first) = self.find_requested(log).and_then(|(sequences, _)| sequences.get_first()) {
+                messages
+                    .extend(view.read_messages(log, first, SAMPLE_LENGTH).into_iter().map(|message| (log, message)));
+            }
+        }
+        messages
+    }
+
     pub fn count_live_messages(&self) -> usize {
         self.queue.count_messages() + self.transfers.iter().filter(|transfer| transfer.is_live).count()
     }

@@ -30,6 +30,10 @@ impl LiveQueue {
         self.bit_count
     }
 
+    pub fn list_messages(&self) -> impl Iterator<Item = (LogIndex, &Arc<Message>)> {
+        self.urgent.iter().chain(&self.normal).map(|queued| (queued.log, &queued.message))
+    }
+
     /// Returns how long the oldest message has waited.
     pub fn get_delay_s(&self, now: Instant) -> f64 {
         let oldest = [&self.urgent, &self.normal].into_iter().filter_map(VecDeque::front);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::log::LogIndex;
-use crate::message::{LinkId, Message, RoomId, ServerId};
+use crate::message::{LinkId, Message, ServerId};
 use crate::replication::subscriptions::{ScanKind, SubscriptionKey};
 use crate::replication::{Replicator, View};
 use crate::wire::health::{Delays, Destination};
@@ -50,11 +50,7 @@ impl Replicator {
                         .map_or_else(|| is_absent(message.id.log.origin), |rooms| rooms.matches(message))
             });
             if is_awaited && message.kind.is_chat() && !view.forest.is_leaf_child(tree, link) {
-                let recipients = &message.addressing.recipients;
-                let room = Some(message.room).filter(|&room| recipients.is_empty() && room != RoomId::FEDERATION);
-                let room = room.map(Destination::Room);
-                let destinations = recipients.iter().copied().map(Destination::Server).chain(room);
-                delays.extend(destinations.map(|destination| (tree, destination)));
+                delays.extend(Destination::list_for_message(message).map(|destination| (tree, destination)));
             }
         };
         for queued in peer.scheduler.urgent.iter().chain(peer.scheduler.live.iter()) {

@@ -122,3 +122,35 @@ fn known_issue_dead_station_on_large_idle_net_of_100_bps_is_reported_after_an_ho
     run_until_second(&mut simulator, 12_000.0 + 3600.0);
     assert!(!simulator.get_status(OFFICE).unwrap().unreachable_servers.is_empty(), "the dead station is not reported");
 }
+
+#[test]
+fn members_are_not_up_to_date_while_message_waits_for_net_on_its_way_to_root() {
+    // Node 4 has a link to station 3, and nodes 5 to 8 have links to the office.
+    for (origin, cut_s) in [(3, 0.0), (4, 0.0), (3, 900.0)] {
+        let mut scenario = build_office_net(&Link { bps: 100, ..build_direwolf_300() }, 3, &[]);
+        for node in 4..9 {
+            let a = if node == 4 { 3 } else { OFFICE };
+            scenario.nodes.push(thicket_sim::scenario::Node::new(format!("n{node}")));
+            scenario.links.push(Link { name: format!("extra{node}"), a, b: node, ..scenario.links[0].clone() });
+        }
+        scenario.rooms[EVEN_NODES_ROOM].nodes = vec![2, 3, 4, 5];
+        scenario.add_room_message(6000.0 - cut_s / 2.0, origin, EVEN_NODES_ROOM, Priority::Normal, &"x".repeat(8000));
+        for other in [1, 2].into_iter().filter(|_| cut_s > 0.0) {
+            scenario.add_cut(6000.0 - cut_s, cut_s, find_link(&scenario, other, 3));
+        }
+        let mut simulator = start_simulator(&scenario);
+        let list_catching_up = |simulator: &Simulator| {
+            Vec::from_iter((0..9).filter(|&node| simulator.get_status(node).unwrap().is_catching_up))
+        };
+        for time_s in (6700..7000).step_by(50) {
+            run_until_second(&mut simulator, time_s.into());
+            assert!(simulator.get_disk(5).contents.get_timeline().is_empty(), "the message has arrived already");
+            // The gateway may have requested the message for the others.
+            let nodes = Vec::from_iter(list_catching_up(&simulator).into_iter().filter(|&node| node != GATEWAY));
+            assert_eq!(nodes, [2, 5], "origin={origin} cut_s={cut_s} time_s={time_s}");
+        }
+        run_until_second(&mut simulator, 11_000.0);
+        assert_eq!(list_catching_up(&simulator), [0; 0], "origin={origin} cut_s={cut_s}");
+        assert_convergence(simulator);
+    }
+}
