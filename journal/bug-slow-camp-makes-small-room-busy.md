@@ -18,7 +18,6 @@ In a room of up to four, one camp is a quarter. The brief decides it: an overloa
 With the attempt the delay grows for as long as the load lasts, and in a room of two the sender's only reader is over an hour behind. No rule can accept every send and also bound that delay.
 What remains of the first promise is that each camp may still send about 8 messages in 10 minutes to such a room.
 
-Once the slow camp of three or four is 634 s late, it counts as behind and sets no price. A model that tested this restarted that camp before a flood. The allowance for a restart hid its delay until then, so
-nothing was refused and it fell 75 minutes behind. Counting such a camp would limit the others for as long as it stays behind, which is the same conflict, so that was not changed.
+Once the slow camp of three or four is 634 s late, it counts as behind, and [sets a price only for a flood](bug-flood-after-restart-of-slow-camp.md).
 
 **Test.** `known_issue_slow_member_makes_room_of_four_servers_busy`.

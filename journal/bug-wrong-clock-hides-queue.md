@@ -9,7 +9,7 @@ On real processes, a flood after a cut of such a relay's link caused no refusal 
 
 **Fix.** A message's age no longer comes from two clocks. The least delay of each origin's live messages stands for its clock's offset, and corrects the age where that differs by over 2 minutes.
 That also covers an origin whose clock is behind. A model that retested this set an origin's clock back, which the least delay did not follow. A live message that seems 10 minutes late now replaces it.
-A smaller step back can still hide a queue for up to 10 minutes after a link comes up.
+A smaller step [needed a further rule](bug-small-clock-step-hides-queue.md).
 
 **Failed attempt.** Storing the time of the last live message, and trusting every live message after a restart of under 3 minutes. That missed a longer outage, and any outage of the link or the neighbour.
 

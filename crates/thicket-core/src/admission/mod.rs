@@ -9,6 +9,7 @@ mod signal;
 mod slow_start;
 mod tail_delays;
 mod traffic;
+mod tree_change;
 mod tuning;
 
 use std::time::Duration;
@@ -20,6 +21,7 @@ use rate_limit::{RateLimiter, is_too_long};
 pub use refusal::{BusyReason, Refusal};
 use signal::{Signal, get_restart_backlog_s};
 use slow_start::SlowStart;
+use tree_change::TreeChange;
 use tuning::*;
 
 use crate::broadcast::{Broadcaster, NetCongestion, NetLevels, NetPrices};
@@ -56,6 +58,7 @@ pub struct Admission {
     pub backlog: Backlog,
     pub signal: Signal,
     pub prices: Prices,
+    pub tree_change: TreeChange,
     limiter: RateLimiter,
     slow_start: SlowStart,
     /// The price and the urgent interval that the children on nets are told.
@@ -76,6 +79,7 @@ impl Admission {
             backlog: Backlog::load(config, logs, store),
             signal: Signal::new(config.federation.tree_count),
             prices: Prices::default(),
+            tree_change: TreeChange::default(),
             limiter: RateLimiter::default(),
             slow_start: SlowStart::new(config),
             net_price_levels: [0; 2],
@@ -129,7 +133,14 @@ impl Admission {
             let (federation, delayed_servers) =
                 (&view.config.federation, Vec::from_iter(self.signal.list_delayed_servers()));
             let get_room_bps = |room| view.forest.get_room_bps(room);
-            self.prices.update_rooms(now, federation, view.logs.get_own_rooms(), &delayed_servers, get_room_bps);
+            let (own_rooms, is_flooding) =
+                (view.logs.get_own_rooms(), |room| self.limiter.is_flooding(now, Some(room)));
+            self.prices.update_rooms(now, federation, own_rooms, &delayed_servers, get_room_bps, is_flooding);
+            // A queue that this server or all servers cause would follow it to any tree.
+            let distance = self.signal.find_undelayed_tree(view, replicator);
+            let distance =
+                distance.filter(|_| !self.prices.has_general_price() && !self.limiter.is_flooding(now, None));
+            self.tree_change.update_candidate(now, distance);
             if !view.config.nets.is_empty() {
                 let prices_s = [self.prices.get_attached_price_s(federation), urgent_interval_s];
                 self.net_price_levels = [0, 1].map(|index| encode_price(self.net_price_levels[index], prices_s[index]));
@@ -234,7 +245,14 @@ mod tests {
         let mut store = Store { error: None, storage: MemoryStorage::default() };
         let logs = Logs::load(&config, &StoredState::load(&mut store).unwrap(), &mut store, || 1).unwrap();
         let mut admission = Admission::load(now, &config, &logs, &mut store);
-        admission.prices.update_rooms(now, &federation, logs.get_own_rooms(), &[(ServerId(1), 600.0)], |_| 1.0);
+        admission.prices.update_rooms(
+            now,
+            &federation,
+            logs.get_own_rooms(),
+            &[(ServerId(1), 600.0)],
+            |_| 1.0,
+            |_| false,
+        );
         let (room, payload) = (RoomId::from_configured_index(0), vec![0; 14].into());
         let draft = Draft { room, kind: MessageKind::Text, priority: Priority::Normal, user: "amina".into(), payload };
         let accepted_count = (0..100).filter(|_| admission.admit_draft(now, &federation, &draft).is_ok()).count();

@@ -82,7 +82,7 @@ impl Prices {
     }
 
     /// `delayed_servers` lists each server that reports a delay, with that delay in seconds. `get_room_bps` estimates the
-    /// traffic of a configured room.
+    /// traffic of a configured room. `is_flooding` tells whether this server floods a room.
     pub fn update_rooms(
         &mut self,
         now: Instant,
@@ -90,6 +90,7 @@ impl Prices {
         own_rooms: &RoomSet,
         delayed_servers: &[(ServerId, f64)],
         get_room_bps: impl Fn(RoomId) -> f64,
+        is_flooding: impl Fn(RoomId) -> bool,
     ) {
         self.server_sets.retain(|_, (_, expires_at)| now < *expires_at);
         self.attached_room_price_s = 0.0;
@@ -132,7 +133,7 @@ impl Prices {
             }
             delays.clear();
             delays.extend(delayed_members.iter().map(|&(_, delay_s)| delay_s));
-            remove_outliers(&mut delays, member_count);
+            remove_outliers(&mut delays, member_count, || is_flooding(room));
             if is_widely_delayed(&delays, member_count)
                 && (self.congested_rooms.contains_key(&room)
                     || self.has_general_price()
@@ -236,13 +237,16 @@ impl Prices {
 }
 
 /// Removes the slowest members of a large room from `delays`, and those that have fallen behind unless they are many.
-fn remove_outliers(delays: &mut Vec<f64>, member_count: usize) {
+/// In a small room that this server floods, they need only be as many as make a room congested.
+fn remove_outliers(delays: &mut Vec<f64>, member_count: usize, is_flooding: impl Fn() -> bool) {
     if member_count >= LARGE_ROOM_SIZE {
         delays.sort_unstable_by(f64::total_cmp);
         delays.truncate(delays.len().saturating_sub(1 + member_count / 100));
     }
     let behind_count = delays.iter().filter(|&&delay_s| delay_s >= BEHIND_DELAY_S).count();
-    if (behind_count as f64) < MAX_BEHIND_SHARE * member_count as f64 {
+    let behind_share = behind_count as f64 / member_count as f64;
+    let is_flooded = || member_count < LARGE_ROOM_SIZE && behind_share >= ONSET_SHARE && is_flooding();
+    if behind_share < MAX_BEHIND_SHARE && !is_flooded() {
         delays.retain(|&delay_s| delay_s < BEHIND_DELAY_S);
     }
 }

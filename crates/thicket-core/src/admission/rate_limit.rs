@@ -111,10 +111,18 @@ impl RateLimiter {
 
     /// Returns whether `draft` and the recent sends to its room together are within [`MAX_QUIET_ROOM_WEIGHT`].
     pub fn is_room_quiet(&self, now: Instant, draft: &Draft) -> bool {
+        self.sum_recent_weight(now, Some(draft.room)) + compute_weight(draft) <= MAX_QUIET_ROOM_WEIGHT
+    }
+
+    /// Returns whether the recent sends to `room`, or else to all rooms, exceed [`MIN_FLOOD_WEIGHT`].
+    pub fn is_flooding(&self, now: Instant, room: Option<RoomId>) -> bool {
+        self.sum_recent_weight(now, room) > MIN_FLOOD_WEIGHT
+    }
+
+    fn sum_recent_weight(&self, now: Instant, room: Option<RoomId>) -> f64 {
         let sends = self.priced_sends.0.iter().rev();
         let recent = sends.take_while(|send| now.get_seconds_since(send.sent_at) < RECENT_SEND_TIMEOUT_S);
-        let weight: f64 = recent.filter(|send| send.room == draft.room).map(|send| send.weight).sum();
-        weight + compute_weight(draft) <= MAX_QUIET_ROOM_WEIGHT
+        recent.filter(|send| room.is_none_or(|room| send.room == room)).map(|send| send.weight).sum()
     }
 
     /// Returns how often the debt limit of `user` is halved, which grows with the user's share of the recent sends.

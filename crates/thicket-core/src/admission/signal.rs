@@ -178,6 +178,20 @@ impl Signal {
         own_delay_s + get_delay_s(self.get_parent_level(view, tree, self.tree_count + tree))
     }
 
+    /// If this server's messages queue on links toward their root for long enough to have a price, returns the distance to the
+    /// next tree in which they would not queue.
+    pub fn find_undelayed_tree(&self, view: &View, replicator: &Replicator) -> Option<usize> {
+        let own_tree = view.get_tree(view.logs.get_current(), 0);
+        let is_undelayed = |distance: &usize| {
+            self.get_outbound_delay_s(view, replicator, (own_tree + distance) % self.tree_count) < FIRST_LEVEL_S
+        };
+        let has_price = self.outbound_delay_s - self.uplink_delay_s > OUTBOUND_DELAY_RANGE_S.start;
+        // If all its links are metered, no room can gain, and naming a new log would spend more of their allowances.
+        let is_unmetered = |&link: &LinkId| !view.links[link].path.has_allowance_at_either_end();
+        (has_price && view.links.get_active().iter().any(is_unmetered) && view.forest.are_all_trees_in_majority())
+            .then(|| (1..self.tree_count).find(is_undelayed))?
+    }
+
     /// Recomputes the levels from the queues and the neighbours' tables, and returns the records that are due.
     pub fn update_levels(
         &mut self,

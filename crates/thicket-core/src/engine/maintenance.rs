@@ -69,6 +69,14 @@ impl Engine {
                 let placement = self.logs[self.logs.get_current()].extension.placement;
                 if last_stripe != placement.last_stripe && self.logs.has_header() {
                     self.logs.change_placement(store, Placement { last_stripe, ..placement }, || self.rng.random());
+                } else if last_stripe == 0
+                    && self.logs.has_header()
+                    && let Some(distance) = self.admission.tree_change.poll_distance(now)
+                {
+                    let tree_offset =
+                        (usize::from(placement.tree_offset) + distance) % self.config.federation.tree_count;
+                    let placement = Placement { tree_offset: tree_offset as u8, ..placement };
+                    self.logs.change_placement(store, placement, || self.rng.random());
                 }
             }
             Timer::Audit => {

@@ -393,19 +393,98 @@ fn relay_still_reports_its_queue_after_clocks_of_origins_are_set_back() {
     assert_at_most(run_scenario(&scenario).0.latency.all.p99, 600.0);
 }
 
-#[test]
-#[should_panic(expected = "the room of one region was busy")]
-fn known_issue_paced_link_toward_root_makes_room_of_one_region_busy() {
-    // Nodes 0 to 4 and 5 to 11 are stars, joined by a metered link.
+/// Nodes 0 to 4 and 5 to 11 are stars, joined by a metered link that the first star's messages have paced. Room 2 has the first star.
+fn build_paced_regions() -> Scenario {
     let edges = [(0, 5)].into_iter().chain((1..5).map(|leaf| (0, leaf))).chain((6..12).map(|leaf| (5, leaf)));
     let mut scenario = build_network(2000, edges);
     scenario.links[0].budget = Some(Budget { bytes: 30_000, window_s: 86_400.0 });
     scenario.rooms.push(Room::new("region".to_owned(), (0..5).collect()));
     (0..70).for_each(|index| scenario.add_message(START_S + 6.0 * index as f64, index % 5, &format!("{index:0450}")));
     scenario.duration_s = START_S + 2400.0;
-    let mut simulator = start_simulator(&scenario);
-    run_until_second(&mut simulator, START_S + 2400.0);
+    scenario
+}
+
+fn assert_region_is_not_busy(simulator: &mut Simulator) {
+    run_until_second(simulator, START_S + 2400.0);
     let draft = Draft { room: RoomId::from_configured_index(2), ..build_draft("jean", 400) };
-    let reason = (0..5).find_map(|node| find_busy_reason(&mut simulator, node, draft.clone()));
+    let reason = (0..5).find_map(|node| find_busy_reason(simulator, node, draft.clone()));
     assert!(reason.is_none(), "the room of one region was busy");
+}
+
+#[test]
+fn paced_link_toward_root_leaves_room_of_one_region_usable() {
+    let mut scenario = build_paced_regions();
+    let sends = Vec::from_iter((0..100).map(|index| (START_S + 1000.0 + 12.0 * index as f64, index % 5)));
+    for &(at_s, node) in &sends {
+        scenario.add_room_message(at_s, node, 2, Priority::Normal, &format!("region at {at_s}"));
+    }
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    assert_region_is_not_busy(&mut simulator);
+    for (at_s, node) in sends {
+        assert_at_most(events.find_shown_time_s((node + 1) % 5, &format!("region at {at_s}")), at_s + 30.0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the room of one region was busy")]
+fn known_issue_paced_link_toward_every_root_makes_room_of_one_region_busy() {
+    let mut scenario = build_paced_regions();
+    // The roots are among the servers with the fastest links.
+    scenario.links[5..].iter_mut().for_each(|link| link.bps = 64_000);
+    let use_two_trees = |config: &mut thicket_core::Config| {
+        config.federation = Arc::new(Federation::new(config.federation.get_rooms().to_vec(), 2, 1).unwrap());
+    };
+    assert_region_is_not_busy(&mut Simulator::with_config_override(&scenario, build_options(), use_two_trees).unwrap());
+}
+
+/// Node 1 has a slow link, and node 2 floods a room of the first `member_count` nodes from `flood_s` on.
+fn build_small_room_flood(member_count: usize, flood_s: f64) -> Scenario {
+    let mut scenario = build_network(2000, (1..5).map(|leaf| (0, leaf)));
+    scenario.links[0].bps = 300;
+    scenario.rooms.push(Room::new("team".to_owned(), (0..member_count).collect()));
+    for index in 0..7200 {
+        let kind = ActionKind::Message { room: 2, priority: Priority::Normal, body: format!("{index:050}") };
+        scenario.add_action(flood_s + f64::from(index) / 2.0, 2, &format!("user{}", index % 40), kind);
+    }
+    scenario
+}
+
+#[test]
+fn flood_of_small_room_is_refused_after_restart_of_its_slow_member() {
+    for member_count in [3, 4] {
+        let mut scenario = build_small_room_flood(member_count, START_S + 30.0);
+        scenario.add_node_fault(START_S, Some(5.0), 1, NodeFault::Kill);
+        let (result, _) = run_scenario(&scenario);
+        assert_at_most(result.latency.all.max, 900.0);
+    }
+}
+
+#[test]
+fn member_that_is_behind_for_larger_room_causes_no_refusal_in_small_room() {
+    let mut scenario = build_network(2000, (1..12).map(|leaf| (0, leaf)));
+    scenario.links[10].bps = 100;
+    scenario.add_load(BURST_S, 0.3, 0..4);
+    scenario.rooms.push(Room::new("team".to_owned(), vec![4, 5, 11]));
+    for index in 0..60 {
+        scenario.add_room_message(BURST_S.end - 600.0 + 10.0 * f64::from(index), 4, 2, Priority::Normal, "on my way");
+    }
+    assert_eq!(run_scenario(&scenario).0.replies.busy, 0);
+}
+
+#[test]
+fn flood_over_new_link_is_refused_after_clock_of_its_origin_is_set_back_by_minutes() {
+    for offset_s in [-240.0, -400.0, -530.0] {
+        let mut scenario = build_small_room_flood(3, START_S + 720.0);
+        scenario.add_message(START_S - 500.0, 2, "before the step");
+        scenario.add_node_fault(START_S - 400.0, None, 2, NodeFault::ClockJump { offset_s });
+        scenario.add_cut(START_S - 300.0, 900.0, 0);
+        let mut simulator = start_simulator(&scenario);
+        let is_refusing = |&time_s: &f64| {
+            run_until_second(&mut simulator, START_S + 720.0 + time_s);
+            simulator.get_status(2).unwrap().is_shedding
+        };
+        let first_refusal_s = (1..300).map(|index| 10.0 * f64::from(index)).find(is_refusing);
+        assert_at_most(first_refusal_s, 290.0);
+    }
 }

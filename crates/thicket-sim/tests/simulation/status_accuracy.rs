@@ -169,7 +169,8 @@ fn server_is_behind_while_a_long_message_takes_minutes_to_reach_it() {
 
 #[test]
 fn server_behind_a_paced_allowance_counts_the_messages_that_wait_for_it() {
-    let mut scenario = build_chain(3, 1200);
+    // Node 2 is under a quarter of the room, so its delay causes no refusals.
+    let mut scenario = build_network(1200, [(0, 1), (1, 2), (0, 3), (0, 4)]);
     scenario.links[1].budget = Some(Budget { bytes: 30_000, window_s: 86_400.0 });
     scenario.links[1].frame_overhead_bytes = 28;
     for index in 0..120 {
