@@ -75,6 +75,8 @@ pub struct Viewer<'a> {
     pub roster: &'a Roster,
     pub server: ServerId,
     pub user: Option<&'a str>,
+    /// Whether the viewer uses all of the server's rooms, without being their member.
+    pub is_service: bool,
     pub is_visible: &'a dyn Fn(&Room) -> bool,
     pub has_joined: &'a dyn Fn(&Room) -> bool,
 }
@@ -84,8 +86,9 @@ impl Viewer<'_> {
     /// user has left it or while it is closed, since text for it must never be published.
     fn has_other_room(&self, room: RoomId, name: &str) -> bool {
         let user = self.user.map(|name| UserId { server: self.server, name: name.into() });
-        let was_member =
-            |other: &Room| other.is_private() && user.iter().any(|user| other.get_membership(user).is_some());
+        let was_member = |other: &Room| {
+            other.is_private() && (self.is_service || user.iter().any(|user| other.get_membership(user).is_some()))
+        };
         let mut others = self.table.list_rooms_by_name(name).into_iter().filter(|other| other.get_id() != room);
         others.any(|other| !other.is_seeded() && (was_member(other) || (self.has_joined)(other)))
     }

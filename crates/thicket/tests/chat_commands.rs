@@ -74,10 +74,12 @@ fn user_sends_and_tails_over_tls_until_the_token_is_revoked() {
     assert_eq!(line, "[field ops] amina@hq URGENT: live");
 
     let run_client = |arguments: &[&str]| run_command(build_command(arguments).envs(variables));
-    assert_eq!(
-        run_client(&["search", "LIV", "--since", &time, "--until", &time[..10]]).unwrap(),
-        format!("{time} {line}")
-    );
+    for date in [&time[..10], &time[..10].replace('-', "")] {
+        assert_eq!(
+            run_client(&["search", "LIV", "--since", &time, "--until", date]).unwrap(),
+            format!("{time} {line}")
+        );
+    }
     assert_eq!(run_client(&["search", "live", "--until", &time]).unwrap(), "");
     assert!(run_client(&["search", "live", "--since", "09/01/2027"]).unwrap_err().contains("YYYY-MM-DD"));
     assert!(

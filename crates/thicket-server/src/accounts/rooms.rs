@@ -56,6 +56,7 @@ impl<'a> StoredRooms<'a> {
             roster: self.roster,
             server: self.server,
             user: Some(name),
+            is_service: false,
             is_visible: &is_visible,
             has_joined: &|_| false,
         };

@@ -108,8 +108,9 @@ async fn save_event(
 ) -> Reply {
     let room = parse_room_id(service, session, room_id)?;
     let (key_scope, idempotency_key) = (get_key_scope(session, room), Some(transaction_id));
-    // A transaction ID belongs to a device, and no device outlasts a disk loss.
-    let request = SendRequest { room, content, key_scope, idempotency_key, key_mode: KeyMode::New };
+    // A transaction ID belongs to a device.
+    let key_mode = if service.devices.may_predate_disk(session) { KeyMode::Unknown } else { KeyMode::New };
+    let request = SendRequest { room, content, key_scope, idempotency_key, key_mode };
     Ok(Json(json!({"event_id": format!("${}", service.sender.send_message(session, request).await?)})))
 }
 
@@ -215,6 +216,10 @@ async fn post_receipt(
             ReadMark::UpToGap(gap_id.rsplit_once('-').map_or(gap_id, |(message_id, _)| message_id).to_owned())
         }
         None if event_id.starts_with(PREVIEW_ID_PREFIX) => ReadMark::UpToPreview(get_message_id(&event_id).to_owned()),
+        // A repeated edit is sent with its original.
+        None if event_id.ends_with(relations::EDIT_ID_SUFFIX) => {
+            ReadMark::UpToOriginal(get_message_id(&event_id).to_owned())
+        }
         None => ReadMark::UpToMessage(get_message_id(&event_id).to_owned()),
     };
     service.unread.mark_read(&session, room, mark).await.map(build_empty_reply)

@@ -17,7 +17,7 @@ const ACKNOWLEDGEMENT_KEYS: [&str; 4] = ["✅", "👍", "✔", "☑"];
 /// Clients show an edit in place of its original, with the original's reactions. So one for an earlier text needs a key of its own.
 const OUTDATED_ACKNOWLEDGEMENT_KEY: &str = "✅ before the correction";
 /// Ends the ID of an edit that is not the event of a correction.
-const EDIT_ID_SUFFIX: &str = ".edit";
+pub const EDIT_ID_SUFFIX: &str = ".edit";
 
 fn get_target(relation: &Value) -> Result<&str> {
     let event_id = &relation["event_id"];

@@ -152,6 +152,13 @@ impl Authenticator {
         device.as_deref().map(check_device).transpose()?;
         let (row, access_version) = self.verify_password(address, &user, password).await?;
         let credentials = Credentials::generate(device.clone());
+        if let Some(device) = &device {
+            let name = user.clone();
+            let devices = self.database.read(move |connection| accounts::list_devices(connection, &name)).await?;
+            if devices.iter().all(|known| known.id != *device) {
+                self.devices.record_resumed_device(&user, device);
+            }
+        }
         let saved_credentials = self.database.write(move |connection| {
             is_password_current(connection, &row)?
                 .then(|| credentials.save(connection, &row.name, device_name))

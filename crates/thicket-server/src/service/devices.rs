@@ -61,6 +61,8 @@ pub struct Devices {
     synced_positions: Mutex<LruCache<ClientId, (u64, OmittedPositions)>>,
     /// For a Matrix client and a [`Revision`], the receipt of a response that had it.
     sent_revisions: Mutex<LruCache<(ClientId, RevisionKey), Option<ResponseReceipt>>>,
+    /// Each user and device that a login has named although this server did not have it, as after a disk loss.
+    resumed_devices: Mutex<LruCache<(Arc<str>, String), ()>>,
 }
 
 /// Returns the name to store for `text`, or `None` if that is blank.
@@ -81,7 +83,18 @@ impl Devices {
             unsaved_uses: Mutex::default(),
             synced_positions: Mutex::new(LruCache::new(SYNCED_DEVICE_COUNT)),
             sent_revisions: Mutex::new(LruCache::new(SENT_REVISION_COUNT)),
+            resumed_devices: Mutex::new(LruCache::new(SYNCED_DEVICE_COUNT)),
         }
+    }
+
+    pub(super) fn record_resumed_device(&self, user: &str, device: &str) {
+        lock_mutex(&self.resumed_devices).put((user.into(), device.to_owned()), ());
+    }
+
+    /// Returns whether the client of `session` may have made requests as the same device before a disk loss.
+    pub fn may_predate_disk(&self, session: &Session) -> bool {
+        let key = session.user.clone().zip(session.device.clone());
+        key.is_none_or(|key| lock_mutex(&self.resumed_devices).contains(&key))
     }
 
     pub fn set_synced_position(&self, session: &Session, position: u64, omitted_revisions: OmittedPositions) {

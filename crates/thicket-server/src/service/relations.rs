@@ -3,7 +3,9 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use thicket_core::{Acknowledgement, Message, MessageId, MessageKind, Order, Relation, RoomId, StoredAcknowledgement};
+use thicket_core::{
+    Acknowledgement, Message, MessageId, MessageKind, Order, Priority, Relation, RoomId, StoredAcknowledgement,
+};
 use thicket_store::client::messages;
 use thicket_store::relations::{
     find_target, list_acknowledgements, list_carried_acknowledgements, list_relations, summarize_acknowledgements,
@@ -22,6 +24,8 @@ use super::{
 
 /// A message lists at most this many of its latest corrections. All of them are in the timeline too.
 const MAX_LISTED_CORRECTIONS: usize = 20;
+/// The times of urgent edits are ordered by sequence number, modulo this, within the minute after they were sent.
+const EDIT_TIME_COUNT: u32 = 29_000;
 
 pub(super) struct Correction {
     row: TimelineRow,
@@ -29,11 +33,11 @@ pub(super) struct Correction {
     pub edit_time_ms: u64,
 }
 
-/// The corrections and the first withdrawal of one message.
+/// The corrections and the withdrawals of one message.
 pub(super) struct Revisions {
     /// Oldest first.
     pub corrections: Vec<Correction>,
-    pub withdrawal: Option<(TimelineRow, Message)>,
+    pub withdrawals: Vec<(TimelineRow, Message)>,
 }
 
 impl Revisions {
@@ -43,13 +47,21 @@ impl Revisions {
         for (revision, (row, message)) in
             (1..).zip(list_related_rows(connection, &relations, MessageKind::CORRECTION, room)?)
         {
-            let time_ms = refine_timestamp_ms(convert_minute_to_ms(message.sent_minute), Some(row.shown_at_ms));
+            let sent_at_ms = convert_minute_to_ms(message.sent_minute);
             // The time between two edits is for a text that a withdrawal restores.
-            edit_time_ms = (time_ms + 2 * revision).max(edit_time_ms + 2);
+            let time_ms = match message.priority {
+                // A client can have this edit, or a later one, while it is held. So its time must not depend on its release.
+                Priority::Urgent => {
+                    refine_timestamp_ms(sent_at_ms, Some(u64::MAX))
+                        + 2 * u64::from(message.id.sequence % EDIT_TIME_COUNT)
+                }
+                Priority::Normal => refine_timestamp_ms(sent_at_ms, Some(row.shown_at_ms)) + 2 * revision,
+            };
+            edit_time_ms = time_ms.max(edit_time_ms + 2);
             corrections.push(Correction { row, message, edit_time_ms });
         }
-        let withdrawal = list_related_rows(connection, &relations, MessageKind::WITHDRAWAL, room)?.into_iter().next();
-        Ok(Self { corrections, withdrawal })
+        let withdrawals = list_related_rows(connection, &relations, MessageKind::WITHDRAWAL, room)?;
+        Ok(Self { corrections, withdrawals })
     }
 }
 
@@ -89,7 +101,7 @@ impl RelationCache {
                 break;
             }
             let own_revisions = self.load_revisions(connection, Order { id: message.id, room: message.room })?;
-            revisions.extend(own_revisions.withdrawal.as_ref().map(|(row, message)| (row.position, message.id, true)));
+            revisions.extend(own_revisions.withdrawals.first().map(|(row, message)| (row.position, message.id, true)));
         }
         let build_revision = |(position, id, has_event): (u64, MessageId, bool)| Revision {
             message_id: id.to_string(),
@@ -181,7 +193,7 @@ impl History {
             view.edit_time_ms = rest.first().map(|correction| correction.edit_time_ms);
             view.lacks_original = find_row(connection, room, original)?.is_none();
             let replaced = Order { id: find_current_text(original, earlier), room };
-            if revisions.withdrawal.is_none() {
+            if revisions.withdrawals.is_empty() {
                 view.outdated_acknowledgements = list_acknowledgement_ids(connection, replaced, earlier)?;
             }
             later_corrections = rest.get(1..).unwrap_or_default();
@@ -205,7 +217,7 @@ impl History {
         view.corrections.reverse();
         if view.withdrawn {
             let own_revisions = cache.relations.load_revisions(connection, Order { id, room })?;
-            if let Some((row, withdrawal)) = own_revisions.withdrawal.as_ref().or(revisions.withdrawal.as_ref()) {
+            if let Some((row, withdrawal)) = own_revisions.withdrawals.first().or(revisions.withdrawals.first()) {
                 view.withdrawal = self.build_withdrawal_view(connection, cache, withdrawal, row.shown_at_ms)?;
             }
         }
@@ -266,7 +278,7 @@ impl History {
             outdated_acknowledgements = list_acknowledgement_ids(connection, Order { id: target, room }, corrections)?;
             let mut last_withdrawn =
                 corrections.iter().rev().take_while(|correction| !correction.message.kind.has_text());
-            if revisions.withdrawal.is_none() && last_withdrawn.any(|correction| correction.message.id == target) {
+            if revisions.withdrawals.is_empty() && last_withdrawn.any(|correction| correction.message.id == target) {
                 let current = Order { id: find_current_text(original, corrections), room };
                 let restore = |(id, entry)| {
                     Ok((

@@ -27,12 +27,14 @@ impl History {
         for correction in revisions.corrections.iter().filter(|correction| !correction.message.kind.has_text()) {
             let own_revisions =
                 cache.relations.load_revisions(connection, Order { id: correction.message.id, room })?;
-            let Some((other_row, other)) = &own_revisions.withdrawal else { continue };
-            let is_held = matches!(other_row.item, TimelineItem::Preview(_));
-            let entries = [(other_row.preview_position, true), (Some(other_row.position), is_held)];
-            let earlier_entries =
-                entries.into_iter().filter(|(position, _)| position.is_some_and(|position| position < row.position));
-            view.outdated_restorations.extend(earlier_entries.map(|(_, is_held)| (other.id, is_held)));
+            for (other_row, other) in &own_revisions.withdrawals {
+                let is_held = matches!(other_row.item, TimelineItem::Preview(_));
+                let entries = [(other_row.preview_position, true), (Some(other_row.position), is_held)];
+                let earlier_entries = entries
+                    .into_iter()
+                    .filter(|(position, _)| position.is_some_and(|position| position < row.position));
+                view.outdated_restorations.extend(earlier_entries.map(|(_, is_held)| (other.id, is_held)));
+            }
         }
 
         let last_correction = revisions.corrections.last();

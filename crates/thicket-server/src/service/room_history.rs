@@ -169,11 +169,6 @@ impl RoomHistory {
             (false, false) => all_keys.end,
         };
         query.keys = if is_backward { end_key..all_keys.end } else { all_keys.start..end_key };
-        if is_backward && has_more {
-            // A gap that sorts after a message has arrived after it.
-            let first_position = entries.iter().map(|(key, _)| key.position).min();
-            query.positions.start = query.positions.start.max(first_position.unwrap_or(0));
-        }
         entries.extend(self.list_gaps(connection, cache, &query)?);
         entries.sort_by(|(first, _), (second, _)| if is_backward { second.cmp(first) } else { first.cmp(second) });
         let end = HistoryCursor { key: Some(end_key).filter(|&key| key != OrderKey::MAX), ..start };

@@ -53,6 +53,7 @@ impl Rooms {
             roster: &self.context.node.get_roster(),
             server: session.server,
             user: session.user.as_deref(),
+            is_service: session.account.is_none(),
             is_visible: &|room| is_visible(session, room),
             has_joined: &|room| session.has_joined(room.get_id()),
         })

@@ -3,13 +3,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use thicket_core::{RoomId, ServerId};
+use thicket_core::{MessageKind, RoomId, ServerId};
 use thicket_store::client::unread::{self, MessageSummary, ReadRanges, Reader};
 use thicket_store::rusqlite::{self, Connection};
 use thicket_store::timeline::{self, Cursor, TimelineItem, TimelineRow};
 
 use super::history::{describe_absent_message, find_row, parse_message_id};
 use super::recent_messages::CACHED_MESSAGE_COUNT;
+use super::relations::find_original;
 use super::{Database, Error, Feed, History, MessageView, Notice, RecentMessages, Result, Rooms, Session, UnreadView};
 
 /// Each count stops here.
@@ -29,6 +30,8 @@ pub enum ReadMark {
     UpToMessage(String),
     /// A message, and everything that arrived before its preview.
     UpToPreview(String),
+    /// A correction, and everything that arrived up to its original. For a withdrawal, it is like [`Self::UpToMessage`].
+    UpToOriginal(String),
     /// Everything that arrived before the gap that starts with this message ID.
     UpToGap(String),
     UpToCursor(Cursor),
@@ -51,6 +54,19 @@ impl ReadMark {
                 let is_preview = matches!(row.item, TimelineItem::Preview(_));
                 let end = if is_preview { row.position } else { row.preview_position.unwrap_or(0) };
                 return Ok(vec![0..end, row.position..row.position + 1]);
+            }
+            Self::UpToOriginal(id) => {
+                let row = find_row(id)?.ok_or_else(|| describe_absent(id))?;
+                let original = match &row.item {
+                    TimelineItem::Message(message, _) | TimelineItem::Preview(message)
+                        if message.kind != MessageKind::WITHDRAWAL =>
+                    {
+                        find_original(connection, message.id)?
+                    }
+                    _ => Some(parse_message_id(id)?),
+                };
+                let position = original.map(|id| timeline::find_position(connection, id)).transpose()?.flatten();
+                return Ok(vec![0..position.map_or(0, |position| position + 1), row.position..row.position + 1]);
             }
             Self::UpToGap(id) => {
                 timeline::find_gap_position(connection, parse_message_id(id)?)?.ok_or_else(|| describe_absent(id))?

@@ -328,6 +328,26 @@ async fn retry_after_a_disk_loss_does_not_publish_a_withdrawn_text_again() {
 }
 
 #[tokio::test]
+async fn matrix_retry_after_a_disk_loss_is_refused_if_its_login_has_named_the_device() {
+    for (device, expected_status) in [(json!("BOT"), 409), (Value::Null, 200)] {
+        let deployment = Deployment::new(&build_chain(""));
+        lose_order(&deployment).await;
+        let [hq, _relay] = [deployment.start_server("hq").await, deployment.start_server("relay").await];
+        let mut amina = add_matrix_user(&hq, "amina");
+        wait_for_texts(&hq, &["send 40 tents"]).await;
+        let login = json!({"type": "m.login.password", "user": "amina", "password": PASSWORD, "device_id": device});
+        amina.token = get_string(&amina.call_api("POST /login", login).await, "access_token");
+        let (request_line, mut status) = (format!("PUT /rooms/{OPERATIONS}/send/m.room.message/1"), 503);
+        wait_until("the end of the recovery", async || {
+            status = amina.send_request(&request_line, json!({"msgtype": "m.text", "body": "send 40 tents"})).await.0;
+            status != 503
+        })
+        .await;
+        assert_eq!(status, expected_status, "device={device}");
+    }
+}
+
+#[tokio::test]
 async fn retry_right_after_a_disk_loss_waits_for_its_message() {
     let deployment = Deployment::new(&build_chain(""));
     let id = lose_order(&deployment).await;

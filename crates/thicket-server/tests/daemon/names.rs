@@ -53,6 +53,20 @@ async fn name_of_a_private_room_that_the_user_has_left_does_not_mean_an_open_roo
 }
 
 #[tokio::test]
+async fn name_of_a_private_room_that_the_server_has_left_does_not_mean_an_open_room_for_a_service_token() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let (server, bridge) = crate::room_accounts::start_with_service_token(&deployment, "hq").await;
+    let [amina, jean] = ["amina", "jean"].map(|name| Client::add_user(&server, name));
+    create_room(&amina, json!({"name": "medical"})).await;
+    let post_for_nurse =
+        async || bridge.send_request("POST /v1/rooms/medical/messages?user=nurse", json!({"body": "secret"})).await.0;
+    assert_eq!(post_for_nurse().await, 201);
+    amina.call_api("POST /v1/rooms/medical/leave", json!({})).await;
+    create_room(&jean, json!({"name": "medical", "access": "open"})).await;
+    assert_eq!(post_for_nurse().await, 409);
+}
+
+#[tokio::test]
 async fn alias_keeps_the_colons_of_a_name_and_a_name_cannot_be_an_identifier() {
     let deployment = Deployment::new(SINGLE_CAMP);
     let server = deployment.start_server("hq").await;

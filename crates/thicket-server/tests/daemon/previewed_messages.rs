@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use serde_json::{Value, json};
 use thicket_core::Priority::{Normal, Urgent};
-use thicket_core::{LogId, Message, MessageId};
+use thicket_core::{Gap, LogId, Message, MessageId, MessageKind, Storage};
 use thicket_server::Server;
+use thicket_server::testing::InjectedFaults;
 
 use crate::client::*;
 use crate::matrix::OPERATIONS;
@@ -170,4 +171,120 @@ async fn gap_of_a_limited_sync_has_a_late_message_before_any_known_event() {
         }
         assert_eq!(bodies, ["note 5", "note 4", "late", "note 3", "note 2"], "limit={limit}");
     }
+}
+
+#[tokio::test]
+async fn released_correction_is_older_than_a_later_one_that_was_bundled_while_held() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let jean = Client::add_user(&server, "jean");
+    let order = build_message(&server, 1, Urgent, "convoy leaves at 06:00");
+    show_message(&server, &order).await;
+    let mut corrections = Vec::new();
+    let sent_minute = (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 60) as u32 + 10;
+    for (clock, text) in [(2, "convoy leaves at 08:00"), (3, "convoy is cancelled")] {
+        let base = Message { sent_minute, ..Message::clone(&build_message(&server, clock, Urgent, text)) };
+        corrections.push(store_relation(&server, &base, MessageKind::CORRECTION, order.id).await);
+        preview_message(&server, corrections.last().unwrap()).await;
+    }
+    let (timeline, since) = fetch_timeline(&jean, "").await;
+    let bundled_edit = &timeline["events"][0]["unsigned"]["m.relations"]["m.replace"];
+    assert_eq!(bundled_edit["content"]["m.new_content"]["body"], "convoy is cancelled");
+    inject_faults(&server, InjectedFaults { clock_offset_s: 900.0, ..Default::default() }).await;
+    show_message(&server, &corrections[0]).await;
+    let edit = &fetch_timeline(&jean, &format!("since={since}")).await.0["events"][0];
+    assert!(edit["origin_server_ts"].as_u64().unwrap() < bundled_edit["origin_server_ts"].as_u64().unwrap());
+}
+
+#[tokio::test]
+async fn edit_of_a_held_second_withdrawal_is_redacted_at_its_release() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let jean = Client::add_user(&server, "jean");
+    let order = build_message(&server, 1, Urgent, "convoy leaves at 06:00");
+    show_message(&server, &order).await;
+    let correction = show_relation(&server, 2, MessageKind::CORRECTION, order.id, "convoy leaves at 18:00").await;
+    show_relation(&server, 3, MessageKind::WITHDRAWAL, correction, "").await;
+    let erase_text = server.get_context().node.call(move |node, _| {
+        let storage = node.get_storage_mut();
+        let message = storage.read_messages(correction.log, 2..3, 1)?.remove(0);
+        let (kind, payload) = (MessageKind::TOMBSTONE, Default::default());
+        storage.replace_with_tombstone(&Arc::new(Message { kind, payload, ..Message::clone(&message) }))
+    });
+    erase_text.await.unwrap().unwrap();
+    let second =
+        store_relation(&server, &build_message(&server, 4, Urgent, "a"), MessageKind::WITHDRAWAL, correction).await;
+    let edit_id = format!("$preview-{}.edit", preview_message(&server, &second).await);
+    let (timeline, since) = fetch_timeline(&jean, "").await;
+    assert!(list_strings(&timeline["events"], "/event_id").contains(&&*edit_id));
+    show_message(&server, &second).await;
+    let (timeline, _) = fetch_timeline(&jean, &format!("since={since}")).await;
+    assert!(list_strings(&timeline["events"], "/redacts").contains(&&*edit_id), "{timeline}");
+}
+
+#[tokio::test]
+async fn late_receipt_for_a_repeated_edit_does_not_mark_the_later_arrivals() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let jean = Client::add_user(&server, "jean");
+    let order = build_message(&server, 1, Urgent, "convoy leaves at 06:00");
+    let base = build_message(&server, 3, Urgent, "convoy is cancelled");
+    let correction = store_relation(&server, &base, MessageKind::CORRECTION, order.id).await;
+    let id = preview_message(&server, &correction).await;
+    for message in [order, build_message(&server, 2, Normal, "report"), correction] {
+        show_message(&server, &message).await;
+    }
+    jean.call_api(&format!("POST {MATRIX_PATH}/rooms/{OPERATIONS}/receipt/m.read/${id}.edit"), json!({})).await;
+    wait_for_feed(&jean).await;
+    assert_eq!(jean.count_unread().await, json!([1, 0]));
+}
+
+#[tokio::test]
+async fn history_pages_of_any_size_have_the_gap_that_follows_an_acknowledgement() {
+    let deployment = Deployment::new(&crate::federation::build_chain(""));
+    let server = deployment.start_server("hq").await;
+    let amina = Client::add_user(&server, "amina");
+    let order = build_message(&server, 1, Urgent, "evacuate");
+    show_message(&server, &order).await;
+    show_relation(&server, 2, MessageKind::ACKNOWLEDGEMENT, order.id, "").await;
+    let gap = Gap { log: order.id.log, start: 3, end: 4 };
+    server.get_context().node.call(move |node, _| node.get_storage_mut().show_gap(gap)).await.unwrap().unwrap();
+    for clock in [4, 5] {
+        show_message(&server, &build_message(&server, clock, Normal, "report")).await;
+    }
+    for limit in 1..4 {
+        let (mut page, mut gap_count) = (json!({"previous": "end", "has_more": true}), 0);
+        while page["has_more"] == true {
+            let before = get_string(&page, "previous");
+            page = amina.fetch_json(&format!("{ROOM_PATH}/messages?limit={limit}&before={before}")).await;
+            gap_count += page["gaps"].as_array().unwrap().len();
+        }
+        assert_eq!(gap_count, 1, "limit={limit}");
+    }
+}
+
+#[tokio::test]
+async fn pages_before_a_limited_sync_have_the_gap_that_precedes_a_late_backlog() {
+    let deployment = Deployment::new(&crate::federation::build_chain(""));
+    let server = deployment.start_server("hq").await;
+    let amina = Client::add_user(&server, "amina");
+    let known = Message::clone(&build_message(&server, 100, Normal, "known"));
+    let log = LogId { origin: thicket_core::ServerId(2), incarnation: 1 };
+    show_message(&server, &Arc::new(Message { id: MessageId { log, sequence: 1 }, ..known })).await;
+    let (_, since) = fetch_timeline(&amina, "").await;
+    let gap = Gap { log, start: 2, end: 3 };
+    server.get_context().node.call(move |node, _| node.get_storage_mut().show_gap(gap)).await.unwrap().unwrap();
+    for clock in 1..6 {
+        show_message(&server, &build_message(&server, clock, Normal, "late")).await;
+    }
+    let filter = json!({"room": {"timeline": {"limit": 1}}});
+    let (timeline, _) = fetch_timeline(&amina, &format!("since={since}&filter={filter}")).await;
+    let (mut token, mut gap_count) = (timeline["prev_batch"].clone(), 0);
+    while let Some(from) = token.as_str() {
+        let path = format!("{MATRIX_PATH}/rooms/{OPERATIONS}/messages?dir=b&limit=2&from={from}");
+        let mut page = amina.fetch_json(&path).await;
+        gap_count += list_strings(&page["chunk"], "/event_id").iter().filter(|id| id.starts_with("$gap-")).count();
+        token = page["end"].take();
+    }
+    assert_eq!(gap_count, 1);
 }

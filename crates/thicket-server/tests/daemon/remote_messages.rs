@@ -57,7 +57,15 @@ pub async fn show_relation(
     target: MessageId,
     text: &str,
 ) -> MessageId {
-    let mut message = Message { kind, ..Message::clone(&build_message(server, room_clock, Priority::Normal, text)) };
+    let message =
+        store_relation(server, &build_message(server, room_clock, Priority::Normal, text), kind, target).await;
+    show_message(server, &message).await;
+    message.id
+}
+
+/// Stores `base` as a message of `kind` with `target`, without showing it.
+pub async fn store_relation(server: &Server, base: &Message, kind: MessageKind, target: MessageId) -> Arc<Message> {
+    let mut message = Message { kind, ..base.clone() };
     let rest = if kind.has_text() { message.payload } else { Default::default() };
     message.payload = prepend_target(message.id, target, &rest);
     let message = Arc::new(message);
@@ -67,8 +75,7 @@ pub async fn show_relation(
         storage.insert_message(&stored).and_then(|_| storage.put_relation(target, relation))
     });
     write_rows.await.unwrap().unwrap();
-    show_message(server, &message).await;
-    message.id
+    message
 }
 
 /// Deletes the message `last_id` and the earlier ones of its log, as retention does.

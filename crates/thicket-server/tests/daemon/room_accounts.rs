@@ -9,6 +9,16 @@ use crate::federation::{apply_updates, build_chain};
 use crate::rooms::{create_room, start_camps, wait_for_membership};
 use crate::support::*;
 
+/// Returns the server of `camp`, and a client with its service token.
+pub async fn start_with_service_token(deployment: &Deployment, camp: &str) -> (Server, Client) {
+    let (mut config, token) = (deployment.load_config(camp), "a".repeat(64));
+    let token_path = config.client.service_token_file.insert(deployment.get_path("service.token"));
+    create_private_file(token_path, &token).unwrap();
+    let server = Server::start(config).await.unwrap();
+    let client = Client::new(&server, &token);
+    (server, client)
+}
+
 #[tokio::test]
 async fn account_added_after_disk_loss_does_not_read_unanswered_direct_room() {
     let deployment = Deployment::new(&build_chain(""));
@@ -35,10 +45,7 @@ async fn account_added_after_disk_loss_does_not_read_unanswered_direct_room() {
 async fn account_added_at_camp_with_service_token_can_be_invited_again() {
     let deployment = Deployment::new(&build_chain(""));
     let (hq, _relay) = (deployment.start_server("hq").await, deployment.start_server("relay").await);
-    let mut config = deployment.load_config("field");
-    let token_path = config.client.service_token_file.insert(deployment.get_path("service.token"));
-    create_private_file(token_path, &"a".repeat(64)).unwrap();
-    let (field, amina) = (Server::start(config).await.unwrap(), Client::add_user(&hq, "amina"));
+    let (field, amina) = (start_with_service_token(&deployment, "field").await.0, Client::add_user(&hq, "amina"));
     let room = create_room(&amina, json!({"name": "security", "invite": ["jean@field"]})).await;
     let is_invited = async || field.get_context().node.get_room_table().0.list_user_rooms(&"jean".into()).count() == 1;
     wait_until("the invitation", is_invited).await;

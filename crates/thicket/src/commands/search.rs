@@ -33,7 +33,7 @@ struct SelectionArguments {
 /// Returns milliseconds since the Unix epoch. With `is_end`, a date without a time includes that day.
 fn parse_time(text: &str, is_end: bool) -> Result<i64> {
     let parse_local = || -> Result<Timestamp, jiff::Error> {
-        let time = match Date::strptime("%F", text) {
+        let time = match Date::strptime("%F", text).or_else(|_| Date::strptime("%Y%m%d", text)) {
             Ok(date) if is_end => date.tomorrow()?.into(),
             _ => text.parse::<DateTime>()?,
         };
