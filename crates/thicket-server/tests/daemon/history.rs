@@ -85,12 +85,8 @@ async fn late_arrival_sorts_further_up_and_is_unread_and_last_in_order_of_arriva
 /// If `is_isolated`, `hq` stays cut off until it has shown its new message, which then has no record of its position.
 async fn assert_message_from_empty_disk_follows_earlier_ones(is_isolated: bool, restart_count: u32) {
     let mut deployment = Deployment::new(&build_chain(""));
-    if !is_isolated {
-        // `relay` must be up before `hq` stops waiting for a neighbour. At the usual scale that is 3 s, which a busy host can exceed.
-        deployment.time_scale = 10.0;
-    }
-    let [hq, relay, field] = start_chain(&deployment).await;
-    let jean = Client::add_user(&field, "jean");
+    let [hq, relay, mut field] = start_chain(&deployment).await;
+    let mut jean = Client::add_user(&field, "jean");
     jean.send_text("operations", "second").await;
     wait_for_texts(&hq, &["first", "second"]).await;
     send_text(&hq, "third").await.unwrap();
@@ -99,6 +95,13 @@ async fn assert_message_from_empty_disk_follows_earlier_ones(is_isolated: bool, 
         server.stop().await.unwrap();
     }
     std::fs::remove_dir_all(deployment.load_config("hq").data_directory).unwrap();
+    if !is_isolated {
+        // `relay` must answer before `hq` stops waiting for a neighbour. In real time that is 60 s, which outlasts a stall of the host.
+        field.stop().await.unwrap();
+        deployment.time_scale = 1.0;
+        field = deployment.start_server("field").await;
+        jean = Client::new(&field, &jean.token);
+    }
     let mut hq = deployment.start_server("hq").await;
     send_text(&hq, "fourth").await.unwrap();
     if is_isolated {

@@ -206,3 +206,13 @@ async fn restore_fails_or_keeps_the_later_accounts_whichever_write_fails() {
         }
     }
 }
+
+#[tokio::test]
+async fn server_starts_on_a_full_disk_after_a_repair() {
+    let (_turn, (deployment, path)) = (TURN.lock().await, create_stopped_server().await);
+    Repair::begin(path.parent().unwrap()).unwrap().finish(Default::default()).unwrap();
+    *LAST_SPACE.lock().unwrap() = Some(path.with_file_name("reserve").canonicalize().unwrap());
+    let result = Server::start(deployment.load_config("hq")).await;
+    *LAST_SPACE.lock().unwrap() = None;
+    assert_eq!(read_texts(&result.unwrap()), ["saved"]);
+}

@@ -32,6 +32,9 @@ pub static FULL_DIRECTORY: OnceLock<PathBuf> = OnceLock::new();
 /// A directory, and how many writes in it succeed before one fails with this error number. It is `None` after that.
 pub static FAILING_WRITE: Mutex<Option<(PathBuf, u32, c_int)>> = Mutex::new(None);
 
+/// No file beside this one can be written while it exists.
+pub static LAST_SPACE: Mutex<Option<PathBuf>> = Mutex::new(None);
+
 pub fn fail_reads(path: &Path, offsets: Range<i64>) {
     *FAILING_READS.lock().unwrap() = Some((fs::metadata(path).unwrap().ino(), offsets));
 }
@@ -88,10 +91,13 @@ unsafe extern "C" fn pwrite64(descriptor: c_int, buffer: *const c_void, length: 
     let is_due = |(directory, count, _): &mut (PathBuf, u32, c_int)| {
         is_inside(directory) && count.checked_sub(1).inspect(|&remaining| *count = remaining).is_none()
     };
+    let has_no_space = |path: &PathBuf| path.exists() && is_inside(&path.with_file_name(""));
+    let is_full =
+        FULL_DIRECTORY.get().is_some_and(is_inside) || LAST_SPACE.lock().unwrap().as_ref().is_some_and(has_no_space);
     let fault = FAILING_WRITE.lock().unwrap().take_if(is_due).map(|(_, _, number)| number);
     // SAFETY: The caller passes a buffer of `length` bytes, and `IoSlice` has the layout of `iovec`.
     unsafe {
-        if let Some(number) = fault.or(FULL_DIRECTORY.get().is_some_and(is_inside).then_some(ENOSPC)) {
+        if let Some(number) = fault.or(is_full.then_some(ENOSPC)) {
             *__errno_location() = number;
             return -1;
         }

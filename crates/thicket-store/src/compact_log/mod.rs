@@ -21,7 +21,9 @@ pub(crate) use file::LogFile;
 pub(crate) use methods::open_log_file;
 pub(crate) use record::read_padded;
 
-use crate::directory::{create_file_like, ignore_absence, lock_directory, lock_opening, open_database};
+use crate::directory::{
+    DirectoryLock, create_file_like, ignore_absence, lock_directory, lock_opening, open_database, use_reserved_space,
+};
 use crate::integrity::{PageChecksums, convert_log_error, open_connection, read_file_page};
 use crate::replacement::{REPLACED_PREFIX, create_archive_directory};
 use crate::{DATABASE_FILE_NAME, FIRST_SCHEMA_VERSION, OpenError, schema};
@@ -54,13 +56,22 @@ fn append_suffix(path: &Path, suffix: &str) -> PathBuf {
 pub fn set_log_format(data_directory: &Path, format: LogFormat) -> Result<bool, OpenError> {
     let _opening_lock = lock_opening(data_directory)?;
     let directory_lock = lock_directory(data_directory)?;
-    let database_path = data_directory.join(DATABASE_FILE_NAME);
-    let log_path = get_log_path(&database_path);
     remove_abandoned_log(data_directory)?;
-    if log_path.exists() == (format == LogFormat::Compact) {
+    if get_log_path(&data_directory.join(DATABASE_FILE_NAME)).exists() == (format == LogFormat::Compact) {
         return Ok(true);
     }
-    let connection = open_database(data_directory, Some(&directory_lock))?;
+    // The database of a repair or a restore has the standard format, and may have filled the disk.
+    use_reserved_space(data_directory, || convert_log_format(data_directory, &directory_lock, format))
+}
+
+/// Returns `false` if another process has the database open.
+fn convert_log_format(
+    data_directory: &Path,
+    directory_lock: &DirectoryLock,
+    format: LogFormat,
+) -> Result<bool, OpenError> {
+    let database_path = data_directory.join(DATABASE_FILE_NAME);
+    let (log_path, connection) = (get_log_path(&database_path), open_database(data_directory, Some(directory_lock))?);
     // The exclusive lock lasts until `connection` closes, so that no reader opens the log that is being abandoned.
     let sql = "PRAGMA busy_timeout = 0; PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; COMMIT";
     if connection.execute_batch(sql).is_err() {
