@@ -16,16 +16,21 @@ An upgraded database counts as a first disk unless it was recovering at the upgr
 **Failed attempts.** The first version also counted an account that was added while the log was being written. A model that retested it took two images of one run, of which only the second had `amina`.
 It started the first and added another `amina`, whose role then went to the second image's account. Adding an account leaves no trace in the log, so the two futures look the same.
 
-**Why no fix is possible for an account that was added after the last start.** The server cannot tell these histories apart:
+**Why no fix is possible for an account that was added after the last start.** A later start counts only if its log is the disk's first or has a record, since no header names another one. The server cannot tell these histories apart:
 
 1. `amina` is added and an image is taken. The server runs, she becomes an administrator, and the image is put back.
 2. An image is taken. The server runs, and an `amina` is added and becomes an administrator. The image is put back, and the operator adds another `amina` before starting it.
 
 Both databases have the same rows. The neighbours return the same records, since accounts never cross the links. The first account should have the role and the second must not.
 
-**Also open.** A database that replaces a lost one, or that was restored, repaired or rolled back before, may have had an earlier account with the name. A role that returns does not say which of the two it was for,
-so all still wait for the operator.
+**Why no complete fix is possible after an earlier loss.** A second disk has the account `amina`, and its image is taken before it has caught up. When that image is put back, it cannot tell these histories apart:
+
+1. The first disk had another `amina`, whom a user of `hq` made an administrator.
+2. The first disk had none. The second disk caught up while `hq` was cut off, and `hq` then made `amina` an administrator before it had heard of the loss.
+
+`hq` returns the same record, which names only logs of the first disk. So after a replacement, a restore, a repair or a rollback, all roles still wait for the operator. That includes those whose records
+do name a log of the second disk, for which no fix was tried.
 
 **Cost.** One row for each start with a new account, and a few for each lost log.
 
-**Tests.** The daemon's `early_images.rs`, with `known_issue_account_in_image_from_before_the_next_start_counts_as_new`, and `account_in_an_early_image_of_an_upgraded_server_keeps_its_role` in `upgrade.rs`.
+**Tests.** The daemon's `early_images.rs`, with two `known_issue_account_in_image_` tests, and `account_in_an_early_image_of_an_upgraded_server_keeps_its_role` in `upgrade.rs`.

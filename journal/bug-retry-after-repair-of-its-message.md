@@ -13,9 +13,15 @@ as after a disk loss. A recovery now lasts until the server's own damaged messag
 
 **Failed attempts.** The first version's recovery never ended if a damaged header returned as a flag, since only messages in frames left the list of undeclared gaps.
 
-**Limit.** If the key, its index entry and the text are all destroyed, and no copy can be fetched in time, a retry and a new message are the same request to the same database. The server has to accept the
-new message, as after a [disk loss](bug-retry-after-disk-loss.md).
+**Why no fix is possible if the key, its index entry and the text are all destroyed, and no copy can be fetched in time.** The server then gets the key `first` with an order in both of these histories:
+
+1. The destroyed message was that order, with that key.
+2. It was another text of the same user and room, with another key.
+
+The databases are equal. The first request must not be saved, and the second must be, also during a cut of days. The server accepts it, as after a [disk loss](bug-retry-after-disk-loss.md), and reports the doubt
+to a client that sends `Idempotency-Mode: confirm`.
 
 **Cost.** After such a repair, a keyed send can wait for 30 s.
 
 **Tests.** `cut_off_server_recognizes_a_lost_key_by_its_index` and `retry_with_the_same_token_waits_for_a_message_that_was_lost_with_its_key` in the daemon's `idempotency_keys.rs`.
+The last case is `known_issue_retry_at_a_cut_off_server_that_has_lost_its_key_index_entry_and_text_duplicates_its_message`.

@@ -110,6 +110,22 @@ async fn known_issue_account_in_image_from_before_the_next_start_counts_as_new()
 }
 
 #[tokio::test]
+#[should_panic(expected = "the account has lost its role")]
+async fn known_issue_account_in_image_of_a_replacement_disk_counts_as_new() {
+    let deployment = Deployment::new(&build_chain(""));
+    let [relay, field] = [deployment.start_server("relay").await, deployment.start_server("field").await];
+    send_text(&field, "on the first disk").await.unwrap();
+    wait_for_texts(&relay, &["on the first disk"]).await;
+    relay.stop().await.and(field.stop().await).unwrap();
+    fs::remove_dir_all(deployment.load_config("field").data_directory).unwrap();
+    take_early_image(&deployment, true).await;
+    let [relay, field] = [deployment.start_server("relay").await, deployment.start_server("field").await];
+    let room = give_role_and_invitation(&relay, &field, &sign_in_as_jean(&field)).await;
+    relay.stop().await.and(field.stop().await).unwrap();
+    assert!(start_image(&deployment, true, &room).await.0 == true, "the account has lost its role");
+}
+
+#[tokio::test]
 async fn account_in_a_later_image_of_one_run_gets_no_role_from_the_future_of_an_earlier_one() {
     let deployment = Deployment::new(&build_chain(""));
     let (directory, first_image) = (deployment.load_config("field").data_directory, deployment.get_path("first"));

@@ -265,6 +265,19 @@ async fn cut_off_server_recognizes_a_lost_key_by_its_index() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the retry saved a second message")]
+async fn known_issue_retry_at_a_cut_off_server_that_has_lost_its_key_index_entry_and_text_duplicates_its_message() {
+    let deployment = Deployment::new(&build_chain(""));
+    let (token, id) = damage_order(&deployment, &["sent_messages", "sent_messages_by_key", "messages"]).await;
+    repair_database(&deployment);
+    let hq = deployment.start_server("hq").await;
+    let amina = Client::new(&hq, &token);
+    assert_refusal(&send_order(&amina, "first", Some("confirm")).await, 409, "possible_duplicate");
+    let (status, reply) = send_order(&amina, "first", None).await;
+    assert!(status != 201 || reply["message_id"] == id, "the retry saved a second message");
+}
+
+#[tokio::test]
 async fn retry_after_a_repair_does_not_publish_a_withdrawn_text_again() {
     for is_withdrawn_first in [true, false] {
         let deployment = Deployment::new(SINGLE_CAMP);

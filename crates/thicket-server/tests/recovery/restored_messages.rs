@@ -218,3 +218,37 @@ fn rooms_that_the_server_has_created_or_joined_since_the_backup_return_whole() {
     assert_eq!(network.list_texts(FIELD)[2..], ["report"; 3]);
     assert_eq!(network.count_loss_reports_of(FIELD, |_| false), 0);
 }
+
+#[test]
+fn history_that_the_replaced_database_had_cut_short_is_fetched_whole() {
+    let (mut network, backup_path) = start_with_backup();
+    let (room, now) = (create_shared_room(&mut network, Access::Open), network.now);
+    let send_report =
+        |_| network.get_node(HQ).send_message(now, build_draft(room, MessageKind::Text, "report")).unwrap();
+    let first_id = Vec::from_iter((0..2100).map(send_report))[0];
+    network.run_for(SETTLING_S);
+    delete_copy(&mut network, first_id);
+    change_membership(&mut network, room, Change::Join);
+    network.run_for(SETTLING_S);
+    assert!(network.list_texts(FIELD).len() < 2100);
+    restore_field(&mut network, &backup_path);
+    network.start_node(FIELD);
+    network.run_for(3 * SETTLING_S);
+    assert_eq!(network.list_texts(FIELD).len(), 2 + 2100);
+}
+
+#[test]
+#[should_panic(expected = "the report is held")]
+fn known_issue_restore_holds_messages_of_a_dead_server_in_an_open_room_that_was_joined_since() {
+    let (mut network, backup_path) = start_with_backup();
+    let room = create_shared_room(&mut network, Access::Open);
+    change_membership(&mut network, room, Change::Join);
+    send_filtered_text(&mut network, "filtered");
+    let id = network.send_text(HQ, room, "report");
+    restore_after_death(&mut network, &backup_path);
+    change_membership(&mut network, room, Change::Join);
+    network.run_for(SETTLING_S);
+    let messages = network.get_node(FIELD).get_storage_mut().read_messages(id.log, id.sequence..u32::MAX, 1);
+    assert_eq!(messages.unwrap().len(), 1);
+    assert!(network.list_texts(FIELD).len() == 3, "the report is held");
+}
