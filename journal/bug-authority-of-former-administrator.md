@@ -8,7 +8,7 @@
 
 **Fix.** Each change of an administrator whom another camp can remove has a mark that identifies its author. The remover's server reverses every such change that is new to it after the removal, by comparing its
 state before and after the merge. A user whom that change has invited or appointed is treated like its author. The reversals are ordinary marks with derived tags, so every server converges as before, one of 3ade0ca
-included, and a replay or a rollback adds nothing. Of two administrators who remove each other, the one of the senior camp ends their own removal.
+included, and a replay or a rollback adds nothing. Of two administrators who removed each other, the one of the senior camp at first ended their own removal. That [broke a promise](bug-mutual-removal-is-undone.md), so both are out now.
 
 **Failed attempt.** At first the administrator's own server undid the changes that its clock dated after a removal or a demotion. That broke the promise that a wrong clock affects only displayed times. A model that
 tested it independently on real processes also found six bugs in it:
@@ -33,15 +33,13 @@ That server cannot know what the remover has seen or done. The remover's does. A
 
 **What stays, and why.**
 
-- *Removals of other users.* A removal is promised to end only with a new invitation, and reversing it could let back in a user who was removed for good cause.
+- *Removals, that of the remover too.* A removal is promised to end only with a new invitation, and reversing it could let back in a user who was removed for good cause.
 - *The changes of a demoted administrator.* Without clocks, a change from before the demotion and one from after it are the same. Undoing both would lose the valid work of every routine handover during a cut. No promise lets a demotion win.
-- *The changes that never reach the remover's camp, as when it has left a large room or lost its disk.* No other server knows what the remover had seen.
-- *Seniority.* Each of two mutual removals is promised to win over the other, so either both users lose the room or one removal is ended. During a cut, the histories "A first" and "B first" differ only in the clocks. A rule without
-  clocks thus gives both the same result, and a removed administrator of the creator's camp who is cut off can remove the remover.
+- *The changes that arrive while the remover's camp catches up* after [a disk loss](bug-remover-forgets-revocation.md).
 
 **Cost.** About 5 bytes, in the record and in the state, for each change in a room with administrators in several camps. A removal also undoes the changes that its target had made earlier in the same cut.
 
-**Tests.** `directory/tests/revocations.rs`. Its two `known_issue_` tests show the senior camp's removed administrator, and a remover that loses its disk.
+**Tests.** `directory/tests/revocations.rs`.
 
 ## Modified servers (open)
 

@@ -10,7 +10,10 @@
 
 **Failed attempt.** At first a former member merely reported no gap. The same seed then failed because the withdrawal, which was due there, had no effect.
 
-**Cost.** Two records for each such server, whenever the confirmation is sent. A former subscriber of a large room is not named by the withdrawal, and gets no confirmation
-(`known_issue_former_member_of_large_room_gets_no_confirmation`). No fix for that was tried.
+**Large rooms.** A withdrawal does not name a subscriber, so one that had left still got no confirmation. It now does unless it left before the withdrawn text, by the sender's last rank at that exit.
+The key that proves the sender's membership is then one that the subscriber is known to have, since the withdrawal's own may be from after its removal. A former member that got both the text and its withdrawal
+before the sender, which had by then learned of the exit, is not served by that sender.
 
-**Test.** `former_member_gets_withdrawal_whose_key_is_replaced` in `directory/tests/confirmations.rs`.
+**Cost.** Two records for each such server. They are repeated only for other withdrawals or another key of either server, and no longer after each join.
+
+**Tests.** `former_member_gets_withdrawal_whose_key_is_replaced` and `former_member_of_large_room_gets_one_confirmation_and_no_later_key` in `directory/tests/confirmations.rs`.

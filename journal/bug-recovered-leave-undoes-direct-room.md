@@ -6,13 +6,14 @@
 
 **Cause.** A join cancels only the leaves that it knows. That is promised: a leave that returns overrides a join that was made without knowledge of it.
 
-**Fix.** A text is no join. A leave names the last minute in which its server had written in the room, and the logs of those messages. When the leave returns, the server cancels it if that
-user's last text on this disk is in another log, unknown to the leave, and not from an earlier minute. A restart changes nothing. If the clock has gone back, the leave wins.
+**Fix.** A text is no join. A leave names the logs in which its server had written in the room. When the leave returns, the server cancels it if that user's last text on this disk is in another log.
+Each start has new logs, so no clock is involved, and a restart changes nothing.
 
 **Failed attempts.** At first any opening since the present start cancelled the leave. That broke the promise, and still failed after another restart.
 Looking for the text in the room's history failed on real processes, since a server that is catching up holds its own messages.
+The next version named only the last minute with a text, and its logs. The leave then won if the clock had stepped back across the disk loss.
 
-**Cost.** About 10 bytes in each leave of a direct room.
+**Cost.** In each leave of a direct room, 2 bytes for each log with a text there. Above 1,000 logs it names none, and wins. So it does if a later log shares its 16-bit tag with one of them.
 
 **What remains.** A join of an invite-only room, and an opening without a text, are acknowledged and then overridden. Both promises could hold only if the server refused them. But a start from an old image and
 a restart are the same bytes until a neighbour answers, so it would have to refuse every join and every new direct room after each restart during a cut, for as long as the cut lasts. The user sees the room

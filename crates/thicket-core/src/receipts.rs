@@ -69,7 +69,7 @@ impl ReceiptQueries {
         let own_rooms = view.logs.get_own_rooms();
         let is_due = own_rooms.matches_destination(room, recipients);
         if source.is_none() || is_due || own_rooms.contains_urgent(room) && view.has_message(id) {
-            (if view.has_message(id) { &mut receipts.stored } else { &mut receipts.missing })
+            (if view.has_received_message(id) { &mut receipts.stored } else { &mut receipts.missing })
                 .insert(view.config.server);
         }
         let tree = view.config.federation.get_tree(id.log.origin, 0);
@@ -128,7 +128,7 @@ impl ReceiptQueries {
             query.pending_neighbors.retain(|&neighbor| {
                 age_s < QUERY_TIMEOUT_S && !matches!(neighbor, Neighbor::Link(link) if !view.links.is_responsive(link))
             });
-            if query.is_awaiting_message && view.has_message(id) {
+            if query.is_awaiting_message && view.has_received_message(id) {
                 query.receipts.missing.remove(&view.config.server);
                 query.receipts.stored.insert(view.config.server);
                 query.is_awaiting_message = false;

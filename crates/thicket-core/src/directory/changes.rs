@@ -479,7 +479,7 @@ impl Directory {
         for room in self.table.list_user_rooms(name).cloned().collect::<Vec<_>>() {
             let (mut room, mut state) = (Room::clone(&room), room.state.clone());
             let member = state.edit_member(&user);
-            let is_present = member.is_present();
+            let (is_present, has_left) = (member.is_present(), member.has_left_direct_room(room.get_access()));
             match (change, account) {
                 (AccountChange::Enabled, Some(account)) if member.belongs_to(account.id) => {
                     member.marks.cancel(&[MarkKind::DISABLED])
@@ -487,7 +487,9 @@ impl Directory {
                 (AccountChange::Confirmed, Some(account)) if is_present && !member.is_bound() => {
                     member.bind_account(account.id)
                 }
-                (AccountChange::Reclaimed(id), Some(account)) if is_present && id.is_none_or(|id| id == room.id) => {
+                (AccountChange::Reclaimed(id), Some(account))
+                    if id.map_or(is_present || has_left, |id| is_present && id == room.id) =>
+                {
                     member.bind_account(account.id);
                     member.marks.cancel(&MarkKind::SUSPENSIONS[usize::from(account.is_disabled)..]);
                 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::keys::Secret;
+use super::marks::MarkKind;
 use super::pending::Obstacle;
 use super::persistence::{EntryKey, put_entry};
 use super::record::{Record, encode_value};
@@ -37,6 +38,12 @@ impl Room {
     /// Returns whether `server` has the authority to withdraw `target`.
     pub(super) fn may_withdraw(&self, server: ServerId, target: MessageId) -> bool {
         target.log.origin == server || self.is_administering_server(server)
+    }
+
+    /// Returns whether the former member `server` has ever subscribed, and may have left after the text with `rank`.
+    fn may_have_subscribed_text(&self, server: ServerId, rank: u64) -> bool {
+        self.state.list_server_members(server).any(|member| member.marks.has_active(&[MarkKind::SUBSCRIBED]))
+            && self.extension.exit_ranks.get(&server).is_none_or(|&exit_rank| rank <= exit_rank)
     }
 }
 
@@ -138,15 +145,36 @@ impl Directory {
     }
 
     /// Confirms each of `withdrawals` to those of its recipients that have left `room` since, and may still have the text.
-    fn confirm_to_former_members(&mut self, store: &mut Store, room: &Room, withdrawals: &[WithdrawalIds]) {
-        let messages = Vec::from_iter(withdrawals.iter().filter_map(|&ids| Some((ids, store.read_message(ids.0)?))));
+    fn confirm_to_former_members(&mut self, store: &mut Store, room: &mut Room, withdrawals: &[WithdrawalIds]) {
+        let read_withdrawal = |&ids: &WithdrawalIds| {
+            let target_rank = store.read_message(ids.1).map_or(0, |target| target.get_rank());
+            Some((ids, store.read_message(ids.0)?, target_rank))
+        };
+        let messages = Vec::from_iter(withdrawals.iter().filter_map(read_withdrawal));
         for &server in room.list_past_servers().difference(&room.list_servers()) {
-            let is_active = self.roster.get_server(server).is_some_and(|entry| !entry.is_retired);
-            let addressed = messages.iter().filter(|(_, message)| message.addressing.recipients.contains(&server));
-            let addressed = Vec::from_iter(addressed.filter(|_| is_active && server != self.server));
-            for chunk in addressed.chunks(MAX_CONFIRMED_WITHDRAWALS) {
-                let encryption = self.send_pairwise_key(room, server, self.find_secret(&chunk[0].1), true);
-                let record = Record::Confirmation(room.id, chunk.iter().map(|(ids, _)| *ids).collect());
+            let Some(entry) = self.roster.get_server(server).filter(|entry| !entry.is_retired && server != self.server)
+            else {
+                continue;
+            };
+            let is_named = |message: &Message| message.addressing.recipients.contains(&server);
+            let due = Vec::from_iter(messages.iter().filter(|(_, message, target_rank)| {
+                is_named(message) || message.room == room.id && room.may_have_subscribed_text(server, *target_rank)
+            }));
+            let due_ids = Vec::from_iter(due.iter().map(|(ids, ..)| *ids));
+            // The scope of the other confirmations changes with each join, and a large room has many former members.
+            let content = (self.pairwise_keys.get_own_public_key(), entry.public_key, &due_ids);
+            let digest = get_digest_prefix(Sha256::new_with_prefix(encode_value(&content)));
+            if due.is_empty() || room.extension.former_confirmations.insert(server, digest) == Some(digest) {
+                continue;
+            }
+            // A subscriber may have left before the key of the withdrawal was drawn.
+            let shared_secret = due
+                .iter()
+                .find(|(_, message, _)| is_named(message))
+                .and_then(|(_, message, _)| self.find_secret(message));
+            for chunk in due_ids.chunks(MAX_CONFIRMED_WITHDRAWALS) {
+                let encryption = self.send_pairwise_key(room, server, shared_secret, true);
+                let record = Record::Confirmation(room.id, chunk.to_vec());
                 let outgoing =
                     Outgoing::from_private_record(room.id, (&record, &[]), Priority::Normal, vec![server], encryption);
                 self.actions.push_back(Action::Send(outgoing));

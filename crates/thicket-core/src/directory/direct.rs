@@ -1,6 +1,5 @@
 //! A text in a direct room ends a leave that its sender did not know of, as it ends one that the sender knew of.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -16,24 +15,22 @@ use crate::time::Instant;
 /// This many ranks fit in the record of a leave.
 const MAX_PREVIEWED_TEXTS: usize = 256;
 
-/// The last minute in which a server has written in a room, and the logs with its messages of that minute.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct LastTexts {
-    minute: u32,
-    logs: BTreeSet<LogId>,
+/// This many log tags fit in the record of a leave.
+const MAX_WRITTEN_LOGS: usize = 1000;
+
+/// Tells one of a server's logs from the others.
+pub(super) type LogTag = [u8; 2];
+
+fn get_log_tag(log: LogId) -> LogTag {
+    (log.incarnation as u16).to_be_bytes()
 }
 
 /// A text that this server has accepted. It may be held, and so not in the room's history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct WrittenText {
-    minute: u32,
+    /// Unused. It keeps the layout of stored values.
+    reserved: u32,
     log: LogId,
-}
-
-impl LastTexts {
-    fn includes_text(&self, text: WrittenText) -> bool {
-        text.minute < self.minute || text.minute == self.minute && self.logs.contains(&text.log)
-    }
 }
 
 impl Directory {
@@ -60,13 +57,10 @@ impl Directory {
         }
         let history = store.run_operation(|storage| storage.read_room_history(room.id, usize::MAX));
         let own_messages = history.iter().filter(|message| message.id.log.origin == self.server);
-        let texts = own_messages
-            .map(|message| WrittenText { minute: message.sent_minute, log: message.id.log })
-            .chain(room.extension.written_texts.values().copied());
-        let last_texts = texts.clone().map(|text| text.minute).max().map(|minute| {
-            let logs = texts.filter(|text| text.minute == minute).map(|text| text.log).collect();
-            Attachment::LastTexts(LastTexts { minute, logs })
-        });
+        let mut logs = room.extension.written_logs.clone();
+        logs.extend(room.extension.written_texts.values().map(|text| get_log_tag(text.log)));
+        logs.extend(own_messages.map(|message| get_log_tag(message.id.log)));
+        let written_logs = (logs.len() <= MAX_WRITTEN_LOGS).then_some(Attachment::WrittenLogs(logs));
         let leave_rank = self.record_leave_rank(store, room);
         let previews = held_messages.iter().filter_map(|message| self.preview_held_message(message));
         let previews = previews.filter(|preview| preview.room == room.id && preview.id.log.origin != self.server);
@@ -74,22 +68,15 @@ impl Directory {
         room.extension.previewed_ranks.retain(|&rank| rank > leave_rank);
         room.extension.previewed_ranks.extend(&ranks);
         let previewed_texts = (!ranks.is_empty()).then_some(Attachment::PreviewedTexts(ranks));
-        [Attachment::DirectLeave(leave_rank)].into_iter().chain(last_texts).chain(previewed_texts).collect()
+        [Attachment::DirectLeave(leave_rank)].into_iter().chain(written_logs).chain(previewed_texts).collect()
     }
 
-    /// Reports that the local user `author` has written a text in the room `id`, in `log` and in `minute`.
-    pub fn record_written_text(
-        &mut self,
-        now: Instant,
-        store: &mut Store,
-        id: RoomId,
-        author: Arc<str>,
-        log: LogId,
-        minute: u32,
-    ) {
+    /// Reports that the local user `author` has written a text in the room `id`, in `log`.
+    pub fn record_written_text(&mut self, now: Instant, store: &mut Store, id: RoomId, author: Arc<str>, log: LogId) {
         if self.table.get_room(id).is_some_and(|room| room.get_access() == Some(Access::Direct)) {
             let mut room = self.copy_room(id);
-            room.extension.written_texts.insert(author, WrittenText { minute, log });
+            room.extension.written_texts.insert(author, WrittenText { reserved: 0, log });
+            room.extension.written_logs.insert(get_log_tag(log));
             self.save_room(now, store, room);
         }
     }
@@ -143,14 +130,14 @@ impl Directory {
         attachments: &[Attachment],
     ) {
         // A leave of an earlier release does not say which texts precede it.
-        if !attachments.iter().any(|attachment| matches!(attachment, Attachment::DirectLeave(_))) {
+        let Some(known_logs) = attachments.iter().find_map(|attachment| match attachment {
+            Attachment::WrittenLogs(logs) => Some(logs),
+            _ => None,
+        }) else {
             return;
-        }
-        let is_later = |&text: &WrittenText| {
-            let is_known =
-                |attachment: &_| matches!(attachment, Attachment::LastTexts(last) if last.includes_text(text));
-            text.log != record.id.log && text.minute >= record.sent_minute && !attachments.iter().any(is_known)
         };
+        // Each start has new logs, so the disk that has made the leave knew all of a log's texts or none.
+        let is_later = |text: &WrittenText| text.log != record.id.log && !known_logs.contains(&get_log_tag(text.log));
         let mut new_state = room.state.clone();
         for (author, _) in room.extension.written_texts.iter().filter(|(_, text)| is_later(text)) {
             let Some(member) = state.find_member(&self.get_local_user(author)) else { continue };

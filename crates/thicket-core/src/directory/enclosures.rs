@@ -1,11 +1,12 @@
 //! Passes messages of a private room to servers that were not their recipients. An *enclosure* is the message of the kind
 //! [`MessageKind::ROOM_HISTORY`] that holds them, as their origins sent them. Its payload is their list and a [`Trailer`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::history::is_enclosed;
 use super::keys::{Encryption, Envelope};
 use super::record::{decode_value, encode_value};
 use super::signatures::Verdict;
@@ -104,21 +105,51 @@ impl Directory {
 
     /// Sends the recipients of this server's `enclosure` its messages again, as they are stored now.
     pub fn resend_enclosure(&mut self, now: Instant, store: &mut Store, enclosure: &Message) {
-        let Some(plaintext) = self.decrypt_enclosure(enclosure).filter(|_| !self.is_recovering()) else { return };
+        let Some(plaintext) = self.decrypt_enclosure(enclosure) else { return };
         let (mut room, mut servers) = (self.copy_room(plaintext.room), enclosure.addressing.recipients.clone());
-        servers.retain(|&server| room.has_server(server));
-        if !servers.is_empty() && !self.table.is_closed(&room) {
-            let (enclosed, Trailer { fragment, .. }) = decode_enclosure(&plaintext);
-            let fragment_id = fragment.filter(|fragment| fragment.is_last).map(|fragment| fragment.message);
-            let ids = enclosed.iter().map(|message| message.id).chain(fragment_id);
-            self.send_enclosures(
-                &mut room,
-                &servers,
-                &Vec::from_iter(ids.filter_map(|id| store.read_message(id))),
-                true,
-            );
-            self.save_room(now, store, room);
+        let (enclosed, Trailer { fragment, .. }) = decode_enclosure(&plaintext);
+        let fragment_id = fragment.filter(|fragment| fragment.is_last).map(|fragment| fragment.message);
+        let (mut messages, mut deferred_ids) = (Vec::new(), Vec::new());
+        for id in enclosed.iter().map(|message| message.id).chain(fragment_id) {
+            // A recovering server may have forgotten a removal, and may get the messages back later than their enclosure.
+            match store.read_message(id).filter(|_| !self.is_recovering_room(&room)) {
+                Some(message) => messages.push(message),
+                None => deferred_ids.push(id),
+            }
         }
+        room.extension.has_unforwarded_messages |= self.is_recovering_room(&room);
+        for id in deferred_ids {
+            room.extension.deferred_enclosures.entry(id).or_default().extend(&servers);
+        }
+        servers.retain(|&server| room.has_server(server));
+        if !servers.is_empty() {
+            self.send_enclosures(&mut room, &servers, &messages, true);
+        }
+        self.save_room(now, store, room);
+    }
+
+    /// Sends those of the messages that [`Self::resend_enclosure`] has deferred which are stored by now. Returns each with its recipient.
+    pub(super) fn send_deferred_enclosures(
+        &mut self,
+        store: &mut Store,
+        room: &mut Room,
+    ) -> BTreeSet<(ServerId, MessageId)> {
+        let mut messages_by_server = BTreeMap::<_, Vec<_>>::new();
+        room.extension.deferred_enclosures.retain(|&id, servers| {
+            let Some(message) = store.read_message(id) else { return true };
+            for &server in servers.iter().filter(|&&server| !is_enclosed(store, server, &message)) {
+                messages_by_server.entry(server).or_default().push(message.clone());
+            }
+            false
+        });
+        messages_by_server.retain(|&server, _| room.has_server(server));
+        let mut sent = BTreeSet::new();
+        for (server, mut messages) in messages_by_server {
+            messages.sort_by_key(|message| message.get_rank());
+            self.send_enclosures(room, &[server], &messages, true);
+            sent.extend(messages.iter().map(|message| (server, message.id)));
+        }
+        sent
     }
 
     /// Returns the message of which the enclosure `id` has the last fragment, `last`.

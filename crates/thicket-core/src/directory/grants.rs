@@ -9,7 +9,7 @@ use super::marks::MarkKind;
 use super::record::{Attachment, KeyGrant, Record, encode_value};
 use super::splitting::{MAX_PART_BYTES, split_state};
 use super::state::RoomState;
-use super::{Access, Action, Directory, Outgoing, Room, UserId};
+use super::{Access, Action, Directory, Outgoing, Room};
 use crate::message::{Priority, RoomId, ServerId};
 
 /// With [`MAX_PART_BYTES`], these limits on its wrapped keys and its earlier keys make a grant fit in a message.
@@ -129,12 +129,17 @@ impl Directory {
         }
     }
 
-    /// Sends the former member `server` the marks of `user`, under a key that decrypts nothing else.
-    pub(super) fn send_member_notice(&mut self, room: &Room, user: &UserId, server: ServerId) {
-        let state =
-            RoomState { members: Vec::from_iter(room.state.find_member(user).cloned()), ..RoomState::default() };
-        let grant = Grant { key: self.draw_unusable_key(), other_keys: Vec::new(), state, attachments: &[] };
-        self.send_grant(room, grant, &[server], Priority::Urgent);
+    /// Sends `server`, which may have left `room`, the part `state` of its state, under a key that decrypts nothing else.
+    pub(super) fn send_partial_state(
+        &mut self,
+        room: &Room,
+        mut state: RoomState,
+        attachments: &[Attachment],
+        server: ServerId,
+    ) {
+        state.add_remaining_administrators(&room.state);
+        let grant = Grant { key: self.draw_unusable_key(), other_keys: Vec::new(), state, attachments };
+        self.send_grant(room, grant, &[server], Priority::Normal);
     }
 
     /// Sends the former member `server` a new key that decrypts nothing else, and returns the encryption of one message for it.

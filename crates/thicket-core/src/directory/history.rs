@@ -24,6 +24,8 @@ use crate::time::Instant;
 /// A server that is invited to an invite-only room is sent at most this many of its latest messages, and this many bytes.
 pub(super) const HISTORY_MESSAGE_COUNT: usize = 100;
 const HISTORY_BYTES: usize = 8000;
+/// This many members send a returning server a revision that its origin and the inviter may not send.
+const MAX_REVISION_SENDERS: usize = 3;
 /// A larger frontier may not fit in a record, and is left out.
 const MAX_FRONTIER_ORIGINS: usize = 440;
 
@@ -121,15 +123,47 @@ impl Room {
         }));
     }
 
-    /// Records the rank at which each server that `previous` had has left.
-    pub(super) fn record_exit_ranks(&mut self, store: &mut Store, previous: &Self) {
-        if self.is_private() && self.state != previous.state {
-            for server in previous.list_servers().difference(&self.list_servers()) {
-                self.extension
-                    .exit_ranks
-                    .insert(*server, store.run_operation(|storage| storage.get_last_rank(self.id)));
+    /// Records the rank at which each server that `previous` had has left, and what `own_server` has shown if it is one of them.
+    pub(super) fn record_exit_ranks(&mut self, store: &mut Store, own_server: ServerId, previous: &Self) {
+        if !self.is_private() || self.state == previous.state {
+            return;
+        }
+        for &server in previous.list_servers().difference(&self.list_servers()) {
+            self.extension.exit_ranks.insert(server, store.run_operation(|storage| storage.get_last_rank(self.id)));
+            self.extension.exit_frontiers.remove(&server);
+            if server == own_server && previous.local.subscription.is_some() {
+                let mut frontier = Frontier::default();
+                frontier.extend(read_history(store, self).iter().map(|message| message.get_rank()));
+                self.extension.own_exit_frontier =
+                    (frontier.count_origins() <= MAX_FRONTIER_ORIGINS).then_some(frontier);
             }
         }
+    }
+
+    /// Returns whether the returned `server` may have ended its subscription before the revision `message` arrived.
+    fn has_unsubscribed_before(&self, server: ServerId, message: &Message) -> bool {
+        self.extension.exit_frontiers.get(&server).is_some_and(|frontier| {
+            // A correction has the origin of its target.
+            let rank = frontier.get_rank(message.id.log.origin);
+            message.room == self.id
+                && message.get_rank() > rank
+                && (rank > 0 || message.kind == MessageKind::WITHDRAWAL)
+        })
+    }
+
+    /// Returns whether `own_server` is among the members that send the returned `server` the revision `message` of another origin.
+    fn is_revision_sender(&self, own_server: ServerId, server: ServerId, message: &Message) -> bool {
+        if ![MessageKind::CORRECTION, MessageKind::WITHDRAWAL].contains(&message.kind) {
+            return false;
+        }
+        // A subscriber may have joined after the message, and the creator has not.
+        let may_have_message = |&other: &ServerId| {
+            ![server, message.id.log.origin].contains(&other)
+                && (message.room == self.id || is_addressed(other, message))
+        };
+        let mut senders = Vec::from_iter(self.list_servers().into_iter().filter(may_have_message));
+        senders.sort_by_key(|&other| self.id.get_creator() != Some(other));
+        senders.iter().take(MAX_REVISION_SENDERS).any(|&other| other == own_server)
     }
 
     /// Treats each other server that is not among `previous_servers` as an invitee whose frontier may never arrive.
@@ -277,7 +311,8 @@ impl Directory {
             || target.is_none_or(|target| exit_rank.map_or(target.room == room.id, |&rank| target.get_rank() <= rank));
         may_have_target
             && (exit_rank.is_none_or(|&rank| message.get_rank() > rank)
-                || is_target_addressed && message.room != room.id)
+                || is_target_addressed && message.room != room.id
+                || room.has_unsubscribed_before(server, message))
     }
 
     /// Returns whether to call [`Self::serve_invitees`].
@@ -294,6 +329,7 @@ impl Directory {
             if self.table.is_closed(&room) {
                 continue;
             }
+            let resent = self.send_deferred_enclosures(store, &mut room);
             let mut invitees = std::mem::take(&mut room.extension.unserved_invitees);
             invitees.retain(|&server, _| room.has_server(server));
             let mut servers = room.local.sponsored_servers.clone();
@@ -303,7 +339,8 @@ impl Directory {
             let is_idle = invitees.is_empty() && servers.is_empty();
             let mut history = if is_idle { Vec::new() } else { read_history(store, &room) };
             for (&server, &invitee) in &invitees {
-                let messages = self.list_missed_messages(store, &room, server, invitee, &history, compare_messages);
+                let mut messages = self.list_missed_messages(store, &room, server, invitee, &history, compare_messages);
+                messages.retain(|message| !resent.contains(&(server, message.id)));
                 self.send_enclosures(&mut room, &[server], &messages, true);
             }
             for server in servers {
@@ -313,9 +350,15 @@ impl Directory {
                 let is_due = |&(index, message): &(usize, &Arc<Message>)| {
                     let is_responsible = match message.id.log.origin == self.server {
                         true => !invitees.contains_key(&server),
-                        false => room.local.sponsored_servers.contains(&server),
+                        false => {
+                            room.local.sponsored_servers.contains(&server)
+                                || !room.has_server(message.id.log.origin)
+                                    && !invitees.contains_key(&server)
+                                    && room.is_revision_sender(self.server, server, message)
+                        }
                     };
                     is_responsible
+                        && !resent.contains(&(server, message.id))
                         && (index < latest_count
                             || room.follows_sent_invitation(server, message)
                             || has_returned && self.is_missed_revision(store, &room, server, message))
@@ -329,7 +372,7 @@ impl Directory {
         }
     }
 
-    /// Returns this server's messages in `history` that `server` has to be sent, oldest first.
+    /// Returns the messages in `history` that this server has to send `server`, oldest first.
     fn list_missed_messages(
         &self,
         store: &mut Store,
@@ -354,14 +397,27 @@ impl Directory {
                 let is_sent_later = index < HISTORY_MESSAGE_COUNT && message.sent_minute > last.sent_minute;
                 message.id.log != last.id.log && (index < last_index || is_sent_later)
             });
+            // The invitee takes such a message for history unless its minute is later, and the clock may have stepped back.
+            let is_outranked = (1..=rank).contains(&message.get_rank())
+                && message.id.log.origin == self.server
+                && last.is_some_and(|(_, last)| {
+                    message.id.log != last.id.log && compare_messages(store, message.id, last.id).is_gt()
+                });
             // The lost disk knew which of these the server's subscription has brought it.
             let is_subscribed = (1..=room.extension.recovered_rank).contains(&message.get_rank())
                 && message.room == room.id
                 && !self.may_precede_subscription(store, room, server, message.id, compare_messages);
-            if message.id.log.origin == self.server
+            // An origin that has left hears of no invitation, and the inviter's history may begin after the message.
+            let is_orphaned_revision = message.id.log.origin != self.server
+                && room.extension.exit_ranks.contains_key(&server)
+                && (message.get_rank() < oldest_rank || !room.has_server(message.id.log.origin))
+                && room.is_revision_sender(self.server, server, message)
+                && self.is_missed_revision(store, room, server, message);
+            if (message.id.log.origin == self.server || is_orphaned_revision)
                 && !is_addressed(server, message)
-                && !is_subscribed
+                && (!is_subscribed || is_outranked)
                 && (is_above_frontier
+                    || is_outranked
                     || is_later
                     || room.extension.exit_ranks.contains_key(&server)
                         && self.is_missed_revision(store, room, server, message))
@@ -382,15 +438,18 @@ impl Directory {
         message: &Arc<Message>,
         compare_messages: CompareMessages,
     ) -> bool {
+        let (origin, rank) = (message.id.log.origin, message.get_rank());
+        // This server's invitations have had the frontier of its own, so their invitees show such a message only if it is enclosed.
+        let is_inherited = (1..=room.extension.inherited_frontier.get_rank(origin)).contains(&rank);
         if server == self.server
             || !room.has_server(server)
             || is_addressed(server, message)
             || message.room == room.id
+                && !(is_inherited && room.local.sponsored_servers.contains(&server))
                 && !self.may_precede_subscription(store, room, server, message.id, compare_messages)
         {
             return false;
         }
-        let (origin, rank) = (message.id.log.origin, message.get_rank());
         let is_due = room.local.sponsored_servers.contains(&server)
             && (rank == 0 || rank > room.extension.recovered_frontier.get_rank(origin))
             || room.extension.exit_ranks.contains_key(&server) && self.is_missed_revision(store, room, server, message);
@@ -413,7 +472,9 @@ impl Directory {
         let (may_end_leave, is_recovered) =
             (self.may_end_leave(room, plaintext), origin == self.server && self.is_recovering());
         // A recovering server may have forgotten a removal, and whom it has invited.
-        let is_deferred = self.is_recovering_room(room) && !room.extension.has_unforwarded_messages;
+        let is_deferred = (self.is_recovering_room(room)
+            || room.extension.deferred_enclosures.contains_key(&plaintext.id))
+            && !room.extension.has_unforwarded_messages;
         let mut invitees = room.local.sponsored_servers.clone();
         if origin == self.server {
             // An own message can return from a lost disk after this server has served its invitees.

@@ -49,6 +49,9 @@ impl Directory {
     /// Sends the result of an [`Action::ReportLogEnds`] to the servers of the room `id`.
     pub fn send_log_ends(&mut self, now: Instant, store: &mut Store, id: RoomId, ends: &[MessageId]) {
         let (mut room, record) = (self.copy_room(id), Record::Private(RoomState::default()));
+        if let Some(frontier) = room.extension.own_exit_frontier.take() {
+            self.send_record(&mut room, &record, &[Attachment::ExitFrontier(frontier)], Priority::Normal, true);
+        }
         for chunk in ends.chunks(MAX_LOG_ENDS) {
             self.send_record(&mut room, &record, &[Attachment::LogEnds(chunk.to_vec())], Priority::Normal, true);
         }
@@ -66,8 +69,9 @@ impl Directory {
         entry.extend(ends.iter().map(|end| (end.log.origin, *end)));
         put_entry(store, &EntryKey::LogEnds(room.id, subscriber), Some(entry));
         // This server has forwarded nothing since it learned of the subscription.
-        room.extension.has_unforwarded_messages |=
-            room.local.sponsored_servers.contains(&subscriber) && room.state.is_subscribed(subscriber);
+        let is_served = room.local.sponsored_servers.contains(&subscriber)
+            || room.extension.exit_frontiers.contains_key(&subscriber);
+        room.extension.has_unforwarded_messages |= is_served && room.state.is_subscribed(subscriber);
     }
 
     /// Returns whether `server` is known to have passed the record `id`. A comparison makes up for one in an earlier log.

@@ -178,7 +178,13 @@ pub fn carry_over_entries(
         room.extension.leave_rank = room.extension.leave_rank.max(later.extension.leave_rank);
         room.extension.previewed_ranks.extend(later.extension.previewed_ranks);
         room.extension.written_texts.extend(later.extension.written_texts);
+        room.extension.written_logs.extend(later.extension.written_logs);
         room.extension.revocations = later.extension.revocations;
+        room.extension.recovered_notices = later.extension.recovered_notices;
+        room.extension.known_changes = later.extension.known_changes;
+        room.extension.has_interrupted_backfill |= later.extension.has_interrupted_backfill;
+        room.extension.own_exit_frontier = later.extension.own_exit_frontier;
+        room.extension.deferred_enclosures.extend(later.extension.deferred_enclosures);
         room.extension.exit_ranks.extend(later.extension.exit_ranks);
         entries.push((encode_value(&EntryKey::Room(id)), encode_value(&room)));
         entries.push((encode_value(&EntryKey::RoomExtension(id)), encode_value(&room.extension)));

@@ -245,6 +245,11 @@ impl Directory {
                 room.extension.leave_rank = room.extension.leave_rank.max(Some(rank));
             }
             Attachment::PreviewedTexts(ranks) if origin == self.server => room.extension.previewed_ranks.extend(ranks),
+            Attachment::Revocation(notice) => self.apply_revocation_notice(room, origin, notice),
+            Attachment::ExitFrontier(frontier) if origin != self.server => {
+                room.extension.exit_frontiers.insert(origin, frontier.clone());
+                room.extension.has_unforwarded_messages = true;
+            }
             Attachment::LogEnds(ends) if origin != self.server => self.store_log_ends(store, room, origin, ends),
             _ => {}
         }
@@ -476,6 +481,11 @@ impl Directory {
         self.review_new_roles(store, &mut room, &difference, self.follows_disk_loss(attachments));
         if obstacle.is_none() {
             self.store_certificates(&mut room, attachments);
+        }
+        for attachment in attachments {
+            if let Attachment::Revocation(notice) = attachment {
+                self.apply_revocation_notice(&mut room, origin, notice);
+            }
         }
         room.local.has_skipped_messages |= self.has_lost_subscription(&difference);
         self.save_room(now, store, room);

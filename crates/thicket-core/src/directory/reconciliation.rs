@@ -66,7 +66,7 @@ impl Directory {
     }
 
     fn store_room(&mut self, store: &mut Store, mut room: Room, previous: Option<Arc<Room>>) {
-        previous.iter().for_each(|previous| room.record_exit_ranks(store, previous));
+        previous.iter().for_each(|previous| room.record_exit_ranks(store, self.server, previous));
         self.unserved_rooms.extend(room.has_unserved_invitees().then_some(room.id));
         if room.extension != *previous.as_ref().map_or(&Default::default(), |previous| &previous.extension) {
             put_entry(store, &EntryKey::RoomExtension(room.id), Some(&room.extension));
@@ -116,9 +116,15 @@ impl Directory {
 
     /// Binds each new invitation to the account that has its name, and reports each user whom the room cannot reach.
     pub(super) fn review_local_members(&mut self, store: &mut Store, room: &mut Room) {
-        let is_user = |member: &&Member| member.is_present() && !member.is_server() && room.get_description().is_some();
+        let is_user = |member: &&Member| {
+            member.is_present() && !member.is_server() && room.get_description().is_some()
+                || member.has_left_direct_room(room.get_access())
+        };
         for mut member in room.state.list_server_members(self.server).filter(is_user).cloned().collect::<Vec<_>>() {
             let account = self.find_account(store, &member.user.name);
+            if !member.is_present() && account.is_none_or(|account| !account.is_reclaiming) {
+                continue;
+            }
             let is_taken = member.is_bound() || member.marks.has_active(&[MarkKind::ACCOUNT_LOST]);
             if let Some(account) = account.filter(|account| account.is_reclaiming || !is_taken) {
                 member.bind_account(account.id);
@@ -148,6 +154,9 @@ impl Directory {
         let (is_present, is_private) = (room.has_server(self.server), room.is_private());
         let is_large = !room.is_seeded() && room.state.list_known_servers().len() > MAX_ADDRESSED_SERVERS;
         let is_open = room.get_description().is_some() && !is_private;
+        if is_open && room.local.subscription.is_some() && is_present == room.local.has_history {
+            room.extension.has_interrupted_backfill = !is_present;
+        }
         room.local.has_history &= is_present;
         room.local.truncation.take_if(|_| !is_present);
         let is_needed = if room.is_seeded() {

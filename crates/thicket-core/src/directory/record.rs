@@ -3,7 +3,7 @@
 //! A server ignores a type that it does not know, and any bytes after the fields and attachments that it knows. Type bytes
 //! below 0x40 are those of wire version 6; see `legacy`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
@@ -13,9 +13,10 @@ use super::UserId;
 use super::certificates::Certificate;
 use super::comparison::StateDigest;
 use super::confirmations::WithdrawalIds;
-use super::direct::LastTexts;
+use super::direct::LogTag;
 use super::frontier::Frontier;
 use super::keys::{Epoch, RoomKey};
+use super::revocations::RevocationNotice;
 use super::state::{Member, RoomState};
 use crate::message::{LogId, MAX_USER_NAME_BYTES, Message, MessageId, RoomId, ServerId};
 
@@ -83,14 +84,17 @@ pub(super) enum Attachment {
     KnownLog(LogId),
     /// What proves the origin's authority in a signed room, and then any certificate that it issues.
     Certificates(Vec<Certificate>),
-    /// The origin's own texts that precede its [`Self::DirectLeave`].
-    LastTexts(LastTexts),
+    /// The logs with the origin's own texts that precede its [`Self::DirectLeave`].
+    WrittenLogs(BTreeSet<LogTag>),
     /// Like [`Self::KnownLog`], for the invitation of one user, in a state that may have earlier invitations too.
     InviteeLog(UserId, LogId),
     /// The ranks of the peer's texts above its [`Self::DirectLeave`] that the origin had previewed.
     PreviewedTexts(Vec<u64>),
     /// The origin has subscribed to the room. Of each of these messages' origins, it had passed only earlier ones.
     LogEnds(Vec<MessageId>),
+    Revocation(RevocationNotice),
+    /// The origin has returned to a large room, and had shown these messages when it left.
+    ExitFrontier(Frontier),
 }
 
 impl Record {

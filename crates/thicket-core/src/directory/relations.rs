@@ -13,6 +13,13 @@ use crate::storage::Store;
 use crate::time::Instant;
 
 impl Message {
+    /// Returns whether this stored message is a withdrawal that every server gets in a [`Record::Withdrawal`], even outside its room.
+    pub(crate) fn is_announced_withdrawal(&self) -> bool {
+        self.kind == MessageKind::WITHDRAWAL
+            && !self.addressing.is_encrypted()
+            && self.get_target().is_some_and(|target| target.log.origin != self.id.log.origin)
+    }
+
     /// For the plaintext tombstone of a correction, returns the corrected message. A tombstone of an earlier release has none.
     pub(crate) fn get_corrected_id(&self) -> Option<MessageId> {
         decode_value(&self.payload.bytes)
@@ -24,11 +31,7 @@ impl Directory {
     /// Records this server's new withdrawal `id` as verified, and sends every server a copy if it needs a [`Record::Withdrawal`].
     pub fn announce_withdrawal(&mut self, now: Instant, store: &mut Store, id: MessageId) {
         self.record_verified_withdrawal(now, store, id);
-        let is_foreign = |message: &Arc<Message>| {
-            !message.addressing.is_encrypted()
-                && message.get_target().is_some_and(|target| target.log.origin != self.server)
-        };
-        if let Some(message) = store.read_message(id).filter(is_foreign) {
+        if let Some(message) = store.read_message(id).filter(|message| message.is_announced_withdrawal()) {
             let record = Record::Withdrawal(message);
             self.actions.push_back(Action::Send(Outgoing::from_record(
                 RoomId::FEDERATION,

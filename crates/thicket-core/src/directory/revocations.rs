@@ -2,15 +2,18 @@
 //!
 //! Each change of an administrator whom another server can remove has a [`MarkKind::AUTHOR`] mark, which travels with the state.
 //! The remover's server reverses each such change that is new to it, so no clock is involved, and a repeated record has no
-//! effect. Removals of other users stand. Of two administrators who remove each other, the one of the senior server stays.
+//! effect. Every removal stands, that of the remover too.
+//!
+//! The remover's server also sends a [`RevocationNotice`]. The administrator's server answers it with the changes that the remover
+//! lacks, since that server may no longer receive the room. After a disk loss, the notice returns with the remover's own log.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::marks::{Mark, MarkKind, Marks};
-use super::record::encode_value;
+use super::record::{Attachment, Record, encode_value};
 use super::state::{Member, RoomState, get_digest_prefix};
 use super::{Directory, Membership, Role, Room, UserId};
 use crate::message::{Priority, ServerId};
@@ -18,18 +21,37 @@ use crate::message::{Priority, ServerId};
 /// The low bits of the tag of a [`MarkKind::AUTHOR`] mark are an *authority ID*, and the others a counter.
 const AUTHORITY_ID_BITS: u32 = 20;
 
+/// This many fingerprints fit in a notice.
+const MAX_KNOWN_CHANGES: usize = 500;
+
+/// Identifies a [`MarkKind::AUTHOR`] mark and its user.
+pub(super) type ChangeFingerprint = [u8; 4];
+
 /// What this server knows of a user whose changes it undoes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Revocation {
     /// Those of the user until the removal, since the user's server may lack any of the later grants.
     authority_ids: BTreeSet<u64>,
-    /// The local user who has made the removal.
-    revoker: UserId,
-    /// Whether the user's removal of `revoker` is undone too.
-    protects_revoker: bool,
-    /// If the removed user is the senior one, the authority ID of the reversals. That user's server undoes them if it has removed
-    /// `revoker` too.
-    reversal_id: Option<u64>,
+    /// Unused. It keeps the layout of stored values.
+    reserved: (u16, String, bool, Option<u64>),
+}
+
+/// The origin undoes the changes with `authority_ids` that are not among `known_changes`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RevocationNotice {
+    user: UserId,
+    authority_ids: BTreeSet<u64>,
+    /// `None` if there are more than [`MAX_KNOWN_CHANGES`].
+    known_changes: Option<BTreeSet<ChangeFingerprint>>,
+}
+
+fn get_authority_id(tag: u64) -> u64 {
+    tag & ((1 << AUTHORITY_ID_BITS) - 1)
+}
+
+/// `user` is `None` for a mark of the room.
+fn compute_fingerprint(user: Option<&UserId>, tag: u64) -> ChangeFingerprint {
+    (get_digest_prefix(Sha256::new_with_prefix(encode_value(&(user, tag)))) as u32).to_be_bytes()
 }
 
 fn derive_authority_id(content: &impl Serialize) -> u64 {
@@ -37,19 +59,23 @@ fn derive_authority_id(content: &impl Serialize) -> u64 {
 }
 
 impl Member {
-    fn count_ended_revocations(&self) -> usize {
+    /// Counts the ended removals and demotions, and the undone appointments. The user may administer the room after any of them.
+    fn count_authority_changes(&self) -> usize {
         let is_ended = |mark: &Mark| mark.is_cancelled && [MarkKind::REMOVED, MarkKind::DEMOTED].contains(&mark.kind);
-        self.marks.iter().filter(is_ended).count()
+        let is_reversal = |mark: &Mark| {
+            mark.kind == MarkKind::DEMOTED && self.marks.list_active_tags(MarkKind::AUTHOR).any(|tag| tag == mark.tag)
+        };
+        self.marks.iter().filter(is_ended).count() + self.marks.iter().filter(is_reversal).count()
     }
 
-    /// Identifies this user until a removal or a demotion is ended.
+    /// Identifies this user until [`Self::count_authority_changes`] rises.
     fn compute_authority_id(&self) -> u64 {
-        derive_authority_id(&(&self.user, self.count_ended_revocations()))
+        derive_authority_id(&(&self.user, self.count_authority_changes()))
     }
 
     /// Lists the present and the earlier results of [`Self::compute_authority_id`].
     fn list_authority_ids(&self) -> BTreeSet<u64> {
-        (0..=self.count_ended_revocations()).map(|count| derive_authority_id(&(&self.user, count))).collect()
+        (0..=self.count_authority_changes()).map(|count| derive_authority_id(&(&self.user, count))).collect()
     }
 }
 
@@ -58,50 +84,59 @@ impl Marks {
         self.add(MarkKind::AUTHOR, self.count(&[MarkKind::AUTHOR]) << AUTHORITY_ID_BITS | authority_id);
     }
 
+    /// Lists the changes with `authority_ids` among these marks of `user`.
+    fn list_changes(&self, user: Option<&UserId>, authority_ids: &BTreeSet<u64>) -> Vec<ChangeFingerprint> {
+        let tags =
+            self.list_active_tags(MarkKind::AUTHOR).filter(|&tag| authority_ids.contains(&get_authority_id(tag)));
+        tags.map(|tag| compute_fingerprint(user, tag)).collect()
+    }
+
     /// Cancels the marks of `kind` that `change` adds.
     fn cancel_added_marks(&mut self, change: &Self, kind: MarkKind) {
         change.list_active_tags(kind).for_each(|tag| self.merge_mark(Mark { kind, tag, is_cancelled: true }));
     }
 }
 
-/// If all authors of `change` have an entry in `revocations`, returns one such entry, and the tag for the marks that undo `change`.
-/// The tag is the same after a rollback, so a removal that an invitation has ended since stays ended.
-fn find_revocation(revocations: &BTreeMap<UserId, Revocation>, change: &Marks) -> Option<(Revocation, u64)> {
-    let find_entry = |tag: u64| {
-        let authority_id = tag & ((1 << AUTHORITY_ID_BITS) - 1);
-        Some((revocations.values().find(|revocation| revocation.authority_ids.contains(&authority_id))?, tag))
-    };
-    let entries = change.list_active_tags(MarkKind::AUTHOR).map(find_entry).collect::<Option<Vec<_>>>()?;
-    entries.last().map(|&(revocation, tag)| (revocation.clone(), tag))
-}
-
 impl Room {
-    /// The lower result belongs to the senior server.
-    fn get_seniority(&self, server: ServerId) -> (bool, ServerId) {
-        (self.id.get_creator() != Some(server), server)
+    /// If this server undoes the changes of all authors of `change`, which has new marks of `user`, returns the tag for the marks that
+    /// undo it. The tag is the same after a rollback, so a removal that an invitation has ended since stays ended.
+    fn find_reversal_tag(&self, user: Option<&UserId>, change: &Marks) -> Option<u64> {
+        let is_revoked = |tag: u64| {
+            let mut revocations = self.extension.revocations.values();
+            revocations.any(|revocation| revocation.authority_ids.contains(&get_authority_id(tag)))
+                && !self.extension.known_changes.contains(&compute_fingerprint(user, tag))
+        };
+        let tags = Vec::from_iter(change.list_active_tags(MarkKind::AUTHOR));
+        tags.last().copied().filter(|_| tags.iter().copied().all(is_revoked))
+    }
+
+    fn add_revocation(&mut self, user: &UserId, authority_ids: BTreeSet<u64>) {
+        self.extension.revocations.entry(user.clone()).or_default().authority_ids.extend(authority_ids);
     }
 
     /// Adds the marks of `author` to `state`, which is the result of that user's change. If that removes another server's
     /// user and `is_current`, records the revocation. A state that is not current may lack changes that are long valid.
-    pub(super) fn record_own_change(&mut self, author: &UserId, state: &mut RoomState, is_current: bool) {
+    /// Returns the revoked users who need a notice.
+    pub(super) fn record_own_change(
+        &mut self,
+        author: &UserId,
+        state: &mut RoomState,
+        is_current: bool,
+    ) -> Vec<UserId> {
         let difference = state.get_difference(&self.state);
         if self.is_seeded() || !self.needs_authority(author.server, &difference) {
-            return;
+            return Vec::new();
         }
         let is_remote = |member: &&Member| member.user.server != author.server;
         let is_unadministered = self.is_private() && !self.state.has_named_administrator();
-        let is_removal = |change: &&Member| is_current && change.marks.has_active(&[MarkKind::REMOVED]);
-        for Member { user, .. } in difference.list_users().filter(is_remote).filter(is_removal) {
-            let mut authority_ids = state.edit_member(user).list_authority_ids();
-            // A room that all members administer is lost to nobody, so both removals stand there.
-            let protects_revoker =
-                !is_unadministered && self.get_seniority(author.server) < self.get_seniority(user.server);
-            authority_ids.extend(protects_revoker.then(|| derive_authority_id(&(user, author))));
-            let reversal_id = (!protects_revoker).then(|| derive_authority_id(&(author, user)));
-            let revocation = Revocation { authority_ids, revoker: author.clone(), protects_revoker, reversal_id };
-            self.extension.revocations.insert(user.clone(), revocation);
-        }
         let may_revoke = |member: &Member| is_unadministered || member.marks.count(&[MarkKind::ADMINISTRATOR]) > 0;
+        let is_removal = |change: &&Member| is_current && change.marks.has_active(&[MarkKind::REMOVED]);
+        let mut revoked_administrators = Vec::new();
+        for Member { user, .. } in difference.list_users().filter(is_remote).filter(is_removal) {
+            let member = state.edit_member(user);
+            self.add_revocation(user, member.list_authority_ids());
+            revoked_administrators.extend(may_revoke(member).then(|| user.clone()));
+        }
         let is_revocable = self.is_administrator(author)
             && (state.list_users().filter(is_remote).any(may_revoke)
                 || state.list_users().any(|member| member.marks.has_active(&[MarkKind::AUTHOR])));
@@ -114,6 +149,7 @@ impl Room {
                 state.marks.add_author(authority_id);
             }
         }
+        revoked_administrators
     }
 
     /// Returns the marks that show who has invited and appointed `user`. What that user does may overtake their records, except in
@@ -151,12 +187,6 @@ impl Room {
         if change.marks.has_active(&[MarkKind::UNBANNED]) && is_banned(previous) && !is_banned(self) {
             marks.add(MarkKind::REMOVED, tag);
         }
-        // The user's server may have undone an invitation of the revoker's.
-        for tag in change.marks.list_active_tags(MarkKind::REMOVED) {
-            if marks.list_active_tags(MarkKind::AUTHOR).any(|author_tag| author_tag == tag) {
-                marks.merge_mark(Mark { kind: MarkKind::REMOVED, tag, is_cancelled: true });
-            }
-        }
         let has_role =
             |room: &Self, role| room.state.find_member(&change.user).is_some_and(|member| member.has_role(role));
         for role in Role::ALL {
@@ -174,70 +204,105 @@ impl Room {
 impl Directory {
     /// Undoes the changes of revoked users that `room` has gained since `previous`.
     pub(super) fn undo_revoked_changes(&mut self, room: &mut Room, previous: &Room) {
+        // Until the server has caught up, it may lack another administrator's change that has the same effect.
+        if !self.is_refilling() {
+            for notice in std::mem::take(&mut room.extension.recovered_notices) {
+                room.add_revocation(&notice.user, notice.authority_ids);
+                room.extension.known_changes.extend(notice.known_changes.into_iter().flatten());
+            }
+        }
         if room.extension.revocations.is_empty() || room.state == previous.state {
             return;
         }
         let (difference, mut state) = (room.state.get_difference(&previous.state), room.state.clone());
-        let mut revocations = std::mem::take(&mut room.extension.revocations);
         // A new appointment corrects the removal.
-        revocations.retain(|user, revocation| {
+        room.extension.revocations.retain(|user, revocation| {
             !previous.state.find_member(user).is_some_and(|member| {
                 member.is_named_administrator() && !revocation.authority_ids.contains(&member.compute_authority_id())
             })
         });
-        let (mut changes, mut restored_users) = (Vec::from_iter(difference.list_users()), Vec::new());
+        let (mut changes, mut revoked_users) = (Vec::from_iter(difference.list_users()), Vec::new());
         // An undone invitation or appointment revokes its user, whose changes may be in the same record.
         loop {
-            let find_change =
-                |(index, change): (usize, &&Member)| Some((index, find_revocation(&revocations, &change.marks)?));
-            let Some((index, (revocation, tag))) = changes.iter().enumerate().find_map(find_change) else { break };
+            let find_change = |(index, change): (usize, &&Member)| {
+                Some((index, room.find_reversal_tag(Some(&change.user), &change.marks)?))
+            };
+            let Some((index, tag)) = changes.iter().enumerate().find_map(find_change) else { break };
             let change = changes.swap_remove(index);
-            let marks = &mut state.edit_member(&change.user).marks;
-            if change.user == revocation.revoker && change.marks.has_active(&[MarkKind::REMOVED]) {
-                if !revocation.protects_revoker {
-                    // The revoker has lost a mutual removal, so the other user's changes stand.
-                    revocations.retain(|_, other| other.reversal_id != revocation.reversal_id);
-                    room.extension.revocations = revocations;
-                    return self.undo_revoked_changes(room, previous);
-                }
-                marks.cancel_added_marks(&change.marks, MarkKind::REMOVED);
-                restored_users.push(change.user.clone());
-            }
-            let is_empowered = room.undo_member_change(previous, change, tag, marks);
-            if room.state.find_member(&change.user).is_some_and(|member| member.marks != *marks) {
-                revocation.reversal_id.into_iter().for_each(|id| marks.add_author(id));
-            }
-            if is_empowered {
-                let authority_ids = state.edit_member(&change.user).list_authority_ids();
-                revocations
-                    .insert(change.user.clone(), Revocation { authority_ids, protects_revoker: true, ..revocation });
+            let member = state.edit_member(&change.user);
+            let authority_ids = member.list_authority_ids();
+            if room.undo_member_change(previous, change, tag, &mut member.marks) {
+                room.add_revocation(&change.user, authority_ids);
+                revoked_users.push(change.user.clone());
             }
         }
-        if let Some((revocation, tag)) = find_revocation(&revocations, &difference.marks) {
+        if let Some(tag) = room.find_reversal_tag(None, &difference.marks) {
             if !previous.is_restricted() {
                 state.marks.cancel_added_marks(&difference.marks, MarkKind::RESTRICTED);
             } else if !room.is_restricted() {
                 state.marks.add(MarkKind::RESTRICTED, tag);
             }
-            if state.marks != room.state.marks {
-                revocation.reversal_id.into_iter().for_each(|id| state.marks.add_author(id));
-            }
         }
-        room.extension.revocations.clone_from(&revocations);
         if state == room.state {
             return;
         }
         room.apply_own_state(state);
-        if self.table.is_closed(room) {
-            return;
+        if !self.table.is_closed(room) {
+            self.send_unsent_state(room, &[], Priority::Urgent);
+            self.send_revocation_notices(room, &revoked_users);
         }
-        self.send_unsent_state(room, &[], Priority::Urgent);
-        // A revoked user's server that has left is no recipient of that record, and may have invited others.
-        let mut servers = Vec::from_iter(revocations.keys().map(|user| user.server));
-        servers.dedup();
-        servers.retain(|&server| room.is_private() && !room.has_server(server));
-        for user in &restored_users {
-            servers.iter().for_each(|&server| self.send_member_notice(room, user, server));
+    }
+
+    /// Sends a notice for each of the revoked `users` of other servers.
+    pub(super) fn send_revocation_notices(&mut self, room: &mut Room, users: &[UserId]) {
+        for user in users {
+            let Some(revocation) = room.extension.revocations.get(user).filter(|_| user.server != self.server) else {
+                continue;
+            };
+            let authority_ids = revocation.authority_ids.clone();
+            let mut changes = BTreeSet::from_iter(room.state.marks.list_changes(None, &authority_ids));
+            for member in room.state.list_users() {
+                changes.extend(member.marks.list_changes(Some(&member.user), &authority_ids));
+            }
+            let known_changes = Some(changes).filter(|changes| changes.len() <= MAX_KNOWN_CHANGES);
+            let attachments =
+                [Attachment::Revocation(RevocationNotice { user: user.clone(), authority_ids, known_changes })];
+            if room.is_private() {
+                // The user's server then makes no change after its answer.
+                let members = Vec::from_iter(room.state.find_member(user).cloned());
+                self.send_partial_state(room, RoomState { members, ..RoomState::default() }, &attachments, user.server);
+            } else {
+                let record = Record::Public(room.id, RoomState::default());
+                self.send_record(room, &record, &attachments, Priority::Normal, false);
+            }
+        }
+    }
+
+    /// Handles the `notice` in a record of `origin`.
+    pub(super) fn apply_revocation_notice(&mut self, room: &mut Room, origin: ServerId, notice: &RevocationNotice) {
+        let RevocationNotice { user, authority_ids, known_changes } = notice;
+        if origin == self.server {
+            let is_known = room
+                .extension
+                .revocations
+                .get(user)
+                .is_some_and(|known| known.authority_ids.is_superset(authority_ids));
+            if !is_known && known_changes.is_some() && !room.extension.recovered_notices.contains(notice) {
+                room.extension.recovered_notices.push(notice.clone());
+            }
+        } else if user.server == self.server && room.is_private() {
+            let has_unknown_change = |user: Option<&UserId>, marks: &Marks| {
+                let mut changes = marks.list_changes(user, authority_ids).into_iter();
+                changes.any(|change| known_changes.as_ref().is_none_or(|known| !known.contains(&change)))
+            };
+            let members =
+                room.state.list_users().filter(|member| has_unknown_change(Some(&member.user), &member.marks));
+            let marks =
+                if has_unknown_change(None, &room.state.marks) { room.state.marks.clone() } else { Marks::default() };
+            let changes = RoomState { description: None, marks, members: members.cloned().collect() };
+            if !changes.is_empty() {
+                self.send_partial_state(room, changes, &[], origin);
+            }
         }
     }
 }

@@ -7,16 +7,16 @@ use serde::{Deserialize, Serialize};
 
 use super::certificates::Certificate;
 use super::confirmations::WithdrawalIds;
-use super::direct::WrittenText;
+use super::direct::{LogTag, WrittenText};
 use super::frontier::Frontier;
 use super::history::{SentInvitations, UnservedInvitee};
 use super::keys::RoomKey;
 use super::marks::{Mark, MarkKind};
 use super::record::Invitation;
-use super::revocations::Revocation;
+use super::revocations::{ChangeFingerprint, Revocation, RevocationNotice};
 use super::state::{Member, RoomState};
 use super::{Access, AccountId, Description, Membership, Role, RoomSeed, UserId};
-use crate::message::{LogId, RoomId, ServerId};
+use crate::message::{LogId, MessageId, RoomId, ServerId};
 
 /// It is above every random tag.
 const FIRST_OVERRIDE_TAG: u64 = 1 << 21;
@@ -111,6 +111,22 @@ pub(super) struct RoomExtension {
     /// The minutes that replace that of `entry` for these origins.
     pub entry_minutes: BTreeMap<ServerId, u32>,
     pub sent_invitations: Option<SentInvitations>,
+    /// This server's own notices that have returned from a lost disk. They take effect once it has caught up.
+    pub recovered_notices: Vec<RevocationNotice>,
+    /// The changes that those notices exempt.
+    pub known_changes: BTreeSet<ChangeFingerprint>,
+    /// For each former member, a digest of the last confirmation that it was sent.
+    pub former_confirmations: BTreeMap<ServerId, u64>,
+    /// In a direct room, the logs in which local users have written on this disk. Unlike the history, they do not expire.
+    pub written_logs: BTreeSet<LogTag>,
+    /// The messages of erased enclosures that this server has yet to send again, each with its recipients.
+    pub deferred_enclosures: BTreeMap<MessageId, BTreeSet<ServerId>>,
+    /// The messages that this server had shown when it left as a subscriber, until it has reported them on its return.
+    pub own_exit_frontier: Option<Frontier>,
+    /// The same for each other server that has returned.
+    pub exit_frontiers: BTreeMap<ServerId, Frontier>,
+    /// Whether this server has left the open room before it had its history, and has not got that since.
+    pub has_interrupted_backfill: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -153,6 +169,11 @@ impl Room {
     /// Returns whether other servers may have messages from before the part that this server has fetched.
     pub fn has_earlier_messages(&self) -> bool {
         self.local.truncation.is_some() || self.extension.is_history_truncated
+    }
+
+    /// Returns whether messages between those that this server has shown of the open room may be missing.
+    pub(crate) fn has_interrupted_backfill(&self) -> bool {
+        self.extension.has_interrupted_backfill
     }
 
     /// Returns the origins whose earlier messages this server has requested. The requests may be complete.

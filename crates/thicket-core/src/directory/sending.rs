@@ -207,7 +207,7 @@ impl Directory {
         if state.get_difference(&room.state).is_empty() {
             return;
         }
-        room.record_own_change(&self.get_local_user(&author), &mut state, !self.is_refilling());
+        let revoked_users = room.record_own_change(&self.get_local_user(&author), &mut state, !self.is_refilling());
         let is_new = room.get_description().is_none();
         if room.is_seeded() || state.description.as_ref().is_some_and(|description| description.access == Access::Open)
         {
@@ -217,6 +217,7 @@ impl Directory {
             room.apply_own_state(state);
             self.update_subscription(now, &mut room, true);
             self.send_unsent_state(&mut room, &attachments, priority);
+            self.send_revocation_notices(&mut room, &revoked_users);
             return self.save_room(now, store, room);
         }
 
@@ -263,6 +264,7 @@ impl Directory {
         if let Some(history) = history {
             self.send_history(&mut room, history);
         }
+        self.send_revocation_notices(&mut room, &revoked_users);
         // An answer may arrive long before its key, so it does not introduce its author.
         if !is_answer && difference.find_member(&self.get_local_user(&author)).is_some() {
             self.introduce_author(&room, &author);

@@ -77,6 +77,11 @@ impl Member {
         self.marks.has_active(&[MarkKind::INVITED, MarkKind::ACCEPTED]) && !self.marks.has_active(&MarkKind::EXITS)
     }
 
+    /// Returns whether the user has left a room with `access` that the peer's next text opens again, for the same account.
+    pub fn has_left_direct_room(&self, access: Option<Access>) -> bool {
+        access == Some(Access::Direct) && self.get_membership(Access::Direct) == Some(Membership::Left)
+    }
+
     /// Returns `None` if the user is known only as an author or by a role.
     pub fn get_membership(&self, access: Access) -> Option<Membership> {
         let invited = if access == Access::Direct { Membership::Joined } else { Membership::Invited };

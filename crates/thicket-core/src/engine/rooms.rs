@@ -4,28 +4,31 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::Engine;
-use crate::directory::{Action, Directory, Outgoing, Plan, RoomError};
+use crate::directory::{Action, Directory, Outgoing, Plan, Room, RoomError};
 use crate::event::{Event, SendError};
 use crate::log::{Insertion, LogIndex};
 use crate::message::{Delivery, Draft, Gap, Hint, Message, MessageId, Priority, RoomId, SIGNATURE_BYTES, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
 
-/// Returns the last message of `origin` that is shown in `room`. `histories` caches the rooms' messages.
-fn find_last_message(
+/// Returns the message of `origin` in `room` after which this server may lack revisions of what it has shown. `histories` caches the
+/// rooms' messages.
+fn find_backfill_start(
     store: &mut Store,
     histories: &mut BTreeMap<RoomId, Vec<Arc<Message>>>,
-    room: RoomId,
+    room: &Room,
     origin: ServerId,
 ) -> Option<MessageId> {
     let history = histories
-        .entry(room)
-        .or_insert_with(|| store.run_operation(|storage| storage.read_room_history(room, usize::MAX)));
-    history
-        .iter()
-        .filter(|message| message.id.log.origin == origin)
-        .max_by_key(|message| message.get_rank())
-        .map(|message| message.id)
+        .entry(room.get_id())
+        .or_insert_with(|| store.run_operation(|storage| storage.read_room_history(room.get_id(), usize::MAX)));
+    let messages =
+        history.iter().filter(|message| message.id.log.origin == origin && !message.is_announced_withdrawal());
+    let start = match room.has_interrupted_backfill() {
+        true => messages.min_by_key(|message| message.get_rank()),
+        false => messages.max_by_key(|message| message.get_rank()),
+    };
+    start.map(|message| message.id)
 }
 
 impl Engine {
@@ -49,7 +52,7 @@ impl Engine {
         self.run_directory_actions(now, store);
         let id = self.append_outgoing(store, outgoing, last_rank);
         if let Some(author) = author {
-            self.directory.record_written_text(now, store, room, author, id.log, self.minute);
+            self.directory.record_written_text(now, store, room, author, id.log);
         }
         self.publish_written(now, store);
         Ok(id)
@@ -191,8 +194,10 @@ impl Engine {
                 Action::BackfillFrom(first) => _ = self.logs.start_backfill_from(store, first.log.origin, Some(first)),
                 Action::Backfill { room, origin, depth } => {
                     // A server that returns to a room must get the corrections of what it has shown before.
-                    if let Some(last) = find_last_message(store, &mut histories, room, origin) {
-                        self.logs.start_backfill_after(store, last);
+                    let view = self.directory.get_table().get_room(room);
+                    if let Some(start) = view.and_then(|view| find_backfill_start(store, &mut histories, view, origin))
+                    {
+                        self.logs.start_backfill_after(store, start);
                     }
                     if self.logs.start_backfill(store, origin, depth) {
                         let own_log = self.logs[self.logs.get_current()].id;

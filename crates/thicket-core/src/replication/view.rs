@@ -67,6 +67,18 @@ impl View<'_> {
         self.messages.0.borrow_mut().read_message(id).is_some()
     }
 
+    /// Like [`Self::has_message`], but `false` for a private message that this server has only relayed.
+    pub fn has_received_message(&self, id: MessageId) -> bool {
+        let mut store = self.messages.0.borrow_mut();
+        store.read_message(id).is_some_and(|message| {
+            !message.addressing.is_encrypted()
+                || id.log.origin == self.config.server
+                || message.addressing.recipients.contains(&self.config.server)
+                || self.logs.find_log(id.log).is_some_and(|log| self.logs.is_held(log, &message))
+                || store.run_operation(|storage| storage.is_shown(id))
+        })
+    }
+
     pub fn find_unstored(&self, log: LogIndex, sequences: &RangeSet) -> RangeSet {
         self.messages.0.borrow_mut().find_unstored(self.logs[log].id, sequences)
     }

@@ -179,10 +179,9 @@ impl RoomChecker {
         self.record_undone_changes();
     }
 
-    /// Records the invitees that a revocation removes, and the removal that it ends.
+    /// Records the invitees that a revocation removes.
     fn record_undone_changes(&mut self) {
         for Revocation { room, administrator, revoker, shown_ids, view, change_index } in &self.revocations {
-            let get_seniority = |user: &UserId| (room.get_creator() != Some(user.server), user.server);
             let mut authors = BTreeSet::from([administrator]);
             let appointment =
                 Change::SetRole { user: administrator.clone(), role: Role::Administrator, is_granted: true };
@@ -205,12 +204,6 @@ impl RoomChecker {
                         self.exited_users.insert((*room, user.clone()));
                     }
                     Change::SetRole { user, role: Role::Administrator, is_granted: true } => _ = authors.insert(user),
-                    Change::Remove(user)
-                        if user == revoker
-                            && (author != administrator || get_seniority(user) < get_seniority(author)) =>
-                    {
-                        self.final_exits.retain(|_, exit| exit.record != *record)
-                    }
                     _ => {}
                 }
             }

@@ -381,7 +381,7 @@ impl Cluster {
         })?;
         let message = self.append_message(server.0.into(), outgoing);
         self.call_directory(server.0.into(), |directory, now, store| {
-            directory.record_written_text(now, store, room, get_user(author).name, message.id.log, message.sent_minute)
+            directory.record_written_text(now, store, room, get_user(author).name, message.id.log)
         });
         Ok(message)
     }

@@ -31,8 +31,8 @@ struct Run {
     faults: Faults,
     /// The changes of administrators, each with its author.
     changes: Vec<(UserId, state::RoomState)>,
-    /// Each user whom another server has removed, with the remover and the remover's state.
-    revocations: Vec<(UserId, UserId, state::RoomState)>,
+    /// Each user whom another server has removed, with the remover's state.
+    revocations: Vec<(UserId, state::RoomState)>,
     texts: Vec<SentText>,
     /// The users who have left or were removed, and whether an invitation has followed.
     exits: BTreeMap<UserId, bool>,
@@ -152,7 +152,7 @@ impl Run {
         if let Change::Remove(user) = &change
             && user.server != author.server
         {
-            self.revocations.push((user.clone(), author.clone(), previous.state.clone()));
+            self.revocations.push((user.clone(), previous.state.clone()));
         }
         match change.clone() {
             Change::Invite(user) => drop(self.exits.entry(user).and_modify(|is_invited| *is_invited = true)),
@@ -169,19 +169,14 @@ impl Run {
     }
 
     /// Records as uncertain each user whom a removed user, or such a user, has invited or appointed without the remover's
-    /// knowledge. The remover's last exit ends if it is a removal by an uncertain user, or by the junior of the two.
+    /// knowledge.
     fn record_undone_changes(&mut self) {
-        for (administrator, revoker, known_state) in &self.revocations {
-            let (mut authors, mut is_exit_undone) = (BTreeSet::from([administrator.clone()]), false);
+        for (administrator, known_state) in &self.revocations {
+            let mut authors = BTreeSet::from([administrator.clone()]);
             for (author, difference) in &self.changes {
                 let unknown = difference.get_difference(known_state);
                 let is_revoked = authors.contains(author);
                 for member in unknown.list_users() {
-                    if member.user == *revoker && member.marks.has_active(&marks::MarkKind::EXITS) {
-                        is_exit_undone = is_revoked
-                            && member.marks.has_active(&[marks::MarkKind::REMOVED])
-                            && (author != administrator || revoker.server < author.server);
-                    }
                     let is_grant = member.has_invitation_mark() || member.has_grant(Role::Administrator);
                     if is_revoked && is_grant && member.user != *author {
                         self.uncertain_users.insert(member.user.clone());
@@ -189,7 +184,6 @@ impl Run {
                     }
                 }
             }
-            self.exits.extend(is_exit_undone.then(|| (revoker.clone(), true)));
         }
     }
 

@@ -121,11 +121,13 @@ fn known_issue_withdrawal_is_ignored_if_only_administering_server_loses_disk_and
 }
 
 #[test]
-#[should_panic(expected = "the former subscriber ignores the withdrawal")]
-fn known_issue_former_member_of_large_room_gets_no_confirmation() {
+fn former_member_of_large_room_gets_one_confirmation_and_no_later_key() {
     let (mut cluster, members) = (Cluster::new(), Vec::from_iter((1..14).map(|index| format!("jean@{index}"))));
     let room = cluster.create_signed_room(Access::InviteOnly, &Vec::from_iter(members.iter().map(String::as_str)));
     let order = cluster.send_text("amina@0", room, "cross the river").unwrap().id;
+    cluster.synchronize_all();
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@3"))).unwrap();
+    let later_text = cluster.send_text("amina@0", room, "secret").unwrap();
     cluster.synchronize_all();
     let withdrawal = cluster.force_relation("amina@0", room, MessageKind::WITHDRAWAL, order).id;
     let withdrawal_index = cluster.messages.len() - 1;
@@ -137,4 +139,12 @@ fn known_issue_former_member_of_large_room_gets_no_confirmation() {
     (0..30).for_each(|_| cluster.synchronize_all());
     assert!(cluster.is_shown(2, withdrawal));
     assert!(cluster.is_shown(1, withdrawal), "the former subscriber ignores the withdrawal");
+    assert!(!cluster.can_decrypt(3, &later_text));
+
+    let first_index = cluster.messages.len();
+    cluster.change_room("jean@2", room, Change::Leave).unwrap();
+    cluster.synchronize_all();
+    assert!(
+        cluster.messages[first_index..].iter().all(|message| !message.addressing.recipients.contains(&ServerId(1)))
+    );
 }

@@ -320,6 +320,50 @@ fn inviter_sends_text_that_it_wrote_while_its_invitation_was_on_a_lost_disk() {
     assert_eq!(cluster.list_texts(2)[99..], ["earlier", "later"]);
 }
 
+#[test]
+fn invitee_of_large_room_gets_text_of_a_rolled_back_origin_whose_clock_has_stepped_back() {
+    let mut cluster = Cluster::new();
+    let room = create_large_room(&mut cluster);
+    let snapshot = cluster.servers[1].store.storage.clone();
+    cluster.unix_time_s = 6000;
+    for author in ["jean@2", "jean@1"] {
+        (0..60).for_each(|_| drop(cluster.send_text(author, room, "report")));
+        cluster.synchronize_all();
+    }
+    cluster.invite_user("amina@0", room, "jean@15");
+    cluster.synchronize_all();
+    cluster.unix_time_s = 0;
+    cluster.servers[1] = cluster.start_server(1, cluster.servers[1].private_key, snapshot);
+    cluster.send_text("jean@1", room, "later").unwrap();
+    cluster.deliver_message(1, cluster.messages.len() - 1);
+    cluster.call_directory(1, |directory, _, store| directory.handle_rollback(store));
+    cluster.synchronize_all();
+    cluster.call_directory(1, |directory, now, store| directory.finish_recovery(now, store));
+    cluster.synchronize_all();
+    assert_eq!(cluster.list_texts(15), [&["report"; 100][..], &["later"]].concat());
+}
+
+#[test]
+fn inviter_of_large_room_passes_on_its_own_history_that_arrives_after_its_invitation() {
+    let mut cluster = Cluster::new();
+    let room = create_large_room(&mut cluster);
+    cluster.send_text("jean@1", room, "report").unwrap();
+    cluster.synchronize_all();
+    let first_index = cluster.messages.len();
+    cluster.invite_user("amina@0", room, "jean@14");
+    cluster.appoint_administrator("amina@0", room, "jean@14");
+    let (enclosures, records): (Vec<_>, Vec<_>) = (first_index..cluster.messages.len())
+        .filter(|&index| cluster.is_missing(14, index))
+        .partition(|&index| cluster.messages[index].kind == MessageKind::ROOM_HISTORY);
+    records.into_iter().for_each(|index| cluster.deliver_message(14, index));
+    cluster.change_room("jean@14", room, Change::Join).unwrap();
+    cluster.invite_user("jean@14", room, "jean@15");
+    cluster.synchronize_servers(&[14, 15]);
+    enclosures.into_iter().for_each(|index| cluster.deliver_message(14, index));
+    cluster.synchronize_all();
+    assert_eq!([14, 15].map(|index| cluster.list_texts(index)), [["report"]; 2]);
+}
+
 /// Without a frontier, the server cannot tell these texts from those that a cut-off origin wrote as early and that were due here.
 #[test]
 #[should_panic(expected = "the invitee shows texts from before its history")]

@@ -93,8 +93,10 @@ fn text_whose_key_is_destroyed_becomes_a_gap() {
 
 #[test]
 fn recovered_leave_of_direct_room_overrides_an_opening_and_earlier_texts_but_no_later_text() {
-    for (has_later_text, expected) in [(false, Membership::Left), (true, Membership::Joined)] {
+    let cases = [(false, Membership::Left), (true, Membership::Joined)];
+    for ((has_later_text, expected), clock_s) in cases.into_iter().flat_map(|case| [(case, 6000), (case, 0)]) {
         let mut cluster = Cluster::new();
+        cluster.unix_time_s = 6000;
         let room = cluster.create_room("jean@1", Access::Direct, &["amina@0"]);
         let mut snapshots = Vec::new();
         for _ in 0..2 {
@@ -105,13 +107,15 @@ fn recovered_leave_of_direct_room_overrides_an_opening_and_earlier_texts_but_no_
         }
         cluster.change_room("jean@1", room, Change::Leave).unwrap();
         cluster.servers[1] = cluster.start_server(1, cluster.servers[1].private_key, snapshots.swap_remove(0));
+        cluster.unix_time_s = clock_s;
         cluster.create_room("jean@1", Access::Direct, &["amina@0"]);
         if has_later_text {
             cluster.send_text("jean@1", room, "later").unwrap();
             cluster.restart_server(1);
         }
         (0..2).for_each(|_| cluster.synchronize_all());
-        assert_eq!([0, 1].map(|index| cluster.get_membership(index, room, "jean@1")), [Some(expected); 2]);
+        let memberships = [0, 1].map(|index| cluster.get_membership(index, room, "jean@1"));
+        assert_eq!(memberships, [Some(expected); 2], "clock_s={clock_s}");
     }
 }
 
@@ -294,5 +298,34 @@ fn returning_server_gets_withdrawal_that_its_origin_recovers_after_the_invitatio
         cluster.call_directory(index, |directory, now, store| directory.finish_recovery(now, store));
         cluster.synchronize_all();
         assert!(cluster.servers[1].store.storage.is_shown(withdrawal).unwrap(), "{author} {is_recovering}");
+    }
+}
+
+#[test]
+fn account_that_reclaims_its_rooms_gets_a_text_in_a_direct_room_that_it_had_left() {
+    for is_reclaiming in [true, false] {
+        let mut cluster = Cluster::new();
+        let room = cluster.create_room("amina@0", Access::Direct, &["jean@1"]);
+        cluster.synchronize_all();
+        cluster.change_room("jean@1", room, Change::Leave).unwrap();
+        cluster.synchronize_all();
+        cluster.set_account("jean@1", 2, false);
+        cluster.servers[1].store.storage.accounts.get_mut("jean").unwrap().is_reclaiming = is_reclaiming;
+        cluster.wipe_server(1);
+        cluster.call_directory(1, |directory, _, store| directory.handle_rollback(store));
+        cluster.synchronize_all();
+        cluster.call_directory(1, |directory, now, store| directory.finish_recovery(now, store));
+        cluster.set_account("jean@1", 2, false);
+        if !is_reclaiming {
+            cluster.call_directory(1, |directory, now, store| {
+                directory.update_account(now, store, &"jean".into(), AccountChange::Reclaimed(None))
+            });
+        }
+        cluster.synchronize_all();
+        assert_eq!(cluster.get_membership(0, room, "jean@1"), Some(Membership::Left));
+        cluster.send_text("amina@0", room, "evacuate").unwrap();
+        cluster.synchronize_all();
+        let membership = cluster.get_room(1, room).get_account_membership(&get_user("jean@1"), AccountId(2));
+        assert_eq!(membership, Some(Membership::Joined), "is_reclaiming={is_reclaiming}");
     }
 }

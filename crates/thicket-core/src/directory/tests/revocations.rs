@@ -32,7 +32,6 @@ fn removed_administrator_cannot_take_the_room_during_a_cut() {
         cluster.unix_time_s = 6000;
         cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
         cluster.unix_time_s = clock_s;
-        cluster.change_room("jean@1", room, Change::Remove(get_user("amina@0"))).unwrap();
         cluster.change_room("jean@1", room, Change::SetRestricted(false)).unwrap();
         if access == Access::InviteOnly {
             cluster.invite_user("jean@1", room, "amina@1");
@@ -65,7 +64,7 @@ fn outsider_whom_a_removed_administrator_has_left_alone_in_the_room_is_removed()
     cluster.change_room("jean@1", room, Change::Remove(get_user("amina@0"))).unwrap();
     cluster.invite_user("jean@1", room, "jean@2");
     (0..2).for_each(|_| cluster.synchronize_all());
-    assert_eq!(cluster.list_administrators(0, room), [get_user("amina@0")]);
+    assert!(cluster.get_room(0, room).list_servers().is_empty());
     assert_eq!((cluster.get_membership(2, room, "jean@2"), cluster.list_texts(2)), (Some(Membership::Removed), vec![]));
 }
 
@@ -178,8 +177,8 @@ fn removal_undoes_changes_whatever_became_of_the_role_before_or_after_it() {
         cluster.invite_user("jean@1", room, "jean@3");
         cluster.change_room("jean@1", room, Change::Remove(get_user("amina@0"))).unwrap();
         (0..2).for_each(|_| cluster.synchronize_all());
-        assert_eq!(cluster.list_administrators(2, room), [get_user("amina@0")], "{changes:?}");
-        assert_eq!(cluster.get_membership(2, room, "jean@3"), Some(Membership::Removed), "{changes:?}");
+        let memberships = ["amina@0", "jean@3"].map(|user| cluster.get_membership(2, room, user));
+        assert_eq!(memberships, [Some(Membership::Removed); 2], "{changes:?}");
     }
 }
 
@@ -209,7 +208,7 @@ fn join_and_change_that_overtake_a_removed_administrators_records_are_undone() {
     [2, 3].into_iter().for_each(|index| cluster.pass_whole_log(index, 1));
     cluster.change_room("jean@3", room, Change::Join).unwrap();
     cluster.invite_user("jean@2", room, "jean@4");
-    cluster.change_room("jean@2", room, Change::Remove(get_user("amina@0"))).unwrap();
+    cluster.change_room("jean@2", room, build_appointment("amina@0", false)).unwrap();
     [3, 2].into_iter().for_each(|origin| cluster.pass_whole_log(0, origin));
     cluster.pass_whole_log(3, 0);
     assert!(cluster.list_texts(3).is_empty());
@@ -219,21 +218,57 @@ fn join_and_change_that_overtake_a_removed_administrators_records_are_undone() {
 }
 
 #[test]
-fn senior_administrator_keeps_the_changes_that_the_junior_one_has_undone() {
-    let (mut cluster, room) = Cluster::create_room_with_two_administrators(Access::InviteOnly);
-    cluster.invite_user("amina@0", room, "jean@3");
-    cluster.appoint_administrator("amina@0", room, "jean@2");
-    cluster.change_room("amina@0", room, Change::SetRestricted(false)).unwrap();
-    cluster.change_room("jean@1", room, Change::Remove(get_user("amina@0"))).unwrap();
-    cluster.pass_whole_log(1, 0);
-    assert_eq!(cluster.get_membership(1, room, "jean@3"), Some(Membership::Removed));
-    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
-    (0..8).for_each(|_| cluster.synchronize_all());
-    for index in [0, 2, 3] {
-        assert_eq!(cluster.list_administrators(index, room), ["amina@0", "jean@2"].map(get_user));
-        assert_eq!(cluster.get_membership(index, room, "jean@3"), Some(Membership::Invited));
-        assert!(!cluster.get_room(index, room).is_restricted());
+fn mutual_removals_both_stand_and_undo_the_other_changes_of_both_sides() {
+    for (access, is_named) in [(Access::Open, true), (Access::InviteOnly, true), (Access::InviteOnly, false)] {
+        let (mut cluster, room) = Cluster::create_room_with_two_administrators(access);
+        if !is_named {
+            ["jean@1", "amina@0"]
+                .into_iter()
+                .for_each(|user| cluster.change_room("amina@0", room, build_appointment(user, false)).unwrap());
+            cluster.synchronize_all();
+        }
+        for (author, target, accomplice) in [("jean@1", "amina@0", "jean@3"), ("amina@0", "jean@1", "jean@4")] {
+            // The target's server is no recipient of what follows in a private room.
+            cluster.change_room(author, room, Change::Remove(get_user(target))).unwrap();
+            (access == Access::InviteOnly).then(|| cluster.invite_user(author, room, accomplice));
+            is_named.then(|| cluster.appoint_administrator(author, room, accomplice));
+        }
+        cluster.change_room("jean@1", room, Change::SetRestricted(false)).unwrap();
+        if access == Access::InviteOnly {
+            cluster.pass_whole_log(3, 1);
+            cluster.change_room("jean@3", room, Change::Join).unwrap();
+            cluster.invite_user("jean@3", room, "jean@5");
+        }
+        (0..2).for_each(|index| cluster.restart_server(index));
+        (0..8).for_each(|_| cluster.synchronize_all());
+        let (view, case) = (cluster.get_room(2, room), format!("{access:?} is_named={is_named}"));
+        assert!(["amina@0", "jean@1"].iter().all(|user| view.is_removed(&get_user(user))), "{case}");
+        assert!(
+            view.is_restricted() && !view.state.members.iter().any(state::Member::is_named_administrator),
+            "{case}"
+        );
+        for index in (0..6).filter(|_| access == Access::InviteOnly) {
+            assert_eq!(
+                cluster.get_room(index, room).has_server(ServerId(index as u16)),
+                index == 2,
+                "{case} index={index}"
+            );
+        }
     }
+}
+
+#[test]
+fn user_whose_appointment_was_undone_administers_a_room_without_named_administrator() {
+    let (mut cluster, room) = Cluster::create_room_with_two_administrators(Access::InviteOnly);
+    cluster.invite_user("amina@0", room, "jean@0");
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    cluster.appoint_administrator("jean@1", room, "jean@2");
+    cluster.synchronize_all();
+    cluster.change_room("amina@0", room, Change::Leave).unwrap();
+    cluster.synchronize_all();
+    cluster.invite_user("jean@2", room, "jean@3");
+    cluster.synchronize_all();
+    assert_eq!(cluster.get_membership(2, room, "jean@3"), Some(Membership::Invited));
 }
 
 #[test]
@@ -256,26 +291,69 @@ fn removal_of_the_remover_by_a_third_administrator_does_not_end_the_undoing() {
     }
 }
 
-/// Without clocks, this history equals the one in which the creator's removal is the earlier one.
 #[test]
-#[should_panic(expected = "the removed creator is back")]
-fn known_issue_removed_administrator_of_senior_server_removes_the_remover() {
-    let (mut cluster, room) = Cluster::create_room_with_two_administrators(Access::InviteOnly);
-    cluster.change_room("jean@1", room, Change::Remove(get_user("amina@0"))).unwrap();
-    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+fn removed_administrators_changes_are_undone_after_the_remover_has_left_a_large_room() {
+    let (mut cluster, members) = (Cluster::new(), Vec::from_iter((1..14).map(|index| format!("jean@{index}"))));
+    let room = cluster.create_joined_room(&Vec::from_iter(members.iter().map(String::as_str)));
+    ["jean@1", "jean@2"].into_iter().for_each(|user| cluster.appoint_administrator("amina@0", room, user));
     cluster.synchronize_all();
-    assert_eq!(cluster.get_membership(2, room, "amina@0"), Some(Membership::Removed), "the removed creator is back");
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    cluster.change_room("amina@0", room, Change::Leave).unwrap();
+    cluster.invite_user("jean@1", room, "jean@14");
+    cluster.appoint_administrator("jean@1", room, "jean@3");
+    cluster.pass_whole_log(3, 1);
+    cluster.invite_user("jean@3", room, "jean@15");
+    (0..8).for_each(|_| cluster.synchronize_all());
+    assert_eq!(cluster.list_administrators(2, room), [get_user("jean@2")]);
+    assert_eq!(
+        ["jean@14", "jean@15"].map(|user| cluster.get_membership(2, room, user)),
+        [Some(Membership::Removed); 2]
+    );
+}
+
+impl Cluster {
+    /// Returns a room in which `jean@1` has appointed `jean@2`, and `amina@0` has then removed `jean@1` and lost her disk. Without
+    /// knowledge of that, `jean@1` has lifted the restriction.
+    fn create_room_with_wiped_remover(access: Access) -> (Self, RoomId) {
+        let (mut cluster, room) = Cluster::create_room_with_two_administrators(access);
+        cluster.appoint_administrator("jean@1", room, "jean@2");
+        cluster.synchronize_all();
+        cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+        cluster.change_room("jean@1", room, Change::SetRestricted(false)).unwrap();
+        cluster.wipe_server(0);
+        cluster.call_directory(0, |directory, _, store| directory.handle_rollback(store));
+        (cluster, room)
+    }
+
+    fn finish_catch_up(&mut self, index: usize) {
+        self.call_directory(index, |directory, now, store| {
+            directory.finish_recovery(now, store);
+            directory.finish_refill(now, store);
+        });
+    }
 }
 
 #[test]
-#[should_panic(expected = "the appointment stays")]
-fn known_issue_removed_administrators_change_stays_if_the_remover_loses_its_disk() {
-    let (mut cluster, room) = Cluster::create_room_with_two_administrators(Access::Open);
-    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
-    cluster.wipe_server(0);
-    cluster.appoint_administrator("jean@1", room, "jean@2");
+fn remover_that_has_lost_its_disk_undoes_just_the_changes_that_it_never_had() {
+    for access in [Access::Open, Access::InviteOnly] {
+        let (mut cluster, room) = Cluster::create_room_with_wiped_remover(access);
+        cluster.pass_whole_log(0, 0);
+        cluster.restart_server(0);
+        cluster.finish_catch_up(0);
+        (0..8).for_each(|_| cluster.synchronize_all());
+        assert_eq!(cluster.list_administrators(2, room), ["amina@0", "jean@2"].map(get_user), "{access:?}");
+        assert!(cluster.get_room(2, room).is_restricted(), "{access:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the restriction stays lifted")]
+fn known_issue_removed_administrators_change_stays_if_it_arrives_while_the_remover_catches_up() {
+    let (mut cluster, room) = Cluster::create_room_with_wiped_remover(Access::Open);
     cluster.synchronize_all();
-    assert_eq!(cluster.list_administrators(2, room), [get_user("amina@0")], "the appointment stays");
+    cluster.finish_catch_up(0);
+    cluster.synchronize_all();
+    assert!(cluster.get_room(2, room).is_restricted(), "the restriction stays lifted");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use thicket_core::directory::{Access, Change, Description, Membership, Role, UserId};
 use thicket_core::{Draft, Event, MessageId, MessageKind, Priority, RoomId, ServerId, Storage};
+use thicket_sim::scenario::NodeFault;
 
 use super::{Clients, ROOM_KINDS, USER};
 use crate::support::*;
@@ -344,4 +345,118 @@ fn seed_in_which_lost_disks_destroy_a_new_room_passes() {
 #[test]
 fn seed_in_which_a_recovering_inviter_gets_a_cut_off_origins_text_passes() {
     assert_seeds_pass(300_010_342..300_010_343, thicket_sim::fuzz::FuzzMode::Rooms);
+}
+
+#[test]
+fn returning_server_gets_the_revisions_of_an_author_who_has_left_from_another_member() {
+    let scenario = build_network(20_000, (1..4).map(|node| (0, node)));
+    let mut clients = Clients::start(&scenario, (Access::InviteOnly, false), &[1, 2]);
+    let [dose, order] = ["dose 50 mg", "north bridge"].map(|text| clients.send_text(2, text));
+    clients.advance_time(60.0);
+    clients.change_room(1, Change::Leave);
+    clients.advance_time(60.0);
+    clients.send_relation(2, MessageKind::WITHDRAWAL, "", order);
+    let correction = clients.send_relation(2, MessageKind::CORRECTION, "dose 5 mg", dose);
+    clients.change_room(2, Change::Leave);
+    clients.send_texts(0, clients.room, 120, "bed");
+    clients.change_room(0, Change::Invite(get_user(3)));
+    clients.change_room(0, Change::SetRole { user: get_user(3), role: Role::Administrator, is_granted: true });
+    clients.advance_time(120.0);
+    clients.change_room(3, Change::Join);
+    clients.change_room(3, Change::Invite(get_user(1)));
+    clients.advance_time(600.0);
+    assert!(clients.is_listed(1, correction));
+    assert_eq!(clients.find_stored_kind(1, order), Some(MessageKind::TOMBSTONE));
+}
+
+#[test]
+fn server_that_left_a_large_room_during_a_cut_gets_the_revisions_of_that_cut_when_it_returns() {
+    let mut scenario = build_network(20_000, (1..14).map(|node| (0, node)));
+    scenario.add_cut(START_S + 100.0, 200.0, 0);
+    let mut clients = Clients::start(&scenario, (Access::InviteOnly, false), &Vec::from_iter(1..14));
+    let [dose, order] = ["dose 50 mg", "north bridge"].map(|text| clients.send_text(2, text));
+    clients.advance_time(120.0);
+    clients.send_relation(2, MessageKind::WITHDRAWAL, "", order);
+    let correction = clients.send_relation(2, MessageKind::CORRECTION, "dose 5 mg", dose);
+    clients.change_room(1, Change::Leave);
+    clients.advance_time(400.0);
+    let absence_ids = clients.send_texts(0, clients.room, 120, "bed");
+    assert!(clients.is_listed(1, dose) && !clients.is_listed(1, correction));
+    clients.change_room(0, Change::Invite(get_user(1)));
+    clients.advance_time(600.0);
+    assert!(clients.is_listed(1, correction) && !clients.is_listed(1, absence_ids[0]));
+    assert_eq!(clients.find_stored_kind(1, order), Some(MessageKind::TOMBSTONE));
+}
+
+#[test]
+fn invitee_gets_the_rest_of_an_enclosure_that_its_inviter_erases_during_a_recovery() {
+    let mut scenario = build_network(20_000, [(0, 1), (0, 2)]);
+    scenario.add_cut(START_S + 30.0, 1500.0, 1);
+    scenario.add_node_fault(START_S + 400.0, Some(100.0), 0, NodeFault::Wipe);
+    let mut clients = Clients::start(&scenario, (Access::InviteOnly, false), &[1]);
+    let ids = clients.send_texts(1, clients.room, 4, "report");
+    clients.advance_time(60.0);
+    clients.change_room(0, Change::Invite(get_user(2)));
+    clients.advance_time(380.0);
+    clients.send_relation(1, MessageKind::WITHDRAWAL, "", ids[1]);
+    clients.advance_time(2400.0);
+    assert!(ids.iter().all(|&id| clients.is_listed(2, id)));
+    assert_eq!(clients.find_stored_kind(2, ids[1]), Some(MessageKind::TOMBSTONE));
+}
+
+#[test]
+fn later_invitee_that_has_only_relayed_a_text_does_not_confirm_it() {
+    let scenario = build_chain(3, 20_000);
+    let mut clients = Clients::start(&scenario, (Access::InviteOnly, false), &[2]);
+    let (room, ids) = (clients.room, clients.send_texts(0, clients.room, 101, "report"));
+    clients.change_room(0, Change::Invite(get_user(1)));
+    clients.advance_time(120.0);
+    for (id, is_confirmed) in [(ids[0], false), (ids[1], true)] {
+        assert!(clients.simulator.call_node(0, |core, now| core.request_receipts(now, id, room)).unwrap().unwrap());
+        clients.advance_time(320.0);
+        let receipts = clients.simulator.get_node(0).unwrap().get_receipts(id).unwrap();
+        let actual = [&receipts.stored, &receipts.missing].map(|servers| servers.contains(&ServerId(1)));
+        assert_eq!(actual, [is_confirmed, !is_confirmed], "id={id}");
+    }
+}
+
+#[test]
+fn server_that_returns_to_an_open_room_gets_the_revisions_before_an_administrators_withdrawal() {
+    let scenario = build_chain(3, 20_000);
+    let mut clients = Clients::start(&scenario, (Access::Open, false), &[1, 2]);
+    let (dose, rumour) = (clients.send_text(0, "dose 50 mg"), clients.send_text(1, "rumour"));
+    clients.advance_time(60.0);
+    clients.change_room(2, Change::Leave);
+    clients.advance_time(120.0);
+    let correction = clients.send_relation(0, MessageKind::CORRECTION, "dose 5 mg", dose);
+    clients.send_texts(0, clients.room, 700, "bed");
+    clients.send_relation(0, MessageKind::WITHDRAWAL, "", rumour);
+    clients.advance_time(60.0);
+    clients.change_room(2, Change::Join);
+    clients.advance_time(600.0);
+    assert!(clients.is_listed(2, correction));
+}
+
+#[test]
+fn server_that_has_left_an_open_room_during_its_backfill_gets_the_remaining_revisions_when_it_returns() {
+    let mut scenario = build_network(20_000, [(0, 1), (0, 2), (0, 3)]);
+    scenario.links[0].bps = 1200;
+    let mut clients = Clients::start(&scenario, (Access::Open, false), &[1, 2, 3]);
+    let dose = clients.send_text(0, "dose 50 mg");
+    clients.advance_time(60.0);
+    clients.change_room(1, Change::Leave);
+    clients.advance_time(120.0);
+    clients.send_texts(0, clients.room, 250, &"x".repeat(100));
+    let correction = clients.send_relation(0, MessageKind::CORRECTION, "dose 5 mg", dose);
+    clients.send_texts(0, clients.room, 520, "bed");
+    clients.change_room(1, Change::Join);
+    clients.advance_time(20.0);
+    let live_text = clients.send_text(0, "welcome");
+    clients.advance_time(20.0);
+    clients.change_room(1, Change::Leave);
+    clients.advance_time(900.0);
+    assert!(clients.is_listed(1, live_text) && !clients.is_listed(1, correction), "the backfill was not interrupted");
+    clients.change_room(1, Change::Join);
+    clients.advance_time(1200.0);
+    assert!(clients.is_listed(1, correction));
 }
