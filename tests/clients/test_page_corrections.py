@@ -75,6 +75,21 @@ async def test_withdrawal_from_a_correction_says_that_the_original_goes_too(coll
     assert "Withdraw the original message and all its corrections?" in questions[0]
 
 
+async def test_correction_can_be_withdrawn_alone_if_the_camp_lacks_its_original(colleagues, open_page):
+    amina, _jean = colleagues
+    original_id = amina.send_message("operations", "bed 4")
+    correction_id = post_relation(amina, original_id, "corrections", body="bed 4 is John Smith")
+    page = await open_page(amina)
+    await open_room(page, "operations")
+    refusal = {"error": "not_found", "reason": "unknown_message", "message": "the message is not in the room"}
+    await page.route(f"**/{original_id}/withdrawal", lambda route: route.fulfill(status=404, json=refusal))
+    questions = []
+    page.on("dialog", lambda dialog: questions.append(dialog.message) or dialog.accept())
+    await click_button(find_row_by_id(page, correction_id), "Withdraw")
+    await expect(page.locator("#timeline .body")).to_have_text(["bed 4"])
+    assert "Withdraw only this correction?" in questions[1]
+
+
 async def test_withdrawn_correction_is_removed_although_its_row_is_not_loaded(colleagues, open_page):
     amina, jean = colleagues
     dose_id = amina.send_message("operations", "Dose 5 mg")

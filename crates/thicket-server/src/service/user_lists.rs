@@ -19,7 +19,7 @@ use super::{Database, Error, Result, UserAddress, lock_mutex};
 use crate::ServerContext;
 use crate::accounts::normalize_label;
 
-/// An answer is used for this long before it is requested again.
+/// An answer is used until this long after its request, since it may have been on its way for all the time since.
 const ANSWER_LIFETIME: Duration = Duration::from_secs(900);
 /// No other request goes to a server for this long, unless it answers.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
@@ -69,6 +69,8 @@ struct Answer {
 struct Exchange {
     /// When the unanswered request of this server times out.
     request_expires_at: Option<Instant>,
+    /// When this server sent its first request since the last answer.
+    first_requested_at: Option<Instant>,
     answers: Vec<Answer>,
     /// The other server's latest request, and when to try to answer it.
     unanswered_request: Option<(Arc<Message>, Instant)>,
@@ -179,6 +181,7 @@ impl UserLists {
             if exchange.get_state(now, &search) == UserListState::Outdated {
                 node.send_server_message(now, server, MessageKind::USER_LIST_REQUEST, text.into_bytes().into())?;
                 exchange.request_expires_at = Some(now + REQUEST_TIMEOUT);
+                exchange.first_requested_at.get_or_insert(now);
             }
             Ok(())
         });
@@ -283,7 +286,7 @@ impl UserLists {
             return Ok(());
         };
         let search = fold_text(&search);
-        let answer = Answer { search: search.clone(), is_complete, expires_at: self.get_now() + ANSWER_LIFETIME };
+        let answered_search = search.clone();
         let statements = move |connection: &Connection| {
             let mut replaced_users = remote_users::list_users(connection, Some(server))?;
             replaced_users.retain(|user| is_complete && matches_search(user, &search));
@@ -294,7 +297,8 @@ impl UserLists {
         let (now, mut exchanges) = (self.get_now(), lock_mutex(&self.exchanges));
         let exchange = exchanges.entry(server).or_default();
         exchange.answers.retain(|answer| now < answer.expires_at);
-        exchange.answers.push(answer);
+        let expires_at = exchange.first_requested_at.take().map_or(now, |requested_at| requested_at + ANSWER_LIFETIME);
+        exchange.answers.push(Answer { search: answered_search, is_complete, expires_at });
         exchange.request_expires_at = None;
         self.answer_signal.notify_waiters();
         Ok(())

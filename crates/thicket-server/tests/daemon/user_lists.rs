@@ -100,3 +100,18 @@ async fn search_crosses_the_links_as_typed_since_releases_fold_it_differently() 
     let texts = futures_util::future::try_join_all(receivers).await.unwrap();
     assert_eq!(texts, ["søren", "=søren\nsøren"]);
 }
+
+#[tokio::test]
+async fn list_that_a_cut_has_delayed_is_not_complete() {
+    let deployment = Deployment::new(&build_chain(""));
+    let ([hq, relay, _field], [amina, ..]) = start_camps(&deployment).await;
+    relay.stop().await.unwrap();
+    let path = "/v1/servers/field/users";
+    amina.call_api(&format!("POST {path}"), json!({})).await;
+    wait_for_hours(&hq, 0.26).await;
+    let _relay = deployment.start_server("relay").await;
+    amina.wait_for_reply(path, |list| list["users"][0]["user"] == "jean").await;
+    wait_for_hours(&hq, 0.01).await;
+    assert_eq!(amina.fetch_json(path).await["state"], "outdated");
+    assert_eq!(fetch_list(&amina, path).await["state"], "complete");
+}

@@ -168,7 +168,16 @@ export function renderActions(message) {
   const withdrawMessage = () => {
     const path = getMessagePath({ ...message, message_id: message.corrects ?? message.message_id });
     const question = message.corrects ? "relation.confirm_withdrawal_of_original" : "relation.confirm_withdrawal";
-    if (confirm(getText(question))) postAction(`${path}/withdrawal`);
+    if (!confirm(getText(question))) return;
+    runAction(actionName, async () => {
+      try {
+        await callApi("POST", `${path}/withdrawal`);
+      } catch (error) {
+        if (!message.corrects || !(error instanceof ApiError) || error.reason !== "unknown_message") throw error;
+        if (!confirm(getText("relation.confirm_withdrawal_of_correction"))) return;
+        await callApi("POST", `${getMessagePath(message)}/withdrawal`);
+      }
+    });
   };
   const latest = findLatestVersion(message);
   const acknowledgements = latest?.acknowledgements;
