@@ -11,8 +11,6 @@ behind a child extended it to the camps behind stations, and counted those as a 
 
 **Regression.** At first that member had to be a station. A model that tested the fix showed that a camp on a link behind a station could then flood a room with three late camps.
 
-**Rejected.** Sending the delays of all servers down, so that each child prices its own rooms. They change most during an overload, when a net has no airtime for them.
+**Cost.** That left a station's sends to a room with a single slow camp unlimited, and let a room with two limit all stations. [A later fix](bug-room-without-gateway-has-no-price-on-net.md) removed both.
 
-**Cost.** A station's sends to a room with a single slow camp are not limited, and that camp falls behind. A congested room with a station and two slow camps still limits all stations.
-
-**Tests.** `room_with_one_slow_camp_causes_no_refusal_at_other_stations` and `camp_behind_station_is_limited_in_congested_room_of_gateway`.
+**Tests.** `room_with_one_slow_camp_causes_no_refusal_at_other_stations` and `camp_on_or_behind_net_is_limited_in_congested_room_and_other_stations_are_not`.

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod general_price;
+mod net_delays;
 mod pricing;
 mod rate_limit;
 mod refusal;
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 use backlog::Backlog;
 use general_price::{decode_price_s, encode_price};
+use net_delays::NetDelays;
 use pricing::Prices;
 use rate_limit::{RateLimiter, is_too_long};
 pub use refusal::{BusyReason, Refusal};
@@ -63,6 +65,7 @@ pub struct Admission {
     slow_start: SlowStart,
     /// The price and the urgent interval that the children on nets are told.
     net_price_levels: [u8; 2],
+    net_delays: NetDelays,
     /// This server's parents and children on the nets, and when one was last added or was catching up.
     net_neighbors: Vec<(NetId, ServerId)>,
     nets_changed_at: Option<Instant>,
@@ -83,6 +86,7 @@ impl Admission {
             limiter: RateLimiter::default(),
             slow_start: SlowStart::new(config),
             net_price_levels: [0; 2],
+            net_delays: NetDelays::default(),
             net_neighbors: Vec::new(),
             nets_changed_at: None,
             updated_at: now,
@@ -145,8 +149,12 @@ impl Admission {
                 let prices_s = [self.prices.get_attached_price_s(federation), urgent_interval_s];
                 self.net_price_levels = [0, 1].map(|index| encode_price(self.net_price_levels[index], prices_s[index]));
                 let prices = NetPrices { levels: self.net_price_levels, outbound_level: self.signal.outbound_level };
-                let delayed_servers = self.signal.list_server_levels();
-                announcements.net_price_levels = Some(NetLevels { prices, delayed_servers });
+                let mut upward_delays = self.signal.list_server_levels();
+                // While the children pay one price, the levels change most and a net has the least airtime for them.
+                let levels = if prices.levels[0] == 0 { upward_delays.clone() } else { Vec::new() };
+                let downward_delays = self.net_delays.update_levels(now, view.config, levels);
+                upward_delays.retain(|&(index, _)| view.forest.is_in_subtree(SIGNAL_TREE, ServerId(index as u16)));
+                announcements.net_price_levels = Some(NetLevels { prices, upward_delays, downward_delays });
             }
         }
         announcements

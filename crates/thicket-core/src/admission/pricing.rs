@@ -125,9 +125,12 @@ impl Prices {
             let delayed_members =
                 Vec::from_iter(delayed_servers.iter().copied().filter(|(server, _)| is_member(*server)));
             let member_count = self.count_members(federation, room);
-            // A child pays one price in all its rooms, so one slow camp or a room of other camps must not set it.
-            let is_shared =
-                is_net_delayed || delayed_members.len() > 1 && undelayed_servers.iter().copied().any(is_member);
+            // A child pays one price in all its rooms, so one slow camp or a room of other camps must not set it. Without a general
+            // price, it is told of the delays instead.
+            let is_shared = is_net_delayed
+                || self.has_general_price()
+                    && delayed_members.len() > 1
+                    && undelayed_servers.iter().copied().any(is_member);
             if self.has_general_price() {
                 self.tail_delays.update_room(room, member_count, &delayed_members);
             }

@@ -23,7 +23,7 @@ use crate::wire::control::Record;
 const BEHIND_LEVEL: u8 = LEVEL_COUNT - 1;
 pub const BEHIND_DELAY_S: f64 = get_delay_s(BEHIND_LEVEL);
 
-const fn get_delay_s(level: u8) -> f64 {
+pub const fn get_delay_s(level: u8) -> f64 {
     let factor = if level.is_multiple_of(2) { std::f64::consts::FRAC_1_SQRT_2 } else { 1.0 };
     if level == 0 { 0.0 } else { FIRST_LEVEL_S * factor * (1 << (level / 2)) as f64 }
 }
@@ -206,6 +206,10 @@ impl Signal {
         self.outbound_level = update_level(self.outbound_level, self.outbound_delay_s);
         let mut reports = self.collect_reports(view);
         self.add_attached_reports(view, &nets.attached_delays, &mut reports);
+        let is_beyond_uplink =
+            |index| u16::try_from(index).is_ok_and(|index| !view.forest.is_in_subtree(SIGNAL_TREE, ServerId(index)));
+        let uplink_levels = nets.uplink_delays.iter().filter(|&&(index, level)| level > 0 && is_beyond_uplink(index));
+        reports.extend(uplink_levels.map(|&(index, level)| (index as usize, level, None)));
         self.server_levels.0.clear();
         reports.iter().for_each(|&(index, level, _)| self.server_levels.set_level(index, level));
         let levels = reports.iter().map(|&(_, level, _)| level);

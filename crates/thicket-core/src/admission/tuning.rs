@@ -41,6 +41,10 @@ pub const RECORD_BITS: f64 = 32.0;
 pub const CHANGE_BITS: f64 = 9.0;
 /// However slow the link, changes wait no longer than this.
 pub const MAX_RECORD_INTERVAL_S: f64 = 240.0;
+/// A parent tells its children on nets of the servers from this level on, with at most this share of a net and once in this time.
+pub const MIN_NET_DELAY_LEVEL: u8 = 4;
+pub const NET_AIRTIME_SHARE: f64 = 0.01;
+pub const MIN_NET_DELAYS_INTERVAL_S: f64 = 60.0;
 
 // Prices
 

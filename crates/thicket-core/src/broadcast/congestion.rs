@@ -1,4 +1,4 @@
-//! Tells admission of the queues on the nets, and carries its prices to the children and its delays to the parent.
+//! Tells admission of the queues on the nets, and carries its prices to the children and its delays in both directions.
 
 use super::downstream::{Child, Downstream};
 use super::outgoing::{Control, Outgoing};
@@ -11,11 +11,11 @@ use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::congestion::{LEVEL_COUNT, LevelChanges, read_level_changes, write_level_changes};
 use crate::wire::net_item::NetItem;
 
-/// The kinds of the [`NetItem::Optional`] that hold a parent's [`Prices`], and a child's delayed servers.
+/// The kinds of the [`NetItem::Optional`] that hold a parent's [`Prices`], and either end's delayed servers.
 pub(super) const PRICE_KIND: u32 = 0;
 pub(super) const DELAYS_KIND: u32 = 6;
 const LEVEL_PAIR_COUNT: u8 = LEVEL_COUNT * LEVEL_COUNT;
-/// A child reports only this many of the most delayed servers, which fit in one item.
+/// A station reports only this many of the most delayed servers, which fit in one item.
 const MAX_REPORTED_SERVERS: usize = 64;
 
 /// What a parent tells its children.
@@ -47,8 +47,9 @@ impl Prices {
 /// What admission has for the neighbours on nets.
 pub struct NetLevels {
     pub prices: Prices,
-    /// The index and the level of each delayed server.
-    pub delayed_servers: LevelChanges,
+    /// The index and the level of each delayed server, for the parent and for the children.
+    pub upward_delays: LevelChanges,
+    pub downward_delays: LevelChanges,
 }
 
 #[derive(Default)]
@@ -59,6 +60,8 @@ pub struct NetCongestion {
     pub upward_delay_s: f64,
     /// Those of the parent through which this server reaches the federation.
     pub prices: Prices,
+    /// The delayed servers that it has named.
+    pub uplink_delays: LevelChanges,
 }
 
 /// A malformed report lists no server.
@@ -72,6 +75,23 @@ fn replace_optional(outgoing: &mut Outgoing, kind: u32, bits: Payload) {
         .control
         .retain(|item| !matches!(item, Control::Item(NetItem::Optional { kind: other, .. }) if *other == kind));
     outgoing.control.push_back(Control::Item(NetItem::Optional { kind, bits }));
+}
+
+fn keep_most_delayed(mut servers: LevelChanges) -> LevelChanges {
+    servers.sort_by_key(|&(_, level)| std::cmp::Reverse(level));
+    servers.truncate(MAX_REPORTED_SERVERS);
+    servers.sort_unstable();
+    servers
+}
+
+/// Queues `servers` if they differ from those that were `sent`.
+fn send_delayed_servers(outgoing: &mut Outgoing, sent: &mut LevelChanges, servers: &LevelChanges) {
+    if sent != servers {
+        let mut writer = BitWriter::default();
+        write_level_changes(servers, &mut writer);
+        replace_optional(outgoing, DELAYS_KIND, writer.into_payload());
+        sent.clone_from(servers);
+    }
 }
 
 /// The length of a queue shows an overload sooner than its age does.
@@ -125,6 +145,7 @@ impl Broadcaster {
             if let Some(upstream) = net.upstream.as_ref().filter(|upstream| upstream.is_subscribed()) {
                 congestion.upward_delay_s = congestion.upward_delay_s.max(get_delay_s(&upstream.outgoing));
                 congestion.prices = upstream.prices;
+                congestion.uplink_delays = upstream.parent_delays.clone();
             }
             if let Some(downstream) = &net.downstream {
                 let delay_s = get_delay_s(&downstream.outgoing);
@@ -139,24 +160,21 @@ impl Broadcaster {
         congestion
     }
 
-    /// Sends the parts of `levels` that have changed: the prices to the children, and the delayed servers to the parent.
-    pub fn announce_prices(&mut self, NetLevels { prices, mut delayed_servers }: NetLevels) {
-        delayed_servers.sort_by_key(|&(_, level)| std::cmp::Reverse(level));
-        delayed_servers.truncate(MAX_REPORTED_SERVERS);
-        delayed_servers.sort_unstable();
+    /// Sends the parts of the levels that have changed.
+    pub fn announce_prices(&mut self, NetLevels { prices, upward_delays, downward_delays }: NetLevels) {
+        let [upward_delays, downward_delays] = [upward_delays, downward_delays].map(keep_most_delayed);
         for NetState { upstream, downstream, .. } in &mut self.nets {
-            if let Some(downstream) = downstream
-                && downstream.prices.replace(prices) != Some(prices)
-            {
-                replace_optional(&mut downstream.outgoing, PRICE_KIND, prices.encode());
+            if let Some(downstream) = downstream {
+                if downstream.prices.replace(prices) != Some(prices) {
+                    replace_optional(&mut downstream.outgoing, PRICE_KIND, prices.encode());
+                }
+                if std::mem::take(&mut downstream.has_new_child) && !downward_delays.is_empty() {
+                    downstream.delayed_servers.clear();
+                }
+                send_delayed_servers(&mut downstream.outgoing, &mut downstream.delayed_servers, &downward_delays);
             }
-            if let Some(upstream) = upstream.as_mut().filter(|upstream| upstream.is_subscribed())
-                && upstream.delayed_servers != delayed_servers
-            {
-                let mut writer = BitWriter::default();
-                write_level_changes(&delayed_servers, &mut writer);
-                replace_optional(&mut upstream.outgoing, DELAYS_KIND, writer.into_payload());
-                upstream.delayed_servers = delayed_servers.clone();
+            if let Some(upstream) = upstream.as_mut().filter(|upstream| upstream.is_subscribed()) {
+                send_delayed_servers(&mut upstream.outgoing, &mut upstream.delayed_servers, &upward_delays);
             }
         }
     }

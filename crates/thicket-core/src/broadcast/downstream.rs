@@ -31,6 +31,8 @@ pub struct Child {
     /// The rooms of the other subscribers, if there are any.
     other_rooms: Option<Arc<RoomSet>>,
     subscription_count: u32,
+    /// The length of the stream in symbols when the child joined. It acknowledges none of those.
+    entry: u64,
     /// The child's last report of the delays behind it.
     pub delayed_servers: LevelChanges,
     /// The lengths that the child has been told of the logs that it supplies.
@@ -117,6 +119,9 @@ pub struct Downstream {
     pub children: Children,
     /// The last prices that were announced, or `None` if a child has joined while they were not 0.
     pub prices: Option<Prices>,
+    /// The delayed servers that were named last, and whether a child has joined since.
+    pub delayed_servers: LevelChanges,
+    pub has_new_child: bool,
     /// The configured rooms of all stations of the net.
     net_rooms: RoomSet,
     /// How far the stream that this station had been listening to had come.
@@ -141,6 +146,8 @@ impl Downstream {
             outgoing: Outgoing::default(),
             children: Children::default(),
             prices: Some(Prices::default()),
+            delayed_servers: Vec::new(),
+            has_new_child: false,
             net_rooms: interest.build_room_set(&view.config.federation),
             overheard_ends,
             sent_queries: BTreeMap::new(),
@@ -151,7 +158,9 @@ impl Downstream {
     }
 
     pub fn add_child(&mut self, station: usize) {
-        self.children.by_station.insert(station, Child::default());
+        let entry = self.outgoing.count_written_symbols();
+        self.children.by_station.insert(station, Child { entry, ..Child::default() });
+        self.has_new_child = true;
         self.prices.take_if(|prices| *prices != Prices::default());
         self.children.update_rooms();
         self.sent_queries.clear();
@@ -163,6 +172,8 @@ impl Downstream {
         self.children.update_rooms();
         // The other children may have entered the stream after these.
         self.outgoing.renewals.clear();
+        let first_entry = self.children.by_station.values().map(|child| child.entry).min();
+        self.outgoing.forget_own_messages(first_entry.unwrap_or(u64::MAX));
         self.outgoing.requests.retain(|_, request| {
             request.audience &= !(1 << station);
             request.audience != 0

@@ -144,6 +144,10 @@ impl Broadcaster {
                     child.delayed_servers = decode_delayed_servers(&bits);
                 }
             }
+            Statement::Item(NetItem::Optional { kind: DELAYS_KIND, bits }) => {
+                let upstream = self.nets[stream.net.0].upstream.iter_mut();
+                upstream.for_each(|upstream| upstream.parent_delays = decode_delayed_servers(&bits));
+            }
             Statement::Item(NetItem::Optional { kind: EXPIRY_KIND, bits }) => {
                 self.actions.extend(decode_expiry(&bits).map(|(log, end)| Action::RecordExpiry(log, end)));
             }

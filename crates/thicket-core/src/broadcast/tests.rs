@@ -350,3 +350,22 @@ fn parent_leaves_backlog_to_requests_unless_urgent_message_has_overtaken_it() {
         assert_eq!(downstream.outgoing.live[&log].sent_end, expected_start, "{priority:?} {has_catch_up}");
     }
 }
+
+#[test]
+fn own_message_awaits_acknowledgement_only_while_child_remains_that_was_sent_it() {
+    for (leaving_station, expected) in [(1, RangeSet::default()), (2, (0..1).into())] {
+        let mut node = Node::new();
+        let log = node.logs.get_current();
+        let id = MessageId { log: node.logs[log].id, sequence: 0 };
+        let message = Draft::from_lineage(Default::default()).into_message(id, MINUTE, BUILTIN_TEXT_MODEL);
+        node.logs.store_message(&mut node.store, log, &Arc::new(message));
+        let (view, rooms) = (node.get_view(), RoomSet::get_universal());
+        let mut downstream = Downstream::new(&view, &crate::net::tests::build_net_config(), Default::default());
+        downstream.add_child(1);
+        downstream.outgoing.add_request(log, &(0..1).into(), 0b10);
+        downstream.outgoing.take_bits(&view, &|_, _| rooms.clone(), usize::MAX);
+        downstream.add_child(2);
+        downstream.remove_child(leaving_station);
+        assert_eq!(downstream.outgoing.find_unacknowledged(log), expected, "leaving_station={leaving_station}");
+    }
+}

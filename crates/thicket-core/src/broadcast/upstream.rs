@@ -37,6 +37,8 @@ pub struct Upstream {
     /// The last prices that the parent has announced, and the last delays that it was told.
     pub prices: Prices,
     pub delayed_servers: LevelChanges,
+    /// The delayed servers that the parent has named last.
+    pub parent_delays: LevelChanges,
     /// The parent's queries, each with the time from which this station answers it.
     pub queries: BTreeMap<LogIndex, (RangeSet, Instant)>,
     /// For each log of which this station knows more than the parent has said: its length at the last audit, and whether the
@@ -52,6 +54,7 @@ impl Upstream {
             parent,
             prices: Prices::default(),
             delayed_servers: Vec::new(),
+            parent_delays: Vec::new(),
             outgoing: Outgoing::default(),
             incoming: Incoming::default(),
             interest: Interest::default(),

@@ -241,6 +241,11 @@ impl Outgoing {
         forwarded
     }
 
+    /// Stops waiting for the acknowledgement of the messages that end within the first `symbol_count` symbols.
+    pub fn forget_own_messages(&mut self, symbol_count: u64) {
+        self.own_messages.retain(|&(end, ..)| end > symbol_count);
+    }
+
     fn end_renewal(&mut self, log: LogIndex, sequence: u32) {
         if let Some(sequences) = self.renewals.get_mut(&log) {
             sequences.remove(sequence..sequence + 1);

@@ -57,6 +57,10 @@ impl Outgoing {
         self.writer.take_bits()
     }
 
+    pub fn count_written_symbols(&self) -> u64 {
+        self.writer.get_position().div_ceil(SYMBOL_BITS as u64)
+    }
+
     /// The parts of two messages cannot alternate, so an urgent one also speeds up the transfer before it.
     fn write_urgent(&mut self, view: &View, find_rooms: FindRooms) -> bool {
         let position = self.writer.get_position();
@@ -178,11 +182,7 @@ impl Outgoing {
         }
         self.written_messages.extend((is_live && message.kind == MessageKind::Text).then_some(message.id));
         if view.logs[log].is_own {
-            self.own_messages.push_back((
-                self.writer.get_position().div_ceil(SYMBOL_BITS as u64),
-                log,
-                message.id.sequence,
-            ));
+            self.own_messages.push_back((self.count_written_symbols(), log, message.id.sequence));
         }
     }
 }

@@ -85,8 +85,9 @@ fn room_with_one_slow_camp_causes_no_refusal_at_other_stations() {
     }
 }
 
-/// Node 5 has a link to a station, and floods a room with three camps that the gateway reaches at 100 bps. Returns its refusals.
-fn count_refusals_behind_station(is_gateway_member: bool) -> u64 {
+/// Node 5 has a link to station 4, and the gateway reaches nodes 6 to 8 at 100 bps. The first of `members` floods their room, while
+/// station 2 writes in one with the gateway and station 3. Returns the refusals of both.
+fn count_refusals_in_flood(members: &[usize]) -> [u64; 2] {
     let mut scenario = build_office_net(&build_direwolf_1200(), 4, &[]);
     for node in 5..13 {
         let (a, bps) = match node {
@@ -97,26 +98,27 @@ fn count_refusals_behind_station(is_gateway_member: bool) -> u64 {
         scenario.nodes.push(thicket_sim::scenario::Node::new(format!("n{node}")));
         scenario.links.push(Link { name: format!("extra{node}"), a, b: node, bps, ..scenario.links[0].clone() });
     }
-    scenario.rooms[EVEN_NODES_ROOM].nodes = is_gateway_member.then_some(GATEWAY).into_iter().chain(5..9).collect();
+    (scenario.rooms[ALL_NODES_ROOM].nodes, scenario.rooms[EVEN_NODES_ROOM].nodes) = (vec![1, 2, 3], members.to_vec());
+    scenario.rooms[EVEN_NODES_ROOM].nodes.sort_unstable();
     for index in 0..900 {
-        let body = format!("{index:040}");
-        scenario.add_room_message(6000.0 + 2.0 * f64::from(index), 5, EVEN_NODES_ROOM, Priority::Normal, &body);
+        let (time_s, body) = (6000.0 + 2.0 * f64::from(index), format!("{index:040}"));
+        scenario.add_room_message(time_s, members[0], EVEN_NODES_ROOM, Priority::Normal, &body);
     }
+    add_messages(&mut scenario, 6000.0..7800.0, 15.0, (2, ALL_NODES_ROOM), Priority::Normal);
     let mut simulator = start_simulator(&scenario);
     run_until_second(&mut simulator, 7800.0);
-    assert!(simulator.get_status(5).unwrap().is_connected);
-    simulator.get_status(5).unwrap().counters.refused_sends
+    assert!(simulator.get_status(members[0]).unwrap().is_connected);
+    let counts = [members[0], 2].map(|node| simulator.get_status(node).unwrap().counters.refused_sends);
+    assert_convergence(simulator);
+    counts
 }
 
 #[test]
-fn camp_behind_station_is_limited_in_congested_room_of_gateway() {
-    assert!(count_refusals_behind_station(true) > 300);
-}
-
-#[test]
-#[should_panic(expected = "the flood is accepted")]
-fn known_issue_camp_behind_net_is_not_limited_in_congested_room_without_gateway() {
-    assert!(count_refusals_behind_station(false) > 300, "the flood is accepted");
+fn camp_on_or_behind_net_is_limited_in_congested_room_and_other_stations_are_not() {
+    for members in [&[5, GATEWAY, 6, 7, 8][..], &[5, 6, 7, 8], &[4, 6, 7, 8], &[4, 6], &[GATEWAY, 3, 6, 7]] {
+        let [flood_count, other_count] = count_refusals_in_flood(members);
+        assert!(flood_count > 300 && other_count == 0, "members={members:?} {flood_count} and {other_count} refusals");
+    }
 }
 
 /// The stations form a binary tree below the gateway. Each relay transmits all traffic again, so one message in 12 s is above the capacity.

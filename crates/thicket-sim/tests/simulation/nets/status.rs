@@ -154,3 +154,18 @@ fn members_are_not_up_to_date_while_message_waits_for_net_on_its_way_to_root() {
         assert_convergence(simulator);
     }
 }
+
+/// A station cannot tell several lost plans from a cut.
+#[test]
+fn station_that_misses_plans_of_idle_net_is_up_to_date_again_within_minutes() {
+    let mut scenario = build_office_net(&build_direwolf_300(), 4, &[]);
+    (1..4).for_each(|other| scenario.add_cut(6000.0, 200.0, find_link(&scenario, other, 4)));
+    let mut simulator = start_simulator(&scenario);
+    for (time_s, expected) in
+        [(5999.0, (true, false)), (6199.0, (false, false)), (6260.0, (true, true)), (6500.0, (true, false))]
+    {
+        run_until_second(&mut simulator, time_s);
+        let status = simulator.get_status(4).unwrap();
+        assert_eq!((status.is_connected, status.is_catching_up), expected, "time_s={time_s}");
+    }
+}
