@@ -15,9 +15,13 @@ more history, or hid such a message. The invitation now has each origin's own la
 
 **Cost.** About 5 bytes for each origin in a first invitation to a large room.
 
-**What remains.** A server that was invited by an earlier release has no frontier, and gets the whole history after a disk loss
-(`known_issue_invitee_of_an_earlier_release_gets_whole_history_after_a_disk_loss`). An attempt took the invitation's minute as the frontier. That test then passed, but the server lost the text that a cut-off origin
-had written before the invitation (`invitee_of_an_earlier_release_gets_a_cut_off_origins_text_again_after_a_disk_loss`), which is worse. The logs of 3ade0ca do not say which of the two kinds a message is.
-Not tried: the invitee could record its positions in its own log at the upgrade, and delay every private backfill until it has that record back.
+**An invitee of 3ade0ca** has no frontier, and got the whole history after a disk loss. An attempt took the invitation's minute as the frontier. The server then lost the text that a cut-off origin
+had written before the invitation (`invitee_of_an_earlier_release_gets_a_cut_off_origins_text_again_after_a_disk_loss`), which is worse. The logs of 3ade0ca do not say which of the two kinds a message is, but the invitee's disk does.
+At its upgrade it now appends one position for each origin to its own log: the first message that its subscription has brought, or else the end of what it has passed. After a disk loss it withholds such a room's
+messages until it has its own log back, examines them again, and shows none from before those positions (`upgraded_invitee_of_an_earlier_release_gets_just_its_own_history_after_a_disk_loss`).
+That costs about 8 bytes for each origin, once. A message from before a position that fills a gap after the upgrade is not shown again after a disk loss.
+
+**What remains.** A server that 3ade0ca invites after that server's own upgrade records no positions (`known_issue_upgraded_server_that_an_earlier_release_invites_gets_whole_history_after_a_disk_loss`).
+It cannot record them when it subscribes. An empty disk subscribes in the same way when that invitation returns before the loss is known, and its positions would then hide the messages of its whole stay.
 
 **Tests.** `restored_invitee_of_large_room_gets_no_more_history` in `directory/tests/recovery.rs`, and `invitee_of_large_room_gets_no_more_history_by_joining_an_open_room` and `invitee_of_large_room_gets_its_history_while_it_is_behind_on_the_authors_log` in the simulator's `relations/history.rs`.

@@ -15,7 +15,7 @@ use crate::storage::Store;
 use crate::time::Instant;
 
 /// This many log ends fit in a record.
-const MAX_LOG_ENDS: usize = 400;
+pub(super) const MAX_LOG_ENDS: usize = 400;
 
 /// One subscriber's log ends, by origin.
 pub(super) type LogEnds = BTreeMap<ServerId, MessageId>;

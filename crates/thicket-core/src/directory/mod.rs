@@ -19,6 +19,7 @@ mod confirmations;
 mod decryption;
 mod direct;
 mod enclosures;
+mod entry_positions;
 mod frontier;
 mod grants;
 mod held;
@@ -98,6 +99,10 @@ pub(crate) enum Action {
     BackfillFrom(MessageId),
     /// Call [`Directory::send_log_ends`] with the end of what this server has passed of each of `origins`.
     ReportLogEnds { room: RoomId, origins: Vec<ServerId> },
+    /// The same with [`Directory::record_entry_positions`].
+    RecordEntryPositions { room: RoomId, origins: Vec<ServerId> },
+    /// Like [`Self::Show`], unless the message was sent before the given one of its origin.
+    ShowUnlessBefore(Arc<Message>, Delivery, MessageId),
 }
 
 pub(crate) struct Directory {

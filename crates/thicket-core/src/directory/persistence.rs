@@ -259,6 +259,7 @@ impl Directory {
             directory.replace_oversized_records(now, store, records);
             directory.import_direct_leaves(now, store);
             directory.import_verified_withdrawals(store);
+            directory.request_entry_positions();
             put_entry(store, &EntryKey::Converted, Some(&()));
         }
         for room in directory.table.clone().list_rooms().filter(|room| room.local.subscription.is_some()) {

@@ -177,6 +177,18 @@ impl Directory {
         if !plaintext.user.is_empty() {
             room.state.edit_member(&UserId { server: origin, name: plaintext.user.clone() });
         }
+        let needs_entry_position = self.needs_entry_position(store, &room, message);
+        let entry_position = room.extension.entry_positions.get(&origin).copied().filter(|_| needs_entry_position);
+        if needs_entry_position && self.is_recovering() {
+            room.extension.has_withheld_messages = true;
+            self.save_room(now, store, room);
+            return Ok(());
+        }
+        room.extension.lacks_frontier |= self.is_refilling()
+            && room.get_description().is_none()
+            && state.description.is_some()
+            && state.list_known_servers().len() > 2
+            && message.addressing.recipients == [self.server];
         let was_local = room.is_local(self.server);
         let lacks_invitation = room.get_description().is_none()
             && state.description.is_none()
@@ -219,6 +231,8 @@ impl Directory {
         if message.kind == MessageKind::ROOM_HISTORY {
             // Each change of the room or the roster retries the messages under the room's keys.
             return self.accept_history(now, store, &plaintext).then_some(()).ok_or(Obstacle::Key(envelope.hint));
+        } else if let Some(position) = entry_position {
+            self.actions.push_back(Action::ShowUnlessBefore(Arc::new(plaintext), delivery, position));
         } else if !is_record {
             self.actions.push_back(Action::Show(Arc::new(plaintext), delivery));
         }
@@ -249,6 +263,9 @@ impl Directory {
             Attachment::ExitFrontier(frontier) if origin != self.server => {
                 room.extension.exit_frontiers.insert(origin, frontier.clone());
                 room.extension.has_unforwarded_messages = true;
+            }
+            Attachment::EntryPositions(positions) if origin == self.server => {
+                room.extension.entry_positions.extend(positions.iter().map(|position| (position.log.origin, *position)))
             }
             Attachment::LogEnds(ends) if origin != self.server => self.store_log_ends(store, room, origin, ends),
             _ => {}

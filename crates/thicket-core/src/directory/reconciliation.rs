@@ -101,6 +101,7 @@ impl Directory {
             self.review_direct_leave(store, room);
             self.review_local_members(store, room);
         }
+        self.release_withheld_messages(room);
         self.update_subscription(now, room, false);
         let has_outdated_server = room.local.outdated_servers.iter().any(|&server| room.has_server(server));
         if !is_closed && (!room.local.unsent.is_empty() || has_outdated_server) {

@@ -95,6 +95,8 @@ pub(super) enum Attachment {
     Revocation(RevocationNotice),
     /// The origin has returned to a large room, and had shown these messages when it left.
     ExitFrontier(Frontier),
+    /// For the origin itself; see `entry_positions`.
+    EntryPositions(Vec<MessageId>),
 }
 
 impl Record {

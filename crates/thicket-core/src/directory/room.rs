@@ -127,6 +127,12 @@ pub(super) struct RoomExtension {
     pub exit_frontiers: BTreeMap<ServerId, Frontier>,
     /// Whether this server has left the open room before it had its history, and has not got that since.
     pub has_interrupted_backfill: bool,
+    /// Whether this server has learned of the room after a disk loss, from a record for it alone. That may be an invitation without a frontier.
+    pub lacks_frontier: bool,
+    /// By origin.
+    pub entry_positions: BTreeMap<ServerId, MessageId>,
+    /// Whether a recovery has left out messages that the entry positions decide on.
+    pub has_withheld_messages: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -191,6 +191,18 @@ impl Engine {
                         Vec::from_iter(origins.into_iter().filter_map(|origin| self.logs.find_passed_end(origin)));
                     self.directory.send_log_ends(now, store, room, &ends);
                 }
+                Action::RecordEntryPositions { room, origins } => {
+                    let ends =
+                        Vec::from_iter(origins.into_iter().filter_map(|origin| self.logs.find_passed_end(origin)));
+                    self.directory.record_entry_positions(store, room, &ends, &mut |store, id, end| {
+                        self.logs.compare_messages(store, id, end)
+                    });
+                }
+                Action::ShowUnlessBefore(message, delivery, position) => {
+                    if self.logs.compare_messages(store, message.id, position).is_ge() {
+                        self.show_message(now, store, message, delivery);
+                    }
+                }
                 Action::BackfillFrom(first) => _ = self.logs.start_backfill_from(store, first.log.origin, Some(first)),
                 Action::Backfill { room, origin, depth } => {
                     // A server that returns to a room must get the corrections of what it has shown before.

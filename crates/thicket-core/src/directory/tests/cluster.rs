@@ -20,6 +20,17 @@ pub struct Server {
     pub unreadable_ids: Vec<MessageId>,
 }
 
+impl Server {
+    fn list_passed_ends(&self, messages: &[Arc<Message>], origins: &[ServerId]) -> Vec<MessageId> {
+        let find_end = |&origin: &ServerId| {
+            let ids = self.received.union(&self.skipped).map(|&index| messages[index].id);
+            let last = ids.filter(|id| id.log.origin == origin).last()?;
+            Some(MessageId { sequence: last.sequence + 1, ..last })
+        };
+        origins.iter().filter_map(find_end).collect()
+    }
+}
+
 pub struct Cluster {
     pub now: Instant,
     /// The wall clock of every server.
@@ -217,16 +228,27 @@ impl Cluster {
                 }
                 Action::Backfill { origin, depth, .. } => {
                     server.backfill_depth = depth;
-                    server.skipped.retain(|&other| self.messages[other].id.log.origin != origin)
+                    server.skipped.retain(|&other| self.messages[other].id.log.origin != origin);
+                    // A backfill releases the stored texts again.
+                    server.received.retain(|&other| {
+                        let message = &self.messages[other];
+                        message.id.log.origin != origin
+                            || message.kind != MessageKind::Text
+                            || server.store.storage.is_shown(message.id).unwrap()
+                    });
                 }
                 Action::ReportLogEnds { room, origins } => {
-                    let find_end = |origin| {
-                        let ids = server.received.union(&server.skipped).map(|&other| self.messages[other].id);
-                        let last = ids.filter(|id| id.log.origin == origin).last()?;
-                        Some(MessageId { sequence: last.sequence + 1, ..last })
-                    };
-                    let ends = Vec::from_iter(origins.into_iter().filter_map(find_end));
+                    let ends = server.list_passed_ends(&self.messages, &origins);
                     server.directory.send_log_ends(self.now, &mut *server.store, room, &ends);
+                }
+                Action::RecordEntryPositions { room, origins } => {
+                    let ends = server.list_passed_ends(&self.messages, &origins);
+                    server.directory.record_entry_positions(&mut *server.store, room, &ends, &mut compare_messages);
+                }
+                Action::ShowUnlessBefore(message, delivery, position) => {
+                    if message.id.sequence >= position.sequence {
+                        server.directory.actions.push_front(Action::Show(message, delivery));
+                    }
                 }
                 Action::Show(..) | Action::Report(_) | Action::Withdraw(_) => {}
                 Action::ReportUnreadable(id) => server.unreadable_ids.push(id),

@@ -364,10 +364,47 @@ fn inviter_of_large_room_passes_on_its_own_history_that_arrives_after_its_invita
     assert_eq!([14, 15].map(|index| cluster.list_texts(index)), [["report"]; 2]);
 }
 
+#[test]
+fn upgraded_invitee_of_an_earlier_release_gets_just_its_own_history_after_a_disk_loss() {
+    for is_own_log_first in [true, false] {
+        let mut cluster = Cluster::new();
+        let room = create_large_room(&mut cluster);
+        for author in ["jean@1", "jean@2"] {
+            (0..110).for_each(|_| drop(cluster.send_text(author, room, "report")));
+            cluster.synchronize_all();
+        }
+        (1..3).for_each(|origin| cluster.pass_whole_log(15, origin));
+        cluster.send_text("jean@3", room, "cut off").unwrap();
+        cluster.call_directory(0, |directory, now, store| {
+            let (mut room, mut history) =
+                (directory.copy_room(room), store.storage.read_room_history(room, 100).unwrap());
+            history.reverse();
+            room.state.edit_member(&get_user("jean@15")).marks.add(marks::MarkKind::INVITED, 0);
+            directory.send_whole_state(&mut room, &[ServerId(15)], &[], Priority::Normal);
+            directory.send_enclosures(&mut room, &[ServerId(15)], &history, false);
+            directory.save_room(now, store, room);
+        });
+        cluster.synchronize_servers(&[0, 15]);
+        cluster.send_text("jean@2", room, "later").unwrap();
+        cluster.pass_whole_log(15, 2);
+        persistence::put_entry::<()>(&mut *cluster.servers[15].store, &persistence::EntryKey::Converted, None);
+        cluster.restart_server(15);
+
+        cluster.wipe_server(15);
+        cluster.call_directory(15, |directory, _, store| directory.handle_rollback(store));
+        is_own_log_first.then(|| cluster.pass_whole_log(15, 15));
+        (0..16).for_each(|origin| cluster.pass_whole_log(15, origin));
+        cluster.call_directory(15, |directory, now, store| directory.finish_recovery(now, store));
+        (0..4).for_each(|origin| cluster.pass_whole_log(15, origin));
+        let expected = [&["report"; 100][..], &["later", "cut off"]].concat();
+        assert_eq!(cluster.list_texts(15), expected, "is_own_log_first={is_own_log_first}");
+    }
+}
+
 /// Without a frontier, the server cannot tell these texts from those that a cut-off origin wrote as early and that were due here.
 #[test]
 #[should_panic(expected = "the invitee shows texts from before its history")]
-fn known_issue_invitee_of_an_earlier_release_gets_whole_history_after_a_disk_loss() {
+fn known_issue_upgraded_server_that_an_earlier_release_invites_gets_whole_history_after_a_disk_loss() {
     let mut cluster = Cluster::new();
     let room = create_large_room(&mut cluster);
     (0..150).for_each(|_| drop(cluster.send_text("jean@1", room, "report")));
@@ -384,6 +421,8 @@ fn known_issue_invitee_of_an_earlier_release_gets_whole_history_after_a_disk_los
     cluster.wipe_server(15);
     cluster.call_directory(15, |directory, _, store| directory.handle_rollback(store));
     (0..2).for_each(|_| cluster.synchronize_all());
+    cluster.call_directory(15, |directory, now, store| directory.finish_recovery(now, store));
+    cluster.synchronize_all();
     assert!(cluster.list_texts(15).len() <= 100, "the invitee shows texts from before its history");
 }
 
@@ -521,6 +560,8 @@ fn invitee_of_an_earlier_release_gets_a_cut_off_origins_text_again_after_a_disk_
     });
     for _ in 0..2 {
         [0, 1].into_iter().for_each(|origin| cluster.pass_whole_log(15, origin));
+        cluster.call_directory(15, |directory, now, store| directory.finish_recovery(now, store));
+        cluster.pass_whole_log(15, 1);
         assert_eq!(cluster.list_texts(15), ["concurrent"]);
         cluster.wipe_server(15);
         cluster.call_directory(15, |directory, _, store| directory.handle_rollback(store));
