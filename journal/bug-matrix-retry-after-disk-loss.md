@@ -13,3 +13,4 @@
 **Cost.** Those clients can get 503 and 409 after a disk loss. The server remembers such devices only until it restarts, so a first retry after that is saved.
 
 **Test.** `matrix_retry_after_a_disk_loss_is_refused_if_its_login_has_named_the_device` in the daemon's `idempotency_keys.rs`.
+`known_issue_matrix_retry_after_a_disk_loss_and_a_further_restart_duplicates_its_message` shows the rest.

@@ -12,6 +12,10 @@ by the delays of the members beyond, as are those of a camp that had such a tree
 **Failed attempt.** Changing trees at every server. Where all links had spent their allowances, each server moved to the tree that it was the root of, and 16 link ends instead of at most 8 lost their sessions.
 A server therefore needs a link without an allowance.
 
+**Failed attempt, with every root beyond the link.** Exempting the region's room from the price, with the simulator telling the servers which room that is. Its messages still climb over the link.
+After 6 hours of 5 messages a minute, all 1,800 were accepted instead of 532, and a later report to the other region took 86 hours instead of 25. The queue then has no limit.
+Only filtering the way to the root would remove the cause. That changes what every parent holds and answers, and was not tried.
+
 **Cost.** Up to 5 minutes of refusals remain, again after each restart. A change costs a new log, at most once an hour, and departs from the planned balance of the trees until the restart.
 
 **Tests.** `paced_link_toward_root_leaves_room_of_one_region_usable`. `known_issue_paced_link_toward_every_root_makes_room_of_one_region_busy` shows the rest.

@@ -12,3 +12,4 @@ A running server answers retries, so only a message from the last 10 minutes of 
 **Cost.** A program that sends no `Idempotency-Mode` can get that refusal for a new text, and has to use another key. A retry that had not reached the server for over 10 minutes before the loss is still saved.
 
 **Test.** `retry_after_a_disk_loss_does_not_publish_a_withdrawn_text_again` in the daemon's `idempotency_keys.rs`.
+`known_issue_retry_of_an_old_withdrawn_message_after_a_disk_loss_is_saved` shows the rest. That retry cannot be told from a new text, and doubting it would refuse one for every message that its user has ever withdrawn.

@@ -318,46 +318,69 @@ async fn each_withdrawn_message_whose_key_a_repair_has_lost_refuses_one_retry() 
     assert_eq!(send_order(&amina, "third", Some("new")).await.0, 201);
 }
 
+/// Returns the status of the retry in `mode` of a withdrawn order, which was sent `age_s` before a disk loss.
+async fn retry_withdrawn_order(mode: Option<&str>, age_s: f64) -> u16 {
+    let deployment = Deployment::new(&build_chain(""));
+    let [hq, relay] = [deployment.start_server("hq").await, deployment.start_server("relay").await];
+    let [amina, jean] = ["amina", "jean"].map(|name| Client::add_user(&hq, name));
+    inject_faults(&hq, InjectedFaults { clock_offset_s: -age_s, ..Default::default() }).await;
+    let id = get_string(&send_order(&amina, "first", None).await.1, "message_id");
+    inject_faults(&hq, InjectedFaults::default()).await;
+    amina.call_api(&format!("POST {MESSAGES_PATH}/{id}/withdrawal"), json!({})).await;
+    jean.send_text("operations", "last").await;
+    Client::add_user(&relay, "omar").wait_for_bodies("operations", &["[withdrawn]", "last"]).await;
+    wipe_server(hq).await;
+    let hq = deployment.start_server("hq").await;
+    let amina = Client::add_user(&hq, "amina");
+    amina.wait_for_bodies("operations", &["[withdrawn]", "last"]).await;
+    let status = send_order(&amina, "first", mode).await.0;
+    assert_eq!(send_order(&amina, "second", mode).await.0, 201);
+    status
+}
+
 #[tokio::test]
 async fn retry_after_a_disk_loss_does_not_publish_a_withdrawn_text_again() {
-    // A send is no retry if its mode says so, or if the server outlasted the withdrawn message by over 10 minutes.
-    for (mode, age_s, expected_status) in [(None, 0.0, 409), (Some("new"), 0.0, 201), (None, 3600.0, 201)] {
-        let deployment = Deployment::new(&build_chain(""));
-        let [hq, relay] = [deployment.start_server("hq").await, deployment.start_server("relay").await];
-        let [amina, jean] = ["amina", "jean"].map(|name| Client::add_user(&hq, name));
-        inject_faults(&hq, InjectedFaults { clock_offset_s: -age_s, ..Default::default() }).await;
-        let id = get_string(&send_order(&amina, "first", None).await.1, "message_id");
-        inject_faults(&hq, InjectedFaults::default()).await;
-        amina.call_api(&format!("POST {MESSAGES_PATH}/{id}/withdrawal"), json!({})).await;
-        jean.send_text("operations", "last").await;
-        Client::add_user(&relay, "omar").wait_for_bodies("operations", &["[withdrawn]", "last"]).await;
-        wipe_server(hq).await;
-        let hq = deployment.start_server("hq").await;
-        let amina = Client::add_user(&hq, "amina");
-        amina.wait_for_bodies("operations", &["[withdrawn]", "last"]).await;
-        assert_eq!(send_order(&amina, "first", mode).await.0, expected_status, "mode={mode:?} age_s={age_s}");
-        assert_eq!(send_order(&amina, "second", mode).await.0, 201);
+    assert_eq!([retry_withdrawn_order(None, 0.0).await, retry_withdrawn_order(Some("new"), 0.0).await], [409, 201]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the retry published the withdrawn text")]
+async fn known_issue_retry_of_an_old_withdrawn_message_after_a_disk_loss_is_saved() {
+    assert!(retry_withdrawn_order(None, 3600.0).await != 201, "the retry published the withdrawn text");
+}
+
+/// Returns the status of a Matrix retry after a disk loss and a login as `device`. With `is_restarted`, a restart follows that.
+async fn retry_matrix_order(device: Option<&str>, is_restarted: bool) -> u16 {
+    let deployment = Deployment::new(&build_chain(""));
+    lose_order(&deployment).await;
+    let [mut hq, _relay] = [deployment.start_server("hq").await, deployment.start_server("relay").await];
+    let amina = add_matrix_user(&hq, "amina");
+    wait_for_texts(&hq, &["send 40 tents"]).await;
+    let login = json!({"type": "m.login.password", "user": "amina", "password": PASSWORD, "device_id": device});
+    let token = get_string(&amina.call_api("POST /login", login).await, "access_token");
+    if is_restarted {
+        hq.stop().await.unwrap();
+        hq = deployment.start_server("hq").await;
     }
+    let request_line = format!("PUT /_matrix/client/v3/rooms/{OPERATIONS}/send/m.room.message/1");
+    let (amina, mut status) = (Client::new(&hq, &token), 503);
+    wait_until("the end of the recovery", async || {
+        status = amina.send_request(&request_line, json!({"msgtype": "m.text", "body": "send 40 tents"})).await.0;
+        status != 503
+    })
+    .await;
+    status
 }
 
 #[tokio::test]
 async fn matrix_retry_after_a_disk_loss_is_refused_if_its_login_has_named_the_device() {
-    for (device, expected_status) in [(json!("BOT"), 409), (Value::Null, 200)] {
-        let deployment = Deployment::new(&build_chain(""));
-        lose_order(&deployment).await;
-        let [hq, _relay] = [deployment.start_server("hq").await, deployment.start_server("relay").await];
-        let mut amina = add_matrix_user(&hq, "amina");
-        wait_for_texts(&hq, &["send 40 tents"]).await;
-        let login = json!({"type": "m.login.password", "user": "amina", "password": PASSWORD, "device_id": device});
-        amina.token = get_string(&amina.call_api("POST /login", login).await, "access_token");
-        let (request_line, mut status) = (format!("PUT /rooms/{OPERATIONS}/send/m.room.message/1"), 503);
-        wait_until("the end of the recovery", async || {
-            status = amina.send_request(&request_line, json!({"msgtype": "m.text", "body": "send 40 tents"})).await.0;
-            status != 503
-        })
-        .await;
-        assert_eq!(status, expected_status, "device={device}");
-    }
+    assert_eq!([retry_matrix_order(Some("BOT"), false).await, retry_matrix_order(None, false).await], [409, 200]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the retry saved a second message")]
+async fn known_issue_matrix_retry_after_a_disk_loss_and_a_further_restart_duplicates_its_message() {
+    assert!(retry_matrix_order(Some("BOT"), true).await != 200, "the retry saved a second message");
 }
 
 #[tokio::test]
