@@ -19,7 +19,7 @@
 **Options that were rejected without code.** Renewing whenever any recipient is unreachable needs no announcement, but some camp of a large room always is, so each dead gateway
 would make its net carry all retained history again. Asking for receipts floods the room for each origin and room after a relay's death, and uses up the users' quota of such queries.
 
-**Limits.** This fix left out [later members](bug-later-members-end-renewal.md), many starts, [records from before the upgrade](bug-upgrade-ignores-urgent-only-records.md)
+**Limits.** This fix left out [later members](bug-later-members-end-renewal.md), [many starts](bug-many-starts-end-renewal.md), [records from before the upgrade](bug-upgrade-ignores-urgent-only-records.md)
 and [members that run 3ade0ca](bug-unannounced-urgent-only-members.md).
 
 **Cost.** After an hour without its holder, the whole retained history of each room with unreachable recipients counts as unsent and crosses one more link, where it was two days' at most. That happens once for each

@@ -12,5 +12,4 @@
 
 **Test.** `renewal_resumes_after_rollback_of_origin`.
 
-**Still open.** An origin that had written nothing since the backup does not learn of its rollback. A holder's notice of its disk loss then resumes the renewal, but not every loss has one.
-`known_issue_renewal_ends_if_neither_holder_nor_origin_learns_of_its_rollback` shows it.
+An origin that had written nothing since its backup [did not learn of its rollback](bug-silent-rollback-forgets-lost-holder.md).

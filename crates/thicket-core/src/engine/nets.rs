@@ -171,7 +171,9 @@ impl Engine {
                 Action::MarkForwarded(peer, log, sequence) => {
                     self.record_forwarded(store, self.get_station_server(peer), log, sequence..sequence + 1)
                 }
-                Action::MarkCopiesLost(peer) => self.replicator.copies.mark_lost(self.get_station_server(peer)),
+                Action::MarkCopiesLost(peer) => {
+                    self.replicator.copies.record_failed_probe(self.get_station_server(peer))
+                }
                 Action::CoverStored(log, stored) => {
                     stored
                         .iter()

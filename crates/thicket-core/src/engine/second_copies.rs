@@ -77,6 +77,11 @@ impl Engine {
         if self.start_recovery.has_reports {
             self.announce_urgent_only_rooms(now, store);
         }
+        // A probe repairs what it tests. With this record, a rollback to before the probe is noticed, and all holders are doubted.
+        if self.replicator.copies.take_unannounced_loss() {
+            self.logs.append_empty_record(store);
+            self.publish_written(now, store);
+        }
         let unreachable = self.reachability.list_unreachable_servers();
         let (index_end, is_connected) = (self.get_server_index_end(), self.is_connected(now));
         let servers = (0..index_end).map(|index| ServerId(index as u16));

@@ -132,8 +132,8 @@ pub const DELIVERY_TIMEOUT_S: f64 = 1800.0;
 pub const BACKLOG_TIMEOUT_S: f64 = 86_400.0;
 /// An audience with an unreachable server is reachable if this many others are.
 pub const MIN_REACHABLE_RECIPIENTS: usize = 3;
-/// Beyond this many pairs of a holder and a log whose recipients are all reachable, the oldest is taken to be delivered.
-pub const MAX_REACHABLE_GROUPS: usize = 512;
+/// Beyond this many logs with one reachable holder and reachable recipients, the entries of the oldest are on disk only.
+pub const MAX_LOADED_GROUPS: usize = 512;
 /// After a server has connected, the reports of unreachable servers are outdated for this long.
 pub const REPORT_DELAY_S: f64 = 45.0;
 /// After its start, a server may not yet have noticed an unreachable one for this long.

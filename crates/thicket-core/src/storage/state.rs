@@ -63,6 +63,8 @@ pub(crate) enum StateKey {
     ConstantMembers(LogId),
     /// What the database that a restore has replaced knew of the other origins' logs.
     ReplacedLogs,
+    /// Like `HeldCopies`, for entries that are not kept in memory. The last field is their highest revision.
+    DormantCopies(ServerId, LogId, u64),
 }
 
 impl StateKey {

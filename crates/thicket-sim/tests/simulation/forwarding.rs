@@ -253,9 +253,34 @@ fn copy_is_renewed_for_recipient_that_was_behind_for_days() {
 }
 
 #[test]
-#[should_panic(expected = "the message is lost")]
-fn known_issue_copy_is_not_renewed_after_many_starts_of_origin() {
+fn copy_is_renewed_after_many_starts_of_origin() {
     assert_renewal_after_long_backlog(520);
+}
+
+#[test]
+fn dormant_entries_are_renewed_after_disk_loss_of_holder() {
+    // Node 2 dies unnoticed, since no run of node 0 lasts long enough for the reports.
+    let mut scenario = build_network(1200, [(0, 1), (1, 2), (0, 3), (0, 4), (0, 5)]);
+    scenario.rooms.extend([vec![0, 2], vec![0, 1]].map(|nodes| Room::new(format!("room{}", nodes[1]), nodes)));
+    let end_s = SEND_S + 530.0 * 40.0;
+    scenario.add_node_fault(SEND_S - 1.0, Some(end_s - SEND_S + 7200.0), 2, NodeFault::Kill);
+    scenario.add_room_message(SEND_S, 0, 2, Priority::Normal, "order");
+    // A new root fetches the last 128 messages while it is in a minority.
+    (0..140).for_each(|index| scenario.add_room_message(SEND_S + 1.0, 0, 3, Priority::Normal, &index.to_string()));
+    for at_s in (0..530).map(|index| SEND_S + 30.0 + 40.0 * f64::from(index)) {
+        scenario.add_node_fault(at_s, Some(1.0), 0, NodeFault::Kill);
+        scenario.add_room_message(at_s + 2.0, 0, 3, Priority::Normal, "report");
+    }
+    scenario.add_node_fault(end_s + 600.0, Some(10.0), 1, NodeFault::Wipe);
+    scenario.add_node_fault(end_s + 900.0, Some(10.0), 0, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, end_s + 7000.0);
+    assert_eq!(get_unsent_count(&simulator, 0), 0);
+    assert!(
+        simulator.get_disk(1).contents.has_message(events.find_shown_id(0).unwrap()),
+        "the only copy is not counted"
+    );
 }
 
 fn assert_renewal_after_long_backlog(restart_count: u32) {
@@ -521,15 +546,18 @@ fn renewal_resumes_after_rollback_of_origin() {
     run_scenario(&scenario);
 }
 
+/// The probe fails within this time after [`SEND_S`].
+const EARLY_ROLLBACK_DELAYS_S: std::ops::Range<u32> = 115..150;
+
 /// Node 1 loses its copies, and fetches the probed ones again. Then the origin returns to a disk that lacks only its record of that.
-fn assert_renewal_after_silent_rollback_of_origin(is_loss_announced: bool) {
+fn assert_renewal_after_silent_rollback_of_origin(rollback_s: f64, is_loss_announced: bool) {
     let mut scenario = build_chain(2, 1200);
     scenario.rooms.push(Room::new("local".to_owned(), vec![0]));
     (0..300).for_each(|index| scenario.add_room_message(START_S, 0, 2, Priority::Normal, &format!("{index:030}")));
     scenario.add_node_fault(SEND_S + 100.0, Some(10.0), 1, NodeFault::Wipe);
-    scenario.add_node_fault(SEND_S + 190.0, Some(10.0), 0, NodeFault::Restore { snapshot_at_s: SEND_S });
+    scenario.add_node_fault(rollback_s, Some(10.0), 0, NodeFault::Restore { snapshot_at_s: SEND_S });
     let mut simulator = start_simulator(&scenario);
-    run_until_second(&mut simulator, SEND_S + 170.0);
+    run_until_second(&mut simulator, rollback_s + 1.0);
     if is_loss_announced {
         let (room, kind, priority) = (RoomId::FEDERATION, MessageKind::DISK_LOSS, thicket_core::Priority::Normal);
         let notice = Draft { room, kind, priority, user: Arc::default(), payload: Default::default() };
@@ -543,13 +571,21 @@ fn assert_renewal_after_silent_rollback_of_origin(is_loss_announced: bool) {
 
 #[test]
 fn notice_of_disk_loss_resumes_renewal_after_silent_rollback_of_origin() {
-    assert_renewal_after_silent_rollback_of_origin(true);
+    EARLY_ROLLBACK_DELAYS_S
+        .step_by(2)
+        .for_each(|delay_s| assert_renewal_after_silent_rollback_of_origin(SEND_S + f64::from(delay_s), true));
+}
+
+#[test]
+fn renewal_resumes_after_rollback_of_origin_that_had_written_nothing_else() {
+    assert_renewal_after_silent_rollback_of_origin(SEND_S + 190.0, false);
 }
 
 #[test]
 #[should_panic(expected = "a message has no second copy")]
-fn known_issue_renewal_ends_if_neither_holder_nor_origin_learns_of_its_rollback() {
-    assert_renewal_after_silent_rollback_of_origin(false);
+fn known_issue_renewal_ends_if_origin_is_rolled_back_at_once_after_failed_probe() {
+    EARLY_ROLLBACK_DELAYS_S
+        .for_each(|delay_s| assert_renewal_after_silent_rollback_of_origin(SEND_S + f64::from(delay_s), false));
 }
 
 #[test]

@@ -6,6 +6,7 @@
 //! An origin is not told of deliveries, so it tracks a message until that expires. The state has one range for each holder, log and
 //! audience, whatever the number of messages.
 
+mod dormant;
 mod members;
 mod untracked;
 mod urgent_only;
@@ -228,6 +229,11 @@ pub struct SecondCopies {
     groups: BTreeMap<GroupKey, Vec<Entry>>,
     untracked: UntrackedMessages,
     pub members: ConstantMembers,
+    /// The holders that have entries on disk only, and those of them that have lost their copies in the open transaction.
+    dormant_holders: BTreeSet<ServerId>,
+    lost_holders: BTreeSet<ServerId>,
+    /// Whether a probe has shown a holder's loss since [`Self::take_unannounced_loss`].
+    has_unannounced_loss: bool,
     unsaved: BTreeSet<GroupKey>,
     /// The groups in which only durations have changed. They are saved less often.
     aged: BTreeSet<GroupKey>,
@@ -249,6 +255,8 @@ impl SecondCopies {
         for key in stored.list_keys() {
             if let StateKey::HeldCopies(holder, log) = key {
                 copies.groups.insert((holder, log), stored.get_value(key)?.unwrap_or_default());
+            } else if let StateKey::DormantCopies(holder, ..) = key {
+                copies.dormant_holders.insert(holder);
             }
         }
         copies.revision = copies.groups.values().flatten().map(|entry| entry.revision).max().unwrap_or(0);
@@ -259,6 +267,9 @@ impl SecondCopies {
     }
 
     pub fn save_entries(&mut self, store: &mut Store) {
+        while let Some(holder) = self.lost_holders.pop_first() {
+            self.load_dormant_groups(store, holder, true);
+        }
         for key in std::mem::take(&mut self.unsaved) {
             self.aged.remove(&key);
             match self.groups.get(&key) {
@@ -377,7 +388,7 @@ impl SecondCopies {
     pub fn record_fetch(&mut self, holder: ServerId, log: LogId, sequences: &RangeSet) {
         let is_lost = |entry: &Entry| entry.list_probes().any(|sequence| sequences.contains(sequence));
         if self.groups.get(&(Some(holder), log)).is_some_and(|entries| entries.iter().any(is_lost)) {
-            self.mark_lost(holder);
+            self.record_failed_probe(holder);
         }
     }
 
@@ -389,7 +400,18 @@ impl SecondCopies {
         }
     }
 
+    /// Like [`Self::mark_lost`], for a loss of which only this server has evidence.
+    pub fn record_failed_probe(&mut self, holder: ServerId) {
+        self.has_unannounced_loss |= self.groups.keys().any(|key| key.0 == Some(holder));
+        self.mark_lost(holder);
+    }
+
+    pub fn take_unannounced_loss(&mut self) -> bool {
+        std::mem::take(&mut self.has_unannounced_loss)
+    }
+
     pub fn mark_lost(&mut self, holder: ServerId) {
+        self.lost_holders.extend(self.dormant_holders.get(&holder));
         for (key, entries) in Vec::from_iter(self.groups.extract_if(.., |key, _| key.0 == Some(holder))) {
             self.unsaved.insert(key);
             for entry in entries.into_iter().filter(|entry| !entry.span.is_empty()) {
@@ -421,7 +443,14 @@ impl SecondCopies {
         let has_reports = self.connected_s >= REPORT_DELAY_S;
         let is_informed = has_reports && self.running_s >= FIRST_REPORT_DELAY_S;
         self.add_untracked_messages(store);
-        let holders = BTreeSet::from_iter(self.groups.keys().filter_map(|&(holder, _)| holder));
+        let is_reachable = |holder| (review.get_server_presence)(holder) == Presence::Reachable;
+        for holder in &self.dormant_holders - &self.lost_holders {
+            if !is_reachable(holder) {
+                self.load_dormant_groups(store, holder, false);
+            }
+        }
+        let holders =
+            &BTreeSet::from_iter(self.groups.keys().filter_map(|&(holder, _)| holder)) | &self.dormant_holders;
         // The lost commits may have recorded a holder's disk loss, and then answered the probes that would show it again.
         let is_rollback_new = logs.is_rolled_back() && !std::mem::replace(&mut self.has_seen_rollback, true);
         for holder in holders
@@ -499,20 +528,9 @@ impl SecondCopies {
             entries.retain(|entry| !entry.span.is_empty());
         }
         self.groups.retain(|_, entries| !entries.is_empty());
-        self.remove_oldest_group();
+        self.unload_oldest_group(store, is_reachable);
         self.remove_unused_members(logs, store);
         self.unsent_count = unsent.values().map(|sequences| u64::from(sequences.count_below(OPEN_END))).sum();
-    }
-
-    /// Bounds the state of a server in a crash loop, which starts a log in each run.
-    fn remove_oldest_group(&mut self) {
-        let is_reachable = |entry: &Entry| entry.presence == Presence::Reachable;
-        let groups = self.groups.iter().filter(|(_, entries)| entries.iter().all(is_reachable));
-        let oldest = groups.clone().min_by_key(|(_, entries)| entries.iter().map(|entry| entry.revision).max());
-        if let Some((&key, _)) = oldest.filter(|_| groups.count() > MAX_REACHABLE_GROUPS) {
-            self.groups.remove(&key);
-            self.unsaved.insert(key);
-        }
     }
 
     fn remove_unused_members(&mut self, logs: &Logs, store: &mut Store) {
