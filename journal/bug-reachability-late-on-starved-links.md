@@ -1,15 +1,12 @@
-# Reachability is reported late on starved links (open)
+# A connected camp is listed as unreachable behind a very lossy metered link (open)
 
-**Found by** the fuzzer's comparison of statuses with the faults, on seeds 200100981 and 200110978.
+**Found by** the fuzzer's comparison of statuses with the faults, on seed 200100981.
 
-**How it showed.** A connected camp was listed as unreachable for over 30 minutes. A dead one counted as reachable for over an
-hour.
+**How it showed.** A camp with a working link was listed as unreachable for over 30 minutes. No message crossed that link in that time, so the status was true of the session, though not of the link.
 
-**Cause.** On the first seed, a link with 30% loss spent the margin of its allowance before the neighbour had confirmed its
-ledger, and stayed down. On the second, idle probes on a shared modem with a budget of 51 bps were over an hour apart, which keeps
-them to their share of its airtime.
+**Cause.** The link lost 30% of its frames. The camp spent the margin of its allowance before the neighbour had confirmed its ledger, and could then send one handshake message in 18 minutes.
 
-**Fix.** None has been tried. [The margin](bug-dials-exhaust-unconfirmed-margin.md) protects the allowance after a disk loss, and
-more probes would break the limit on idle traffic.
+**Why it stays.** Until that confirmation, a first start looks the same as a start on an empty disk whose predecessor has spent all but [the margin](bug-dials-exhaust-unconfirmed-margin.md). Any further frame
+exceeds the budget in the second history.
 
-**Test.** Two `known_issue_` tests in the simulator's `failing_seeds.rs`.
+**Test.** `known_issue_server_stays_unreachable_after_a_start_on_a_lossy_metered_link`. The other seed of this find had [another cause](bug-idle-link-on-shared-modem-probed-late.md).

@@ -264,7 +264,7 @@ pub const BUSY_KEEP_ALIVE_INTERVALS: f64 = 12.0;
 /// The same for a peer from which no traffic is expected.
 pub const IDLE_KEEP_ALIVE_S: f64 = 120.0;
 pub const IDLE_KEEP_ALIVE_INTERVALS: f64 = 250.0;
-/// An allowance lengthens that to at most this time, or this many intervals at its mean rate, so that a dead peer is noticed.
+/// An allowance or a slow shared modem lengthens that to at most this time, or this many intervals at its mean rate, so that a dead peer is noticed.
 pub const METERED_KEEP_ALIVE_S: f64 = 1800.0;
 pub const METERED_KEEP_ALIVE_INTERVALS: f64 = 25.0;
 /// The idle interval is lengthened by a random share of up to this.

@@ -9,9 +9,3 @@ use crate::support::assert_seeds_pass;
 fn known_issue_server_stays_unreachable_after_a_start_on_a_lossy_metered_link() {
     assert_seeds_pass(200_100_981..200_100_982, FuzzMode::Faults);
 }
-
-#[test]
-#[should_panic(expected = "omits Cut")]
-fn known_issue_dead_server_behind_a_slow_shared_modem_is_reported_after_an_hour() {
-    assert_seeds_pass(200_110_978..200_110_979, FuzzMode::Faults);
-}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use thicket_core::LinkState;
+use thicket_core::{LinkState, ServerId};
 use thicket_sim::scenario::{Modem, NodeFault, Scenario};
 
 use crate::support::*;
@@ -77,4 +77,21 @@ fn hub_behind_nat_dials_every_leaf() {
     run_until_second(&mut simulator, 5.0 * START_S);
     (7..NODE_COUNT).for_each(|leaf| assert_at_most(events.find_shown_time_s(leaf, "order"), 2.0 * START_S + 120.0));
     (1..7).for_each(|leaf| assert!(events.find_shown_time_s(leaf, "order").is_some(), "leaf={leaf}"));
+}
+
+#[test]
+fn dead_leaf_of_idle_hub_with_slow_modem_is_reported_within_an_hour() {
+    let mut scenario = build_network(1200, (1..13).map(|leaf| (0, leaf)));
+    scenario.nodes[0].modems.push(Modem { name: "satellite".to_owned(), bps: 100, budget: None });
+    for link in &mut scenario.links {
+        (link.frame_overhead_bytes, link.modem) = (28, Some("satellite".to_owned()));
+    }
+    // These times are at different points of an interval between probes.
+    let deaths = [1, 2, 3, 4].map(|leaf| (leaf, 4500.0 * f64::from(leaf)));
+    deaths.iter().for_each(|&(leaf, at_s)| scenario.add_node_fault(at_s, None, leaf.into(), NodeFault::Kill));
+    let mut simulator = start_simulator(&scenario);
+    for (leaf, at_s) in deaths {
+        run_until_second(&mut simulator, at_s + 3600.0);
+        assert_eq!(simulator.get_status(0).unwrap().unreachable_servers, Vec::from_iter((1..=leaf).map(ServerId)));
+    }
 }

@@ -147,9 +147,7 @@ impl PathEstimate {
     pub fn get_keep_alive_interval_s(&self, idle_s: f64, random: f64) -> f64 {
         let saturation_s = self.get_upkeep_interval_s(EMPTY_FRAME_BYTES);
         let minimum_s = BUSY_KEEP_ALIVE_S + BUSY_KEEP_ALIVE_INTERVALS * saturation_s;
-        let metered_limit_s = (IDLE_KEEP_ALIVE_INTERVALS * self.get_saturation_interval_s(EMPTY_FRAME_BYTES))
-            .max(METERED_KEEP_ALIVE_INTERVALS * saturation_s)
-            .max(METERED_KEEP_ALIVE_S);
+        let metered_limit_s = (METERED_KEEP_ALIVE_INTERVALS * saturation_s).max(METERED_KEEP_ALIVE_S);
         let maximum_s = (IDLE_KEEP_ALIVE_S + (IDLE_KEEP_ALIVE_INTERVALS * saturation_s).min(metered_limit_s))
             * (1.0 + IDLE_KEEP_ALIVE_JITTER * random);
         let limit_s = self.get_config().keep_alive.map_or(f64::INFINITY, |interval| interval.as_secs_f64());
