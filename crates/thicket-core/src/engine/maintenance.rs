@@ -17,6 +17,8 @@ const MIN_ARCHIVED_LOG_LIMIT: usize = 1024;
 /// A start that has sent nothing announces its log after this time, so that requests are waiting for its first message. A crash loop
 /// of shorter runs costs the other servers nothing.
 const IDLE_ANNOUNCEMENT_DELAY_S: f64 = 180.0;
+/// The logs of a change of spreading are announced for this long before they take messages, for the same reason.
+const PLACEMENT_ANNOUNCEMENT_S: f64 = 60.0;
 
 impl Engine {
     pub(super) fn run_timers(&mut self, now: Instant, store: &mut Store) {
@@ -68,7 +70,7 @@ impl Engine {
                 let last_stripe = (self.spreading.choose_stripe_count(now, &self.config) - 1) as u8;
                 let placement = self.logs[self.logs.get_current()].extension.placement;
                 if last_stripe != placement.last_stripe && self.logs.has_header() {
-                    self.logs.change_placement(store, Placement { last_stripe, ..placement }, || self.rng.random());
+                    self.advance_placement(now, store, Placement { last_stripe, ..placement });
                 } else if last_stripe == 0
                     && self.logs.has_header()
                     && let Some(distance) = self.admission.tree_change.poll_distance(now)
@@ -86,6 +88,16 @@ impl Engine {
                 self.call_replicator(now, store, |replicator, view| replicator.audit_requests(view, |_| true));
             }
             Timer::Compact => self.compact_logs(now, store),
+        }
+    }
+
+    /// Announces the logs of `placement`, and continues in them in a later call.
+    fn advance_placement(&mut self, now: Instant, store: &mut Store, placement: Placement) {
+        if self.logs.get_announced_placement() != Some(placement) {
+            self.logs.announce_placement(store, placement, || self.rng.random());
+            self.spreading.announced_at = now;
+        } else if now.get_seconds_since(self.spreading.announced_at) >= PLACEMENT_ANNOUNCEMENT_S {
+            self.logs.change_placement(store, placement, || self.rng.random());
         }
     }
 

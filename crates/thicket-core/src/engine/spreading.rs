@@ -26,6 +26,8 @@ pub struct Spreading {
     sampled_at: Instant,
     excess_s: f64,
     is_spread: bool,
+    /// When the logs of the next placement were announced.
+    pub announced_at: Instant,
 }
 
 impl Spreading {

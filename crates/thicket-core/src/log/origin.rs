@@ -36,6 +36,8 @@ pub(super) struct Checkpoints {
 pub(super) struct Writer {
     /// The stripes to which this process appends.
     current: Vec<LogIndex>,
+    /// The empty stripes that are announced ahead of a change of placement.
+    next: Vec<LogIndex>,
     /// Set if another server knows sequence numbers of `current` that this process has not written, as after a resumed
     /// snapshot of the process. The next message then starts a new log, because the reported end may be false or still grow.
     pub is_current_outdated: bool,
@@ -157,6 +159,16 @@ impl Logs {
         descriptor: LogDescriptor,
         draw_incarnation: impl FnMut() -> u32,
     ) {
+        let stripes = self.add_stripes(store, descriptor, draw_incarnation);
+        self.make_current(store, stripes);
+    }
+
+    fn add_stripes(
+        &mut self,
+        store: &mut Store,
+        descriptor: LogDescriptor,
+        draw_incarnation: impl FnMut() -> u32,
+    ) -> Vec<LogIndex> {
         let (origin, stripes) = (self.server, 0..=descriptor.placement.last_stripe);
         let is_unused = |first: &u32| {
             stripes.clone().all(|stripe| {
@@ -165,7 +177,12 @@ impl Logs {
         };
         let incarnation = std::iter::repeat_with(draw_incarnation).find(is_unused).expect("the iterator is endless");
         let first = self.find_or_add_log(store, LogId { origin, incarnation }, descriptor);
-        self.logs[first].state.lacks_header = true;
+        stripes.map(|stripe| self.find_stripe(store, first, stripe)).collect()
+    }
+
+    fn make_current(&mut self, store: &mut Store, stripes: Vec<LogIndex>) {
+        let LogId { origin, incarnation } = self[stripes[0]].id;
+        self.logs[stripes[0]].state.lacks_header = true;
         let previous = self.writer.last_header_incarnation.map(|incarnation| LogId { origin, incarnation });
         let mut own_logs = self.list_own_logs().iter().map(|&index| &self[index]);
         let interrupted = own_logs.find(|log| log.state.lacks_header && log.state.known_end > 0).map(|log| log.id);
@@ -175,7 +192,7 @@ impl Logs {
         if previous.is_none() {
             store.put_value(StateKey::LastHeaderIncarnation, &Some(incarnation));
         }
-        self.writer.current = stripes.map(|stripe| self.find_stripe(store, first, stripe)).collect();
+        (self.writer.current, self.writer.next) = (stripes, Vec::new());
         self.writer.is_current_outdated = false;
         for log in self.writer.current.iter().map(|&index| &self[index]) {
             if log.extension.placement != Placement::default() {
@@ -184,13 +201,35 @@ impl Logs {
         }
     }
 
+    /// Announces empty logs with `placement`, whose `stripe` is 0, so that requests are waiting for their first messages. If they
+    /// never become current, a lineage record declares them as empty.
+    pub fn announce_placement(
+        &mut self,
+        store: &mut Store,
+        placement: Placement,
+        draw_incarnation: impl FnMut() -> u32,
+    ) {
+        let descriptor = LogDescriptor { placement, ..self[self.get_current()].get_descriptor() };
+        self.writer.next = self.add_stripes(store, descriptor, draw_incarnation);
+    }
+
+    /// Returns `None` also if another server claims messages of those logs, as after a resumed snapshot of the process.
+    pub fn get_announced_placement(&self) -> Option<Placement> {
+        let first = self.writer.next.first().filter(|_| self.writer.next.iter().all(|&index| self.is_next(index)))?;
+        Some(self[*first].extension.placement)
+    }
+
+    fn is_next(&self, index: LogIndex) -> bool {
+        let state = &self[index].state;
+        self.writer.next.contains(&index) && state.known_end == 0 && state.declared_end.is_none()
+    }
+
     /// Continues in new logs with `placement`, whose `stripe` is 0. The current log must have its header.
     pub fn change_placement(&mut self, store: &mut Store, placement: Placement, draw_incarnation: impl FnMut() -> u32) {
-        self.start_log(
-            store,
-            LogDescriptor { placement, ..self[self.get_current()].get_descriptor() },
-            draw_incarnation,
-        );
+        if self.get_announced_placement() != Some(placement) {
+            self.announce_placement(store, placement, draw_incarnation);
+        }
+        self.make_current(store, self.writer.next.clone());
         self.write_header(store, self.get_current());
         for index in self.writer.current.clone().into_iter().skip(1) {
             self.write_message(store, index, 0, build_lineage_draft(Vec::new(), false), 0, |_| {});
@@ -327,7 +366,9 @@ impl Logs {
 
     fn list_earlier_logs(&self, successor: LogIndex) -> impl Iterator<Item = &Log> {
         let indexes = self.list_own_logs().iter();
-        indexes.filter(move |&&index| index != successor && !self.is_current(index)).map(|&index| &self[index])
+        indexes
+            .filter(move |&&index| index != successor && !self.is_current(index) && !self.is_next(index))
+            .map(|&index| &self[index])
     }
 
     fn list_undeclared_logs(&self, successor: LogIndex, is_final: bool) -> Vec<&Log> {

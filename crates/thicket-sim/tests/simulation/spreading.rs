@@ -1,8 +1,8 @@
 //! An origin that sends more than one of a server's links can carry.
 
-use thicket_core::{LogId, TimelineEntry};
+use thicket_core::{Draft, LogId, MessageKind, RoomId, TimelineEntry};
 use thicket_sim::scenario::{NodeFault, Priority, Scenario};
-use thicket_sim::simulator::Simulator;
+use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
 use crate::support::*;
 
@@ -53,4 +53,53 @@ fn spread_origin_keeps_order_through_restart_and_disk_loss() {
         scenario.add_node_fault(START_S + 600.0, Some(10.0), 6, fault);
         run_scenario(&scenario);
     }
+}
+
+#[test]
+fn announced_logs_survive_each_fault_before_and_after_they_become_current() {
+    // The stripes are announced about 40 s after the start of the load, and the single log about 1,100 s after it.
+    for at_s in [50.0, 90.0, 130.0, 1130.0, 1200.0].map(|delay_s| START_S + delay_s) {
+        for fault in [NodeFault::Kill, NodeFault::Wipe, NodeFault::Restore { snapshot_at_s: at_s - 45.0 }] {
+            let mut scenario = build_dominant_chain();
+            scenario.add_node_fault(at_s, Some(10.0), 0, fault);
+            scenario.add_message(START_S + 1500.0, 0, "later");
+            let mut simulator =
+                Simulator::new(&scenario, SimulatorOptions { tree_count: 2, ..build_options() }).unwrap();
+            simulator.enable_status_checks();
+            assert_convergence(simulator);
+        }
+    }
+}
+
+fn build_dominant_chain() -> Scenario {
+    let mut scenario = build_chain(4, 1200);
+    scenario.links.iter_mut().for_each(|link| link.jitter = 0.0);
+    (0..200).for_each(|index| scenario.add_message(START_S + f64::from(index), 0, &format!("{index:040}")));
+    scenario
+}
+
+#[test]
+fn message_at_the_end_of_spreading_takes_no_further_round_trip() {
+    let scenario = build_dominant_chain();
+    let mut simulator = Simulator::new(&scenario, SimulatorOptions { tree_count: 2, ..build_options() }).unwrap();
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, START_S + 600.0);
+    assert_eq!(simulator.get_node(0).unwrap().find_placement(find_last_log(&simulator)).unwrap().last_stripe, 1);
+    let log_count = simulator.get_disk(0).contents.count_logs();
+    let has_new_log = |&time_s: &f64| {
+        run_until_second(&mut simulator, time_s);
+        simulator.get_disk(0).contents.count_logs() > log_count
+    };
+    let change_s = (600..1800).map(|second| START_S + f64::from(second)).find(has_new_log).unwrap();
+    let [first_s, later_s] = [(change_s, "first"), (change_s + 100.0, "later")].map(|(at_s, body)| {
+        let (room, user, payload) = (RoomId::from_configured_index(0), "amina".into(), body.as_bytes().to_vec().into());
+        let draft = Draft { room, kind: MessageKind::Text, priority: thicket_core::Priority::Normal, user, payload };
+        simulator.call_node(0, |core, now| core.send_message(now, draft)).unwrap().unwrap().unwrap();
+        run_until_second(&mut simulator, at_s + 100.0);
+        events.find_shown_time_s(3, body).unwrap() - at_s
+    });
+    assert!(
+        first_s < later_s + 1.5,
+        "the message waits for the announcement of its log: {first_s} s, later {later_s} s"
+    );
 }
