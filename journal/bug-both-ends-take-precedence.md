@@ -1,6 +1,6 @@
 # During a key rotation, a link's ends started different sessions
 
-**Found by** the fuzzer (`--rooms`, seed 300000375), as a working link that was taken for unresponsive.
+**Found by** the fuzzer (`--rooms`, seed 300000375), as a working link that was taken for unresponsive. It was then repeated on real processes.
 
 **How it showed.** A server with a new and a previous key dialled while its peer did. Each answered the other, and each started the session of its own initiation. Neither could read a frame for 15 minutes.
 

@@ -1,6 +1,6 @@
 # A message at a change of spreading exceeded the latency bound
 
-**Found by** a model that compared the pages of the manual.
+**Found by** a model that compared the pages of the manual. It was then repeated on real processes.
 
 **How it showed.** On a chain of four servers, a message that was sent just as its origin returned to one log took 10.8 s instead of 6.5.
 

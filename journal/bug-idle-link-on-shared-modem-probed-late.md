@@ -1,6 +1,6 @@
 # A dead camp behind a slow shared modem counted as reachable for hours
 
-**Found by** the fuzzer's comparison of statuses with the faults, on seeds 200040026 and 200110978.
+**Found by** the fuzzer's comparison of statuses with the faults, on seeds 200040026 and 200110978. It was then repeated on real processes.
 
 **How it showed.** On an idle hub with 12 links on a 100 bps modem, a dead neighbour was reported after up to three hours. A camp whose link to such a hub was cut missed all reports of other dead camps for as long.
 

@@ -5,7 +5,7 @@
 **How it showed.** A holder lost its disk and fetched the probed messages again. The origin was restored to a time before that, and reported nothing unsent with the only copy of the others.
 
 **Cause.** Nothing that the origin had written since its backup had left it, so it took its disk for current. The simulator's nodes send no notice of a disk loss. A real server does if it learns of the loss, and
-that notice resumes the renewal, so real servers need a loss without a notice.
+that notice resumes the renewal, so on real processes it took a holder that started from an old image. The origin then lost 294 of 400 messages with its disk.
 
 **Fix.** An origin whose probe shows a loss appends an empty lineage record. A rollback to before the probe then loses a record that other servers have, and the origin doubts all its holders.
 

@@ -275,12 +275,14 @@ fn dormant_entries_are_renewed_after_disk_loss_of_holder() {
     scenario.add_node_fault(end_s + 900.0, Some(10.0), 0, NodeFault::Kill);
     let mut simulator = start_simulator(&scenario);
     let events = EventLog::attach_to(&mut simulator);
-    run_until_second(&mut simulator, end_s + 7000.0);
-    assert_eq!(get_unsent_count(&simulator, 0), 0);
-    assert!(
-        simulator.get_disk(1).contents.has_message(events.find_shown_id(0).unwrap()),
-        "the only copy is not counted"
-    );
+    let mut list_holders = |time_s| {
+        run_until_second(&mut simulator, time_s);
+        assert_eq!(get_unsent_count(&simulator, 0), 0);
+        let id = events.find_shown_id(0).unwrap();
+        Vec::from_iter((1..6).filter(|&node| simulator.get_disk(node).contents.has_message(id)))
+    };
+    assert_eq!(list_holders(end_s + 599.0), [1]);
+    assert!(!list_holders(end_s + 7000.0).is_empty(), "the only copy is not counted");
 }
 
 fn assert_renewal_after_long_backlog(restart_count: u32) {
