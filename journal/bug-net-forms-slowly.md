@@ -19,6 +19,16 @@ heard. Its unasked grants went to three stations every 7 minutes, and never on a
 
 **Cost.** A few more grants while a station is off and others start, or another network shares the frequency.
 
-**Still open.** That net of 12 needs a quarter of an hour, and as long again for the messages of that time (`known_issue_slow_net_of_many_hidden_stations_forms_slowly_under_load`).
+**Second fix.** A station ignored the requests that it heard before it had the key itself, although those of a common start do not collide. It now remembers them, and answers a cycle after its first plan.
+At once, or after two cycles, was slower.
 
-**Tests.** `relay_admits_all_hidden_stations_once_it_has_found_one` and `idle_terms_merge_although_their_coordinators_are_three_hops_apart`.
+| Simulator | Before | After |
+|---|---|---|
+| That net of 12, mean of 8 seeds, loaded and idle | 840 and 1,020 s | 730 and 760 s |
+| The same on Dire Wolf at 300 bps, loaded | 430 s | 320 s |
+| 80 random nets with 12 seeds each: median, 97th percentile | 530 and 1,620 s | 440 and 1,630 s |
+| The slowest of those, a tree six hops deep, with 60 seeds: mean, and runs of over 50 minutes | 1,750 s and 6 | 1,770 s and 6 |
+
+**Still open.** Each hop takes about four cycles of 52 s, for a grant, a plan, a report and a join. That net of 12 needs 12 minutes, and about as long again for the messages of that time (`known_issue_slow_net_of_many_hidden_stations_forms_slowly_under_load`).
+
+**Tests.** `relay_admits_all_hidden_stations_once_it_has_found_one`, `relay_answers_key_requests_that_it_has_heard_before_it_had_key` and `idle_terms_merge_although_their_coordinators_are_three_hops_apart`.

@@ -27,6 +27,8 @@ pub struct Grants {
     pub unconfirmed_stations: u32,
     /// The bit set of the stations whose request was left to another station.
     requesting_stations: u32,
+    /// The bit set of the stations whose request arrived before this one followed any term.
+    pub unanswered_stations: u32,
     unreadable_count: u32,
     request_count: u32,
     pub request_at: Instant,
@@ -58,6 +60,7 @@ impl Grants {
             granted_stations: 0,
             unconfirmed_stations: 0,
             requesting_stations: 0,
+            unanswered_stations: 0,
             unreadable_count: 0,
             request_count: 0,
             request_at,
@@ -136,6 +139,7 @@ impl Grants {
     pub fn record_key_holder(&mut self, station: usize) {
         self.owed_stations &= !(1 << station);
         self.unconfirmed_stations &= !(1 << station);
+        self.unanswered_stations &= !(1 << station);
         self.requesting_stations &= !(1 << station);
         self.pending_offers[station].0 = 0;
     }

@@ -19,6 +19,7 @@ impl NetStation {
             self.grants.owed_stations |= 1 << station;
             return;
         }
+        self.grants.unanswered_stations |= u32::from(self.election.term.is_none()) << station;
         let is_hidden = self.election.get_hidden_stations() >> station & 1 == 1 && !self.election.is_term_new(now);
         let is_near = self.election.is_successor() || self.neighbors.get(station).is_some();
         let is_responsible = self.election.is_coordinator() || is_hidden && is_near;

@@ -106,6 +106,9 @@ impl NetStation {
             self.grants.owed_stations =
                 self.neighbors.choose_followers(now, &self.medium, hidden_stations) & !(1 << frame.sender);
             self.schedule_offers(now, self.grants.owed_stations, REPEATED_OFFER_COUNT, ANSWER_TIMEOUT_CYCLES);
+            // Those that the coordinator reaches are heard within a cycle.
+            let unanswered = std::mem::take(&mut self.grants.unanswered_stations) & hidden_stations;
+            self.schedule_offers(now, unanswered & self.neighbors.get_other_stations(), 1, 1.0);
             // A station that has just started does not know which stations took their plans from it.
             let may_have_followers =
                 previous_term.is_none() && hidden_stations & self.neighbors.get_other_stations() != 0;

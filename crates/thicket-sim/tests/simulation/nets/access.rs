@@ -164,13 +164,20 @@ fn relay_admits_all_hidden_stations_once_it_has_found_one() {
 }
 
 #[test]
+fn relay_answers_key_requests_that_it_has_heard_before_it_had_key() {
+    let pairs = (1..=12).flat_map(|a| (a + 1..=12).map(move |b| (a, b)));
+    let hidden_pairs = Vec::from_iter(pairs.filter(|&(a, b)| a != 2 && b != 2));
+    assert_formation(&build_office_net(&build_direwolf_300(), 12, &hidden_pairs), 370.0);
+}
+
+#[test]
 fn idle_terms_merge_although_their_coordinators_are_three_hops_apart() {
     let pairs = (1..=6).flat_map(|a| (a + 1..=6).map(move |b| (a, b)));
     let hidden_pairs = Vec::from_iter(pairs.filter(|pair| ![(1, 2), (1, 5), (1, 6), (2, 3), (3, 4)].contains(pair)));
     assert_formation(&build_office_net(&build_mercury(262, 126), 6, &hidden_pairs), 1500.0);
 }
 
-/// The net needs a quarter of an hour to form, and as long again for the messages of that time.
+/// The net needs 12 minutes to form, and about as long again for the messages of that time.
 #[test]
 #[should_panic(expected = "exceeds the limit")]
 fn known_issue_slow_net_of_many_hidden_stations_forms_slowly_under_load() {
