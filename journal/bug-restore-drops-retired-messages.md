@@ -18,6 +18,11 @@ A tombstone whose withdrawal the restore discards is not queued, since its text 
 **Failed attempts.** The first version copied only what followed the backup's last message of a log, and so skipped a backlog that an urgent message had overtaken. The second stored the messages of retired camps directly. It
 needed the retirement to precede the restore, and hid a later log that nobody named.
 
+**Still open.** Without those ranges, a dead camp's messages are stored but wait behind a sequence number of another room, until that camp returns or is retired. That happens in an open room that was joined since the backup,
+and after damage to the state. We tried using the ranges for every room of the replaced database, and for fetches of history. That showed the messages, but a history that the replaced database had cut short
+then passed as whole, without its first messages, so we dropped it. `history_that_the_replaced_database_had_cut_short_is_fetched_whole` shows that, and
+`known_issue_restore_holds_messages_of_a_dead_server_in_an_open_room_that_was_joined_since` the open case.
+
 **Rejected.** Storing every origin's messages directly. Weeks of them would be shown in one transaction, and a notice of a disk loss would not renew the copies that its origin had held.
 
 **Cost.** A restore reads the replaced database's messages twice more, and needs space for the queue. It saves the airtime of fetching them.
