@@ -10,16 +10,19 @@
 neighbour's catch-up. Two more facts come from the replaced database's state:
 
 - Each log's descriptor, which no message gives. Without it, the messages are stored, and shown once a record names the log.
-- The ranges that its timeline had passed. Otherwise the first sequence number of another room would hold the rest, since only the dead origin can cover it. They exclude unreadable messages, hold only for the rooms of
-  the backup and for private rooms, and are taken only if the backup's last cursor is valid in the replaced database. The server vouches to others only for its configured rooms, as after any start.
+- The ranges that its timeline had passed. Otherwise the first sequence number of another room would hold the rest, since only the dead origin can cover it. They exclude unreadable messages, hold only for private rooms and for the open ones
+  that the server had been in since the backup, and are taken only if the backup's last cursor is valid in the replaced database. The server vouches to others only for its configured rooms, as after any start.
 
-A tombstone whose withdrawal the restore discards is not queued, since its text is valid everywhere else.
+A tombstone whose withdrawal the restore discards is not queued, since its text is valid everywhere else. Nor is that of an inviter's history, whose other messages the server would never get.
 
 **Failed attempts.** The first version copied only what followed the backup's last message of a log, and so skipped a backlog that an urgent message had overtaken. The second stored the messages of retired camps directly. It
-needed the retirement to precede the restore, and hid a later log that nobody named.
+needed the retirement to precede the restore, and hid a later log that nobody named. A model that retested the third found two silent losses, which the earlier versions did not have:
 
-**Still open.** Without those ranges, a dead camp's messages are stored but wait behind a sequence number of another room, until that camp returns or is retired. That happens in an open room that was joined since the backup,
-and after damage to the state. We tried using the ranges for every room of the replaced database, and for fetches of history. That showed the messages, but a history that the replaced database had cut short
+- It trusted the ranges for a room of the backup that the server had left and joined again with a truncated history, and so skipped the messages of that absence.
+- It queued the tombstone of an inviter's history, so that the intact one was not fetched.
+
+**Still open.** Without those ranges, a dead camp's messages are stored but wait behind a sequence number of another room, until that camp returns or is retired. That happens in an open room that was joined, or joined again, since the backup,
+and after damage to the state or the rooms. We tried using the ranges for every room of the replaced database, and for fetches of history. That showed the messages, but a history that the replaced database had cut short
 then passed as whole, without its first messages, so we dropped it. `history_that_the_replaced_database_had_cut_short_is_fetched_whole` shows that, and
 `known_issue_restore_holds_messages_of_a_dead_server_in_an_open_room_that_was_joined_since` the open case.
 

@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use rusqlite::{Connection, Error, OptionalExtension, Result, Row};
+use thicket_core::directory::{Roster, load_room_table};
 use thicket_core::{LogId, Message, MessageId, MessageKind, ReplacedLogs, ServerId, StateSnapshot};
 
 use crate::carry_over::list_discarded_tombstones;
+use crate::client::rooms::load_directory_entries;
 use crate::error::{create_damage_error, is_system_error};
 use crate::integrity::digests::is_outdated;
 use crate::rows::{MESSAGE_COLUMNS, decode_id, decode_wire_message, encode_log};
@@ -105,7 +107,12 @@ impl MessageCopy<'_> {
 
 /// Returns `None` if the state of `replaced` is outdated, and may lack the placement of a log.
 fn compare_states(replaced: &Connection, backup: StateSnapshot, server: ServerId) -> Result<Option<ReplacedLogs>> {
-    let logs = ReplacedLogs::compare_states(server, read_state(replaced)?, backup);
+    let entries = match load_directory_entries(replaced) {
+        Err(cause) if is_system_error(&cause) => return Err(cause),
+        result => result.ok().filter(|_| is_outdated(replaced, "directory") == Ok(false)),
+    };
+    let table = entries.and_then(|entries| load_room_table(server, &Roster::default(), entries).ok());
+    let logs = ReplacedLogs::compare_states(server, read_state(replaced)?, backup, table.as_ref());
     let logs = logs.map_err(|error| create_damage_error(error.to_string()))?;
     Ok((!is_outdated(replaced, "state")?).then_some(logs))
 }

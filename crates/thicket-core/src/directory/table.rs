@@ -103,6 +103,13 @@ impl RoomTable {
         self.rooms.into_iter().map(|(_, room)| room)
     }
 
+    /// Lists the rooms whose history is truncated, and which this server may have left before it joined them. Their missing
+    /// messages may follow those that it has from its earlier membership.
+    pub(crate) fn list_interrupted_rooms(&self) -> impl Iterator<Item = RoomId> {
+        let rooms = self.list_rooms().filter(|room| room.local.truncation.is_some());
+        rooms.filter(|room| room.state.count_exits(self.server) > 0).map(|room| room.id)
+    }
+
     /// Returns the membership of this server's user `name`, who has `account`, in the private room `room`.
     pub fn get_local_membership(&self, room: &Room, name: &Arc<str>, account: AccountId) -> Option<Membership> {
         let user = UserId { server: self.server, name: name.clone() };

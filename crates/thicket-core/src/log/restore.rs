@@ -9,6 +9,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{LogExtension, LogIndex, LogState, Logs, StateRepair};
+use crate::directory::RoomTable;
 use crate::message::{LogId, MessageId, RoomId, ServerId};
 use crate::range_set::RangeSet;
 use crate::storage::{StateEntry, StateKey, StorageError, Store, StoredState, describe_damage};
@@ -66,8 +67,8 @@ impl ReplacedLog {
 #[derive(Default, Serialize, Deserialize)]
 pub struct ReplacedLogs {
     logs: BTreeMap<LogId, ReplacedLog>,
-    /// The ranges hold only while the server is in no other run-time room. These are the backup's, and the private ones that were
-    /// joined since. The history of another open room may have been cut short.
+    /// The ranges hold only while the server is in no other run-time room. These are the private ones of the replaced
+    /// database, and the open ones that it had been in since the backup. The history of another may have been cut short.
     rooms: BTreeSet<RoomId>,
     /// Nor do they hold after a change of these.
     urgent_only_overrides: BTreeMap<u16, bool>,
@@ -87,17 +88,23 @@ impl ReplacedLogs {
         postcard::from_bytes(bytes).unwrap_or_default()
     }
 
-    /// Returns the logs, other than those of `server`, in which `replaced` was ahead of `backup`.
+    /// Returns the logs, other than those of `server`, in which `replaced` was ahead of `backup`. `table` has the rooms of
+    /// `replaced`, if they are readable.
     pub fn compare_states(
         server: ServerId,
         replaced: StateSnapshot,
         backup: StateSnapshot,
+        table: Option<&RoomTable>,
     ) -> Result<Self, StorageError> {
         let ((stored, logs), (backup, backup_logs)) = (replaced.decode()?, backup.decode()?);
         // `replaced` may be the result of a restore itself.
         let mut result: Self = stored.get_value(StateKey::ReplacedLogs)?.unwrap_or_default();
         let overrides = stored.get_value(StateKey::UrgentOnlyOverrides)?.unwrap_or_default();
-        if result.urgent_only_overrides != overrides {
+        let read_rooms = |stored: &StoredState| stored.get_value(StateKey::JoinedRooms).map(Option::unwrap_or_default);
+        let (joined_rooms, backup_rooms): (BTreeSet<RoomId>, BTreeSet<RoomId>) =
+            (read_rooms(&stored)?, read_rooms(&backup)?);
+        // Its own ranges do not hold for a room that it may have had only in its backup, or has joined since.
+        if result.urgent_only_overrides != overrides || !joined_rooms.is_subset(&result.rooms) {
             result.forget_complete_ranges();
             result.urgent_only_overrides = overrides;
         }
@@ -113,11 +120,18 @@ impl ReplacedLogs {
             Some(other) => log.known_end > other.known_end || log.get_complete_end() > other.get_complete_end(),
             None => log.known_end > 0,
         });
-        let read_rooms = |stored: &StoredState| stored.get_value::<BTreeSet<RoomId>>(StateKey::JoinedRooms);
-        result.rooms.extend(read_rooms(&stored)?.into_iter().flatten());
         result.rooms.retain(|room| room.has_flag(RoomId::ENCRYPTED_FLAG));
-        result.rooms.extend(read_rooms(&backup)?.into_iter().flatten());
-        if stored.get_value::<StateRepair>(StateKey::Repair)?.is_some_and(|repair| repair.needs_refetch) {
+        result.rooms.extend(
+            joined_rooms
+                .into_iter()
+                .filter(|room| room.has_flag(RoomId::ENCRYPTED_FLAG) || backup_rooms.contains(room)),
+        );
+        for room in table.into_iter().flat_map(RoomTable::list_interrupted_rooms) {
+            result.rooms.remove(&room.get_seed_index().map_or(room, RoomId::from_seed_index));
+        }
+        if table.is_none()
+            || stored.get_value::<StateRepair>(StateKey::Repair)?.is_some_and(|repair| repair.needs_refetch)
+        {
             result.forget_complete_ranges();
         }
         Ok(result)

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use thicket_core::directory::{Access, Change, Description, UserId};
+use thicket_core::directory::{Access, Change, Description, Role, UserId};
 use thicket_core::{Delivery, MessageId, MessageKind, RoomId, Storage};
 use thicket_store::timeline::TimelineItem;
 use thicket_store::{create_backup, encode_log};
@@ -219,10 +219,19 @@ fn rooms_that_the_server_has_created_or_joined_since_the_backup_return_whole() {
     assert_eq!(network.count_loss_reports_of(FIELD, |_| false), 0);
 }
 
-#[test]
-fn history_that_the_replaced_database_had_cut_short_is_fetched_whole() {
-    let (mut network, backup_path) = start_with_backup();
-    let (room, now) = (create_shared_room(&mut network, Access::Open), network.now);
+/// If `is_rejoined`, the backup is in the room, which `FIELD` then leaves.
+fn assert_truncated_history_is_fetched_whole(is_rejoined: bool) {
+    let (mut network, _) = start_with_backup();
+    let (room, backup_path) =
+        (create_shared_room(&mut network, Access::Open), network.directory.path().join("later.db"));
+    if is_rejoined {
+        change_membership(&mut network, room, Change::Join);
+    }
+    create_backup(&network.get_data_directory(FIELD), &backup_path).unwrap();
+    if is_rejoined {
+        change_membership(&mut network, room, Change::Leave);
+    }
+    let now = network.now;
     let send_report =
         |_| network.get_node(HQ).send_message(now, build_draft(room, MessageKind::Text, "report")).unwrap();
     let first_id = Vec::from_iter((0..2100).map(send_report))[0];
@@ -235,6 +244,43 @@ fn history_that_the_replaced_database_had_cut_short_is_fetched_whole() {
     network.start_node(FIELD);
     network.run_for(3 * SETTLING_S);
     assert_eq!(network.list_texts(FIELD).len(), 2 + 2100);
+}
+
+#[test]
+fn history_that_the_replaced_database_had_cut_short_is_fetched_whole() {
+    assert_truncated_history_is_fetched_whole(false);
+}
+
+#[test]
+fn messages_from_an_absence_from_a_room_of_the_backup_are_fetched() {
+    assert_truncated_history_is_fetched_whole(true);
+}
+
+#[test]
+fn inviters_history_is_fetched_again_if_the_replaced_database_has_erased_it() {
+    let (mut network, backup_path) = start_with_backup();
+    let (now, description) =
+        (network.now, Description { name: "clinic".into(), access: Access::InviteOnly, is_urgent: false });
+    let room = network.get_node(HQ).create_room(now, &"amina".into(), description, Vec::new()).unwrap();
+    let ids = ["order", "report"].map(|text| network.send_text(HQ, room, text));
+    let user = UserId { server: get_identity(FIELD).id, name: "amina".into() };
+    for change in [Change::Invite(user.clone()), Change::SetRole { user, role: Role::Administrator, is_granted: true }]
+    {
+        let now = network.now;
+        network.get_node(HQ).change_room(now, room, &"amina".into(), change).unwrap();
+        network.run_for(60);
+        change_membership(&mut network, room, Change::Join);
+    }
+    network.is_cut = true;
+    let now = network.now;
+    network.get_node(FIELD).send_relation(now, build_draft(room, MessageKind::WITHDRAWAL, ""), ids[0]).unwrap();
+    network.run_for(1);
+    assert_eq!(network.list_texts(FIELD)[2..], ["[withdrawn]", "report"]);
+    restore_field(&mut network, &backup_path);
+    network.is_cut = false;
+    network.start_node(FIELD);
+    network.run_for(3 * SETTLING_S);
+    assert_eq!(network.list_texts(FIELD)[2..], ["order", "report"]);
 }
 
 #[test]
