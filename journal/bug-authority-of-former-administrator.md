@@ -35,6 +35,7 @@ That server cannot know what the remover has seen or done. The remover's does. A
 
 - *Removals, that of the remover too.* A removal is promised to end only with a new invitation, and reversing it could let back in a user who was removed for good cause.
 - *The changes of a demoted administrator.* Without clocks, a change from before the demotion and one from after it are the same. Undoing both would lose the valid work of every routine handover during a cut. No promise lets a demotion win.
+- *The changes of a server of 3ade0ca.* They have no mark of their author (`known_issue_removed_administrators_change_stays_if_an_earlier_release_has_made_it`).
 - *The changes that arrive while the remover's camp catches up* after [a disk loss](bug-remover-forgets-revocation.md).
 
 **Cost.** About 5 bytes, in the record and in the state, for each change in a room with administrators in several camps. A removal also undoes the changes that its target had made earlier in the same cut.

@@ -6,10 +6,11 @@
 
 **Cause.** The text ranked below the invitation's frontier, and its minute was not later either, so the invitee took it for history. The origin did not enclose it, since the invitee had subscribed.
 
-**Fix.** The origin encloses each such text whose log follows that of the frontier's message, by their lineage records.
+**Fix.** The origin encloses each such text whose log follows that of the frontier's message, by their lineage records. The inviter encloses each text from below its frontier that it shows after the invitation,
+since the origin may never hear of that.
 
-**What remains.** The minute still decides if the origin never hears of the invitation, or if no lineage record orders the two logs, as after a further restart before the rollback is noticed.
+**What remains.** The minute still decides if both fail: the inviter is gone or recovers a disk too, and the origin never hears of the invitation or has restarted before it noticed the rollback.
 
-**Cost.** With a right clock, such a text crosses the invitee's link twice.
+**Cost.** With a right clock, such a text crosses the links of that inviter's invitees up to three times.
 
-**Test.** `invitee_of_large_room_gets_text_of_a_rolled_back_origin_whose_clock_has_stepped_back` in `directory/tests/invitations.rs`.
+**Tests.** `invitee_of_large_room_gets_text_of_a_rolled_back_origin_whose_clock_has_stepped_back` and `inviter_of_large_room_forwards_text_of_a_rolled_back_origin_whose_clock_has_stepped_back` in `directory/tests/invitations.rs`.

@@ -21,3 +21,4 @@ A former member with modified software that was not removed can make a user leav
 **What remains.** An origin without a certificate that is known only as removed sends the same bytes as a removed server with modified software, so its removals have no effect. Its withheld messages appear as a gap after 6 hours.
 
 **Tests.** `directory/tests/certificates.rs`, and `removal_whose_authority_never_arrives_becomes_a_leave` in `directory/tests/recovery.rs`.
+`known_issue_removal_is_void_if_its_administrators_appointment_by_an_earlier_release_is_destroyed` there shows a removal without a certificate.

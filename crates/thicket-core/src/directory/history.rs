@@ -362,7 +362,7 @@ impl Directory {
                         && (index < latest_count
                             || room.follows_sent_invitation(server, message)
                             || has_returned && self.is_missed_revision(store, &room, server, message))
-                        && self.needs_forwarding(store, &room, server, message, compare_messages)
+                        && self.needs_forwarding(store, &room, server, message, false, compare_messages)
                 };
                 let messages =
                     Vec::from_iter(history.iter().enumerate().rev().filter(is_due).map(|(_, message)| message.clone()));
@@ -429,23 +429,27 @@ impl Directory {
         messages
     }
 
-    /// Returns whether to pass the stored `message` on to `server`.
+    /// Returns whether to pass the stored `message` on to `server`. `is_new` is whether it is shown after all of this server's invitations.
     fn needs_forwarding(
         &self,
         store: &mut Store,
         room: &Room,
         server: ServerId,
         message: &Arc<Message>,
+        is_new: bool,
         compare_messages: CompareMessages,
     ) -> bool {
         let (origin, rank) = (message.id.log.origin, message.get_rank());
-        // This server's invitations have had the frontier of its own, so their invitees show such a message only if it is enclosed.
-        let is_inherited = (1..=room.extension.inherited_frontier.get_rank(origin)).contains(&rank);
+        // An invitee may take a message from below its frontier for history, which it shows only if it is enclosed. This server's
+        // invitations have had the frontier of its own, and a disk loss can give a new message a lower rank.
+        let sent_frontier = room.extension.sent_invitations.as_ref().filter(|_| is_new).map(|sent| &sent.frontier);
+        let mut frontiers = sent_frontier.into_iter().chain([&room.extension.inherited_frontier]);
+        let is_below_frontier = frontiers.any(|frontier| (1..=frontier.get_rank(origin)).contains(&rank));
         if server == self.server
             || !room.has_server(server)
             || is_addressed(server, message)
             || message.room == room.id
-                && !(is_inherited && room.local.sponsored_servers.contains(&server))
+                && !(is_below_frontier && room.local.sponsored_servers.contains(&server))
                 && !self.may_precede_subscription(store, room, server, message.id, compare_messages)
         {
             return false;
@@ -486,7 +490,7 @@ impl Directory {
         let invitees = Vec::from_iter(invitees.into_iter().filter(|&server| {
             message
                 .as_ref()
-                .is_some_and(|message| self.needs_forwarding(store, room, server, message, compare_messages))
+                .is_some_and(|message| self.needs_forwarding(store, room, server, message, true, compare_messages))
         }));
         if invitees.is_empty() && !may_end_leave && !is_recovered && !is_deferred {
             return;

@@ -322,6 +322,25 @@ fn inviter_sends_text_that_it_wrote_while_its_invitation_was_on_a_lost_disk() {
 
 #[test]
 fn invitee_of_large_room_gets_text_of_a_rolled_back_origin_whose_clock_has_stepped_back() {
+    let mut cluster = send_text_after_rollback_and_clock_step();
+    cluster.deliver_message(1, cluster.messages.len() - 1);
+    cluster.call_directory(1, |directory, _, store| directory.handle_rollback(store));
+    [2, 1, 0, 15].into_iter().for_each(|origin| cluster.pass_whole_log(1, origin));
+    cluster.call_directory(1, |directory, now, store| directory.finish_recovery(now, store));
+    cluster.synchronize_servers(&[1, 15]);
+    assert_eq!(cluster.list_texts(15), [&["report"; 100][..], &["later"]].concat());
+}
+
+#[test]
+fn inviter_of_large_room_forwards_text_of_a_rolled_back_origin_whose_clock_has_stepped_back() {
+    let mut cluster = send_text_after_rollback_and_clock_step();
+    [15, 0].into_iter().for_each(|index| cluster.pass_whole_log(index, 1));
+    cluster.synchronize_servers(&[0, 15]);
+    assert_eq!(cluster.list_texts(15), [&["report"; 100][..], &["later"]].concat());
+}
+
+/// Returns a cluster whose last message is the text "later" of server 1, which ranks below the frontier of the invitee 15.
+fn send_text_after_rollback_and_clock_step() -> Cluster {
     let mut cluster = Cluster::new();
     let room = create_large_room(&mut cluster);
     let snapshot = cluster.servers[1].store.storage.clone();
@@ -335,12 +354,7 @@ fn invitee_of_large_room_gets_text_of_a_rolled_back_origin_whose_clock_has_stepp
     cluster.unix_time_s = 0;
     cluster.servers[1] = cluster.start_server(1, cluster.servers[1].private_key, snapshot);
     cluster.send_text("jean@1", room, "later").unwrap();
-    cluster.deliver_message(1, cluster.messages.len() - 1);
-    cluster.call_directory(1, |directory, _, store| directory.handle_rollback(store));
-    cluster.synchronize_all();
-    cluster.call_directory(1, |directory, now, store| directory.finish_recovery(now, store));
-    cluster.synchronize_all();
-    assert_eq!(cluster.list_texts(15), [&["report"; 100][..], &["later"]].concat());
+    cluster
 }
 
 #[test]

@@ -329,3 +329,17 @@ fn account_that_reclaims_its_rooms_gets_a_text_in_a_direct_room_that_it_had_left
         assert_eq!(membership, Some(Membership::Joined), "is_reclaiming={is_reclaiming}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the removal is void")]
+fn known_issue_removal_is_void_if_its_administrators_appointment_by_an_earlier_release_is_destroyed() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_signed_room(Access::Open, &["jean@1", "jean@2"]);
+    cluster.appoint_administrator("amina@0", room, "jean@2");
+    cluster.pass_whole_log(2, 0);
+    cluster.delete_certificates(2, room);
+    cluster.change_room("jean@2", room, Change::Remove(get_user("jean@1"))).unwrap();
+    (0..30).for_each(|_| cluster.synchronize_servers(&[1, 2]));
+    assert!(cluster.get_room(2, room).is_removed(&get_user("jean@1")));
+    assert!(cluster.get_room(1, room).is_removed(&get_user("jean@1")), "the removal is void");
+}

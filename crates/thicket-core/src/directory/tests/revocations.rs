@@ -378,3 +378,21 @@ fn unban_gives_no_access_and_is_undone_if_its_author_was_removed() {
         assert_eq!(cluster.change_room("jean@2", room, Change::Join), Ok(()));
     }
 }
+
+#[test]
+#[should_panic(expected = "the appointment stays")]
+fn known_issue_removed_administrators_change_stays_if_an_earlier_release_has_made_it() {
+    let (mut cluster, room) = Cluster::create_room_with_two_administrators(Access::Open);
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    // The change of an earlier release has no mark of its author.
+    cluster.call_directory(1, |directory, now, store| {
+        let mut room = directory.copy_room(room);
+        let mut state = room.state.clone();
+        directory.set_role(&mut state, &get_user("jean@2"), Role::Administrator, true);
+        room.apply_own_state(state);
+        directory.save_room(now, store, room);
+    });
+    (0..2).for_each(|_| cluster.synchronize_all());
+    assert!(cluster.get_room(2, room).is_removed(&get_user("jean@1")));
+    assert_eq!(cluster.list_administrators(2, room), [get_user("amina@0")], "the appointment stays");
+}

@@ -460,3 +460,25 @@ fn server_that_has_left_an_open_room_during_its_backfill_gets_the_remaining_revi
     clients.advance_time(1200.0);
     assert!(clients.is_listed(1, correction));
 }
+
+#[test]
+#[should_panic(expected = "the text stays uncorrected")]
+fn known_issue_server_that_follows_only_urgent_messages_for_a_while_misses_a_correction() {
+    let scenario = build_chain(3, 20_000);
+    let mut clients = Clients::start_in_configured_room(&scenario, START_S);
+    let (room, dose) = (clients.room, clients.send_text(0, "dose 50 mg"));
+    let set_urgent_only = |clients: &mut Clients, is_urgent_only| {
+        clients.advance_time(120.0);
+        let outcome = clients.simulator.call_node(2, |core, now| core.set_urgent_only(now, room, is_urgent_only));
+        outcome.unwrap().unwrap().unwrap();
+        clients.advance_time(600.0);
+    };
+    set_urgent_only(&mut clients, true);
+    let correction = clients.send_relation(0, MessageKind::CORRECTION, "dose 5 mg", dose);
+    // The server passes the correction only once a later message shows that it exists.
+    let draft = Draft { priority: Priority::Urgent, ..clients.build_draft(MessageKind::Text, "order") };
+    clients.simulator.call_node(0, |core, now| core.send_message(now, draft)).unwrap().unwrap().unwrap();
+    set_urgent_only(&mut clients, false);
+    assert!(clients.is_listed(2, dose));
+    assert!(clients.is_listed(2, correction), "the text stays uncorrected");
+}
