@@ -13,6 +13,6 @@ instead of none, because another station was a silent member of one.
 **Fix.** A parent names the delayed servers to its children, and each prices its own rooms as a camp on a link does. A price for each room would not do, since a parent does not know the members of a private one.
 The single price remains for a general overload, and for a net on which most stations are delayed. No servers are named then, since their delays change most when the net has the least airtime.
 
-**Cost.** Up to about 1% of a net while some servers are late. A station of 3ade0ca ignores the item, so under a newer parent it pays only that single price until it is upgraded.
+**Cost.** Up to about 1% of a net while some servers are late. A station of 3ade0ca ignores the item. At first nothing limited it under a newer parent, as a model that tested the fix showed. The price item now keeps the former single price for it, and adds the other.
 
 **Test.** `camp_on_or_behind_net_is_limited_in_congested_room_and_other_stations_are_not`.

@@ -12,4 +12,8 @@ reached the rest of the federation.
 The parent treats that like the report of a link. It has one report for all its children, so a child ignores its own entries in
 that. This costs a few bytes when such a delay starts and ends. A parent of 3ade0ca skips the item.
 
-**Test.** `members_are_not_up_to_date_while_message_waits_for_net_on_its_way_to_root`.
+**Retest.** A model that tested the fix on real processes found two gaps. Two stations that sent to one room in one tree each ignored the other's entry, so the parent now names their servers too. And a camp
+behind a station was up to date while messages descended the net, as in 3ade0ca, so the station now reports a backlog to it. Both also reach a camp behind that station that is in none of those rooms.
+A station whose own waiting messages have over 8 destinations in one tree still ignores all entries of that tree.
+
+**Tests.** `members_are_not_up_to_date_while_message_waits_for_net_on_its_way_to_root`, and the three that call `assert_catch_up` in `nets/status.rs`.

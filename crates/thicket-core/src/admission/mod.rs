@@ -63,8 +63,8 @@ pub struct Admission {
     pub tree_change: TreeChange,
     limiter: RateLimiter,
     slow_start: SlowStart,
-    /// The price and the urgent interval that the children on nets are told.
-    net_price_levels: [u8; 2],
+    /// The price, the urgent interval and the uninformed price that the children on nets are told.
+    net_price_levels: [u8; 3],
     net_delays: NetDelays,
     /// This server's parents and children on the nets, and when one was last added or was catching up.
     net_neighbors: Vec<(NetId, ServerId)>,
@@ -85,7 +85,7 @@ impl Admission {
             tree_change: TreeChange::default(),
             limiter: RateLimiter::default(),
             slow_start: SlowStart::new(config),
-            net_price_levels: [0; 2],
+            net_price_levels: [0; 3],
             net_delays: NetDelays::default(),
             net_neighbors: Vec::new(),
             nets_changed_at: None,
@@ -146,9 +146,13 @@ impl Admission {
                 distance.filter(|_| !self.prices.has_general_price() && !self.limiter.is_flooding(now, None));
             self.tree_change.update_candidate(now, distance);
             if !view.config.nets.is_empty() {
-                let prices_s = [self.prices.get_attached_price_s(federation), urgent_interval_s];
-                self.net_price_levels = [0, 1].map(|index| encode_price(self.net_price_levels[index], prices_s[index]));
-                let prices = NetPrices { levels: self.net_price_levels, outbound_level: self.signal.outbound_level };
+                let [price_s, uninformed_price_s] = self.prices.get_attached_prices_s(federation);
+                let prices_s = [price_s, urgent_interval_s, uninformed_price_s];
+                self.net_price_levels =
+                    [0, 1, 2].map(|index| encode_price(self.net_price_levels[index], prices_s[index]));
+                let ([levels @ .., uninformed_level], outbound_level) =
+                    (self.net_price_levels, self.signal.outbound_level);
+                let prices = NetPrices { levels, outbound_level, uninformed_level };
                 let mut upward_delays = self.signal.list_server_levels();
                 // While the children pay one price, the levels change most and a net has the least airtime for them.
                 let levels = if prices.levels[0] == 0 { upward_delays.clone() } else { Vec::new() };

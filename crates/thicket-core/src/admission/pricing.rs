@@ -40,6 +40,8 @@ pub struct Prices {
     highest_room_price_s: f64,
     /// The highest of those that the children on nets pay too.
     attached_room_price_s: f64,
+    /// Most stations of this server's nets are delayed.
+    is_net_delayed: bool,
     outbound_price_s: f64,
     /// The servers that this one feeds over nets, and those of them that are stations of its nets.
     pub attached_servers: BTreeSet<ServerId>,
@@ -113,7 +115,7 @@ impl Prices {
         let mut delays = Vec::with_capacity(delayed_servers.len());
         let mut undelayed_servers = self.attached_servers.clone();
         undelayed_servers.retain(|attached| delayed_servers.iter().all(|(server, _)| server != attached));
-        let is_net_delayed =
+        self.is_net_delayed =
             2 * undelayed_servers.intersection(&self.attached_stations).count() < self.attached_stations.len();
         for room in rooms {
             let members = self.find_members(federation, room);
@@ -125,12 +127,9 @@ impl Prices {
             let delayed_members =
                 Vec::from_iter(delayed_servers.iter().copied().filter(|(server, _)| is_member(*server)));
             let member_count = self.count_members(federation, room);
-            // A child pays one price in all its rooms, so one slow camp or a room of other camps must not set it. Without a general
-            // price, it is told of the delays instead.
-            let is_shared = is_net_delayed
-                || self.has_general_price()
-                    && delayed_members.len() > 1
-                    && undelayed_servers.iter().copied().any(is_member);
+            // A child pays one price in all its rooms, so one slow camp or a room of other camps must not set it.
+            let is_shared =
+                self.is_net_delayed || delayed_members.len() > 1 && undelayed_servers.iter().copied().any(is_member);
             if self.has_general_price() {
                 self.tail_delays.update_room(room, member_count, &delayed_members);
             }
@@ -223,11 +222,13 @@ impl Prices {
     }
 
     /// Returns the general price for a child on a net. It knows of no delays, so it pays as this server's median wide room does.
-    pub fn get_attached_price_s(&self, federation: &Federation) -> f64 {
+    /// The second is for a child that ignores the delayed servers, which are named outside an overload.
+    pub fn get_attached_prices_s(&self, federation: &Federation) -> [f64; 2] {
         let room = self.tail_delays.find_median_room(|room| self.count_members(federation, room) >= WIDE_ROOM_SIZE);
         let factor =
             room.map_or(1.0, |room| self.get_tail_factor(room).powf(NET_TAIL_EXPONENT).min(MAX_ROOM_PRICE_FACTOR));
-        (factor * self.general_price_s).max(self.attached_room_price_s)
+        let price_s = (factor * self.general_price_s).max(self.attached_room_price_s);
+        [if self.has_general_price() || self.is_net_delayed { price_s } else { 0.0 }, price_s]
     }
 
     pub fn has_general_price(&self) -> bool {

@@ -25,22 +25,29 @@ pub struct Prices {
     pub levels: [u8; 2],
     /// That of the delay from the parent toward the root.
     pub outbound_level: u8,
+    /// That of the price for a child that ignores the delayed servers, and so cannot price its own rooms.
+    pub uninformed_level: u8,
 }
 
 impl Prices {
     fn encode(self) -> Payload {
         let mut writer = BitWriter::default();
-        writer.write_bounded((self.levels[1] * LEVEL_COUNT + self.levels[0]).into(), LEVEL_PAIR_COUNT.into());
+        writer.write_bounded((self.levels[1] * LEVEL_COUNT + self.uninformed_level).into(), LEVEL_PAIR_COUNT.into());
         writer.write_bounded(self.outbound_level.into(), LEVEL_COUNT.into());
+        if self.levels[0] != self.uninformed_level {
+            writer.write_bounded(self.levels[0].into(), LEVEL_COUNT.into());
+        }
         writer.into_payload()
     }
 
-    /// An absent field is 0.
+    /// An absent price is the uninformed one, and any other absent field is 0.
     pub(super) fn decode(bits: &Payload) -> Self {
         let mut reader = BitReader::new(bits);
         let [pair, outbound_level] =
             [LEVEL_PAIR_COUNT, LEVEL_COUNT].map(|count| reader.read_bounded(count.into()).unwrap_or(0) as u8);
-        Self { levels: [pair % LEVEL_COUNT, pair / LEVEL_COUNT], outbound_level }
+        let uninformed_level = pair % LEVEL_COUNT;
+        let level = reader.read_bounded(LEVEL_COUNT.into()).map_or(uninformed_level, |level| level as u8);
+        Self { levels: [level, pair / LEVEL_COUNT], outbound_level, uninformed_level }
     }
 }
 
@@ -176,6 +183,21 @@ impl Broadcaster {
             if let Some(upstream) = upstream.as_mut().filter(|upstream| upstream.is_subscribed()) {
                 send_delayed_servers(&mut upstream.outgoing, &mut upstream.delayed_servers, &upward_delays);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn first_field_has_price_for_child_that_reads_no_further() {
+        for level in [0, 5] {
+            let prices = Prices { levels: [level, 2], outbound_level: 3, uninformed_level: 5 };
+            let bits = prices.encode();
+            assert!(Prices::decode(&bits) == prices, "level={level}");
+            assert_eq!(BitReader::new(&bits).read_bounded(LEVEL_PAIR_COUNT.into()), Ok(2 * 13 + 5));
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Engine;
+use super::health::TREE;
 use crate::health::{BACKLOG_DELAY_S, ReportPeer};
 use crate::log::{LogIndex, Logs};
 use crate::message::ServerId;
@@ -11,6 +12,8 @@ use crate::time::Instant;
 
 /// Some message is always on its way, so one counts as missing only once it has been known for this long.
 const OVERDUE_DELAY_S: f64 = 60.0;
+/// A station tells the servers behind it after this long, since one lost frame can hold a message for a cycle or two.
+const UPLINK_OVERDUE_DELAY_S: f64 = 180.0;
 /// Numbers that a node overhears on a net may be in a range that its supplier on a link has deferred. It asks after this long.
 const AUDIT_DELAY_S: f64 = 15.0;
 /// After a cut, a supplier reports its backlog within this time of the last request, plus a multiple of the response timeout.
@@ -127,6 +130,23 @@ impl Engine {
             || self.has_delayed_messages(now)
             || self.awaits_backlog_report(now)
             || self.awaits_unknown_origin(now)
+    }
+
+    /// Returns whether messages wait for this node at its parent on a net. The servers behind it have no other sign of those.
+    pub(super) fn is_behind_uplink(&self, now: Instant) -> bool {
+        let Some(uplink) = self.get_uplink_peer() else { return false };
+        let unreachable = self.reachability.list_unreachable_servers();
+        let is_overdue = |(&log, &(end, known_at)): (&LogIndex, &(u32, Instant))| {
+            let origin = self.logs[log].id.origin;
+            // What a gone origin has left missing may never come.
+            let is_gone = unreachable.contains(&origin) || self.logs.is_server_retired(origin);
+            now.get_seconds_since(known_at) >= UPLINK_OVERDUE_DELAY_S
+                && is_awaited(&self.logs, log, end)
+                && !self.forest.is_in_subtree(TREE, origin)
+                && (!is_gone || self.start_recovery.nets.is_catching_up)
+        };
+        self.lag_reports.get_lag(uplink).is_some_and(|lag| lag.message_count > 0)
+            || self.completeness.awaited_ends.iter().any(is_overdue)
     }
 
     /// Returns whether a cut has just ended, so that a supplier may have a backlog which it has not reported yet.

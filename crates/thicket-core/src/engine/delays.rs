@@ -3,7 +3,7 @@
 
 use super::Engine;
 use crate::health::ReportPeer;
-use crate::message::{LinkId, ServerId};
+use crate::message::{LinkId, NetId, ServerId};
 use crate::room_set::RoomSet;
 use crate::storage::Store;
 use crate::time::Instant;
@@ -82,10 +82,35 @@ impl Engine {
                     .chain(sample.iter())
                     .filter_map(|(tree, destination)| Some((tree, self.filter_destination(peer, tree, destination)?))),
             );
+            if let ReportPeer::NetChildren(net) = peer {
+                delays.extend(self.list_masked_servers(net, &reported));
+            }
             if self.delay_reports.poll_report(now, peer, &delays) {
                 self.send_report(peer, HealthRecord::Delays(delays));
             }
         }
+    }
+
+    /// A child on `net` ignores the entries that it has reported itself. If one has a second source, its servers are named instead.
+    fn list_masked_servers(
+        &self,
+        net: NetId,
+        reported: &[(ReportPeer, usize, Destination)],
+    ) -> Vec<(usize, Destination)> {
+        let mut entries = Vec::new();
+        for &(source, tree, destination) in reported {
+            if let ReportPeer::NetChild(child) = source
+                && child.net == net
+                && self.broadcaster.get_child_rooms(child).is_some_and(|rooms| matches_destination(rooms, destination))
+                && reported.iter().any(|other| {
+                    other.0 != source && other.1 == tree && (other.2 == destination || other.2 == Destination::All)
+                })
+            {
+                let servers = self.broadcaster.list_child_servers(child);
+                entries.extend(servers.into_iter().map(|server| (tree, Destination::Server(server))));
+            }
+        }
+        entries
     }
 
     /// Returns what `peer` has to know of a `destination` in `tree`. For a leaf, all its destinations mean the same.

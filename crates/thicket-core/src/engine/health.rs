@@ -103,7 +103,7 @@ impl Engine {
     /// A parent's report goes on to the children in its own tree only. A tree has no cycle, so a report cannot sustain itself.
     fn report_backlogs(&mut self, now: Instant, store: &mut Store, heard_links: &[LinkId]) {
         // The children of a node that cannot know its backlog yet cannot know theirs either.
-        let min_count = u32::from(self.awaits_backlog_report(now));
+        let min_count = u32::from(self.awaits_backlog_report(now) || self.is_behind_uplink(now));
         let count_inherited = |tree| {
             let parent = self.forest.get_supplying_parent(tree).map(ReportPeer::Link).or(self.get_uplink_peer());
             parent.map_or(0, |peer| self.backlog_reports.get_tree_count(peer, tree).max(min_count))

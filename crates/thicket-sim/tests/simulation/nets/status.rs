@@ -1,8 +1,8 @@
 //! A station reports that it is connected exactly while its net carries its messages.
 
 use thicket_core::ServerId;
-use thicket_sim::scenario::{Budget, FaultKind, Link, NodeFault, Priority};
-use thicket_sim::simulator::Simulator;
+use thicket_sim::scenario::{Budget, FaultKind, Link, NodeFault, Priority, Scenario};
+use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
 use super::fixtures::*;
 use crate::support::*;
@@ -123,17 +123,22 @@ fn known_issue_dead_station_on_large_idle_net_of_100_bps_is_reported_after_an_ho
     assert!(!simulator.get_status(OFFICE).unwrap().unreachable_servers.is_empty(), "the dead station is not reported");
 }
 
+/// Node 4 has a link to station 3, and nodes 5 to 8 have links to the office.
+fn build_slow_net_with_camps() -> Scenario {
+    let mut scenario = build_office_net(&Link { bps: 100, ..build_direwolf_300() }, 3, &[]);
+    for node in 4..9 {
+        let a = if node == 4 { 3 } else { OFFICE };
+        scenario.nodes.push(thicket_sim::scenario::Node::new(format!("n{node}")));
+        scenario.links.push(Link { name: format!("extra{node}"), a, b: node, ..scenario.links[0].clone() });
+    }
+    scenario.rooms[EVEN_NODES_ROOM].nodes = vec![2, 3, 4, 5];
+    scenario
+}
+
 #[test]
 fn members_are_not_up_to_date_while_message_waits_for_net_on_its_way_to_root() {
-    // Node 4 has a link to station 3, and nodes 5 to 8 have links to the office.
     for (origin, cut_s) in [(3, 0.0), (4, 0.0), (3, 900.0)] {
-        let mut scenario = build_office_net(&Link { bps: 100, ..build_direwolf_300() }, 3, &[]);
-        for node in 4..9 {
-            let a = if node == 4 { 3 } else { OFFICE };
-            scenario.nodes.push(thicket_sim::scenario::Node::new(format!("n{node}")));
-            scenario.links.push(Link { name: format!("extra{node}"), a, b: node, ..scenario.links[0].clone() });
-        }
-        scenario.rooms[EVEN_NODES_ROOM].nodes = vec![2, 3, 4, 5];
+        let mut scenario = build_slow_net_with_camps();
         scenario.add_room_message(6000.0 - cut_s / 2.0, origin, EVEN_NODES_ROOM, Priority::Normal, &"x".repeat(8000));
         for other in [1, 2].into_iter().filter(|_| cut_s > 0.0) {
             scenario.add_cut(6000.0 - cut_s, cut_s, find_link(&scenario, other, 3));
@@ -168,4 +173,47 @@ fn station_that_misses_plans_of_idle_net_is_up_to_date_again_within_minutes() {
         let status = simulator.get_status(4).unwrap();
         assert_eq!((status.is_connected, status.is_catching_up), expected, "time_s={time_s}");
     }
+}
+
+/// Asserts that `nodes` are catching up in `period_s` while they lack one of `message_count` messages, and not in the end.
+#[track_caller]
+fn assert_catch_up(mut simulator: Simulator, nodes: &[usize], period_s: std::ops::Range<u32>, message_count: usize) {
+    for time_s in period_s.step_by(30) {
+        run_until_second(&mut simulator, time_s.into());
+        for &node in nodes {
+            assert!(simulator.get_disk(node).contents.get_timeline().len() < message_count, "time_s={time_s}");
+            assert!(simulator.get_status(node).unwrap().is_catching_up, "node={node} time_s={time_s}");
+        }
+    }
+    run_until_second(&mut simulator, 14_000.0);
+    assert!(nodes.iter().all(|&node| !simulator.get_status(node).unwrap().is_catching_up));
+    assert_convergence(simulator);
+}
+
+#[test]
+fn camp_behind_station_is_not_up_to_date_while_long_message_descends_net() {
+    let mut scenario = build_slow_net_with_camps();
+    scenario.add_room_message(6000.0, 5, EVEN_NODES_ROOM, Priority::Normal, &"x".repeat(8000));
+    assert_catch_up(start_simulator(&scenario), &[3, 4], 6400..7000, 1);
+}
+
+#[test]
+fn camp_behind_station_is_not_up_to_date_while_backlog_descends_net() {
+    let mut scenario = build_slow_net_with_camps();
+    [1, 2].into_iter().for_each(|other| scenario.add_cut(4000.0, 3000.0, find_link(&scenario, other, 3)));
+    for index in 0..80 {
+        let body = format!("{index:0150}");
+        scenario.add_room_message(4500.0 + 25.0 * f64::from(index), 5, EVEN_NODES_ROOM, Priority::Normal, &body);
+    }
+    assert_catch_up(start_simulator(&scenario), &[3, 4], 8200..8800, 80);
+}
+
+#[test]
+fn stations_that_send_to_one_room_in_one_tree_are_not_up_to_date_without_each_others_message() {
+    let mut scenario = build_slow_net_with_camps();
+    for (node, text) in [(2, "x"), (3, "y")] {
+        scenario.add_room_message(6000.0, node, EVEN_NODES_ROOM, Priority::Normal, &text.repeat(8000));
+    }
+    let simulator = Simulator::new(&scenario, SimulatorOptions { tree_count: 1, ..build_options() }).unwrap();
+    assert_catch_up(simulator, &[2, 3, 4], 6700..7300, 2);
 }
