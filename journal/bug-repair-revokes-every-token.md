@@ -7,8 +7,11 @@
 **Cause.** Nothing named the lost record, so it was in no gap, and its return looked like that of a record from a lost future.
 
 **Fix.** A returning record reveals lost commits only after a log that the state of its own log does not list as a predecessor yet. That list outlasts the
-record. A record of a lost future is still noticed, since it lengthens a log. If the state is lost too, the recovery already expects any log.
+record. A record of a lost future is still noticed, since it lengthens a log.
 
-**Rejected.** Listing every own log as expected, which would also hide the later messages of an old image's last log.
+**Failed attempts.** That alone missed a repair that also loses the state, while the index still names the lost messages. A model that retested it saw every password locked as well. Such a repair now expects the
+own logs that have lost messages, as a restore does. A message beyond the length that this database wrote still proves a rollback.
 
-**Test.** `repair_of_messages_and_their_index_revokes_no_token` in the server's `tests/recovery/pages.rs`.
+**Rejected.** Listing every own log as expected without its length, which would also hide the later messages of an old image's last log.
+
+**Tests.** `repair_of_messages_and_their_index_revokes_no_token` and `repair_of_messages_and_the_protocol_state_revokes_no_token` in the server's `tests/recovery/pages.rs`.

@@ -26,6 +26,9 @@ and after damage to the state or the rooms. We tried using the ranges for every 
 then passed as whole, without its first messages, so we dropped it. `history_that_the_replaced_database_had_cut_short_is_fetched_whole` shows that, and
 `known_issue_restore_holds_messages_of_a_dead_server_in_an_open_room_that_was_joined_since` the open case.
 
+If a withdrawal has erased an inviter's history and that inviter is dead, the history's other texts are stored but not shown, and the inviter's later messages wait for it
+(`known_issue_restore_loses_a_dead_inviters_history_of_which_one_text_was_withdrawn`). Showing each queued text that had been shown before was not tried.
+
 **Rejected.** Storing every origin's messages directly. Weeks of them would be shown in one transaction, and a notice of a disk loss would not renew the copies that its origin had held.
 
 **Cost.** A restore reads the replaced database's messages twice more, and needs space for the queue. It saves the airtime of fetching them.

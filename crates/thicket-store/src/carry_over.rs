@@ -71,7 +71,7 @@ pub(crate) fn carry_over_state(replaced: &Connection, restored: &Connection, ser
         if knows_lost_logs.is_none() {
             recovery::forget_started_logs(restored)?;
         }
-        try_step(restored, || record_written_ends(replaced, restored))?;
+        try_step(restored, || recovery::record_written_ends(replaced, restored))?;
         // A later backup must not take an image of `replaced` for a later state of itself.
         advance_access_version(restored)?;
         let knows_lost_logs = knows_lost_logs == Some(true);
@@ -238,19 +238,6 @@ fn copy_own_logs(replaced: &Connection, restored: &Connection, server: ServerId)
         }
     }
     Ok(!recovery::expects_any_log(replaced)?)
-}
-
-fn record_written_ends(replaced: &Connection, restored: &Connection) -> Result<()> {
-    let sql = "SELECT log, max(
-                   coalesce((SELECT max(sequence) + 1 FROM messages WHERE log = started.log), 0),
-                   coalesce((SELECT max(sequence) + 1 FROM lost_messages WHERE log = started.log), 0),
-                   coalesce((SELECT expired_end FROM log_ends WHERE log = started.log), 0))
-               FROM started_logs AS started";
-    for row in replaced.prepare(sql)?.query_map([], |row| <(i64, u32)>::try_from(row))? {
-        restored
-            .execute("UPDATE expected_logs SET written_end = max(?2, coalesce(written_end, 0)) WHERE log = ?1", row?)?;
-    }
-    Ok(())
 }
 
 /// Neither database has all changes of the other, so what either has taken away stays away.

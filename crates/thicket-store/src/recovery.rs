@@ -143,6 +143,20 @@ fn handle_proven_rollback(connection: &Connection) -> Result<()> {
     connection.execute(sql, []).map(drop)
 }
 
+/// Gives each expected log of `target` that `source` has written its length there.
+pub(crate) fn record_written_ends(source: &Connection, target: &Connection) -> Result<()> {
+    let sql = "SELECT log, max(
+                   coalesce((SELECT max(sequence) + 1 FROM messages WHERE log = started.log), 0),
+                   coalesce((SELECT max(sequence) + 1 FROM lost_messages WHERE log = started.log), 0),
+                   coalesce((SELECT expired_end FROM log_ends WHERE log = started.log), 0))
+               FROM started_logs AS started";
+    for row in source.prepare(sql)?.query_map([], |row| <(i64, u32)>::try_from(row))? {
+        target
+            .execute("UPDATE expected_logs SET written_end = max(?2, coalesce(written_end, 0)) WHERE log = ?1", row?)?;
+    }
+    Ok(())
+}
+
 /// Handles the storing of this server's message `id`, which may show that a restore has kept the accounts of an old image.
 pub(crate) fn check_own_message(connection: &Connection, id: MessageId) -> Result<()> {
     let mut statement = connection.prepare_cached("SELECT 1 FROM expected_logs WHERE log = ? AND written_end <= ?")?;
@@ -259,6 +273,13 @@ pub(crate) fn secure_repaired_database(connection: &Connection, report: &RepairR
         // Lineage records that return would otherwise prove a rollback.
         forget_started_logs(connection)?;
         request_loss_notice(connection)?;
+    }
+    if report.has_lost_rows("state") {
+        // The state is rebuilt from the stored messages, so each lost one seems new to the protocol when it returns.
+        let sql = "INSERT OR IGNORE INTO expected_logs (log)
+                   SELECT log FROM lost_messages WHERE log >> 32 = coalesce((SELECT server FROM owner), log >> 32)";
+        connection.execute(sql, [])?;
+        record_written_ends(connection, connection)?;
     }
     // The protocol's state names every own log. The table `recovery` may have expected others.
     let may_have_lost_logs = has_unknown_losses && report.has_lost_rows("state")

@@ -396,6 +396,29 @@ fn repair_of_messages_and_their_index_revokes_no_token() {
 }
 
 #[test]
+fn repair_of_messages_and_the_protocol_state_revokes_no_token() {
+    for names in [&["'messages', 'state'"][..], &["'messages'", "'state'"]] {
+        let mut network = Network::new();
+        [HQ, FIELD].into_iter().for_each(|camp| network.start_node(camp));
+        network.run_sql(FIELD, |connection| {
+            insert_user(connection, "amina", None)?;
+            insert_token(connection, b"token", "amina", &Device::default())
+        });
+        for text_count in [1, 0, 1, 0] {
+            network.restart_node(FIELD);
+            (0..text_count).for_each(|_| _ = network.send_text(FIELD, ROOM, "report"));
+            network.run_for(300);
+        }
+        network.is_cut = true;
+        names.iter().for_each(|trees| repair_without_trees(&mut network, trees));
+        network.is_cut = false;
+        network.run_for(SETTLING_S);
+        assert_eq!(network.list_texts(FIELD), ["report"; 2], "{names:?}");
+        assert!(network.run_sql(FIELD, |connection| find_token(connection, b"token")).is_some(), "{names:?}");
+    }
+}
+
+#[test]
 fn own_tombstone_of_a_signed_room_returns_to_its_position_after_a_repair() {
     let mut network = Network::new();
     [HQ, FIELD].into_iter().for_each(|camp| network.start_node(camp));

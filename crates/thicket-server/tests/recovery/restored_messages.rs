@@ -256,8 +256,8 @@ fn messages_from_an_absence_from_a_room_of_the_backup_are_fetched() {
     assert_truncated_history_is_fetched_whole(true);
 }
 
-#[test]
-fn inviters_history_is_fetched_again_if_the_replaced_database_has_erased_it() {
+/// Returns the texts of a private room after a restore, if a withdrawal had erased the history that the inviter sent.
+fn restore_after_erasure_of_history(is_inviter_dead: bool) -> Vec<String> {
     let (mut network, backup_path) = start_with_backup();
     let (now, description) =
         (network.now, Description { name: "clinic".into(), access: Access::InviteOnly, is_urgent: false });
@@ -277,10 +277,21 @@ fn inviters_history_is_fetched_again_if_the_replaced_database_has_erased_it() {
     network.run_for(1);
     assert_eq!(network.list_texts(FIELD)[2..], ["[withdrawn]", "report"]);
     restore_field(&mut network, &backup_path);
-    network.is_cut = false;
+    network.is_cut = is_inviter_dead;
     network.start_node(FIELD);
     network.run_for(3 * SETTLING_S);
-    assert_eq!(network.list_texts(FIELD)[2..], ["order", "report"]);
+    network.list_texts(FIELD).split_off(2)
+}
+
+#[test]
+fn inviters_history_is_fetched_again_if_the_replaced_database_has_erased_it() {
+    assert_eq!(restore_after_erasure_of_history(false), ["order", "report"]);
+}
+
+#[test]
+#[should_panic(expected = "the history is missing")]
+fn known_issue_restore_loses_a_dead_inviters_history_of_which_one_text_was_withdrawn() {
+    assert!(restore_after_erasure_of_history(true).contains(&"report".to_owned()), "the history is missing");
 }
 
 #[test]
