@@ -13,4 +13,4 @@ and the message was lost. About 50 changes to spreading have the same effect, si
 
 **Cost.** One new state key. Each start reads the dormant values once, about 100 bytes for each earlier start that has sent something. While a holder is gone, its entries are in memory.
 
-**Test.** `copy_is_renewed_after_many_starts_of_origin` and `dormant_entries_are_renewed_after_disk_loss_of_holder`.
+**Test.** `copy_is_renewed_after_many_starts_of_origin` and the unit tests in `second_copies/dormant.rs`.

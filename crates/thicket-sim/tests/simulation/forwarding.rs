@@ -257,34 +257,6 @@ fn copy_is_renewed_after_many_starts_of_origin() {
     assert_renewal_after_long_backlog(520);
 }
 
-#[test]
-fn dormant_entries_are_renewed_after_disk_loss_of_holder() {
-    // Node 2 dies unnoticed, since no run of node 0 lasts long enough for the reports.
-    let mut scenario = build_network(1200, [(0, 1), (1, 2), (0, 3), (0, 4), (0, 5)]);
-    scenario.rooms.extend([vec![0, 2], vec![0, 1]].map(|nodes| Room::new(format!("room{}", nodes[1]), nodes)));
-    let end_s = SEND_S + 530.0 * 40.0;
-    scenario.add_node_fault(SEND_S - 1.0, Some(end_s - SEND_S + 7200.0), 2, NodeFault::Kill);
-    scenario.add_room_message(SEND_S, 0, 2, Priority::Normal, "order");
-    // A new root fetches the last 128 messages while it is in a minority.
-    (0..140).for_each(|index| scenario.add_room_message(SEND_S + 1.0, 0, 3, Priority::Normal, &index.to_string()));
-    for at_s in (0..530).map(|index| SEND_S + 30.0 + 40.0 * f64::from(index)) {
-        scenario.add_node_fault(at_s, Some(1.0), 0, NodeFault::Kill);
-        scenario.add_room_message(at_s + 2.0, 0, 3, Priority::Normal, "report");
-    }
-    scenario.add_node_fault(end_s + 600.0, Some(10.0), 1, NodeFault::Wipe);
-    scenario.add_node_fault(end_s + 900.0, Some(10.0), 0, NodeFault::Kill);
-    let mut simulator = start_simulator(&scenario);
-    let events = EventLog::attach_to(&mut simulator);
-    let mut list_holders = |time_s| {
-        run_until_second(&mut simulator, time_s);
-        assert_eq!(get_unsent_count(&simulator, 0), 0);
-        let id = events.find_shown_id(0).unwrap();
-        Vec::from_iter((1..6).filter(|&node| simulator.get_disk(node).contents.has_message(id)))
-    };
-    assert_eq!(list_holders(end_s + 599.0), [1]);
-    assert!(!list_holders(end_s + 7000.0).is_empty(), "the only copy is not counted");
-}
-
 fn assert_renewal_after_long_backlog(restart_count: u32) {
     // Link 1 carries about 250 messages a day, and link 6 is cut until the origin has closed.
     let mut scenario = build_network(1200, [(0, 1), (0, 2), (0, 3), (0, 4), (1, 3), (3, 4), (2, 3)]);

@@ -67,3 +67,47 @@ impl SecondCopies {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::{Draft, LogId, MessageId};
+    use crate::storage::MemoryStorage;
+
+    const HOLDER: ServerId = ServerId(1);
+    const OLDEST_LOG: LogId = MessageId::MIN.log;
+
+    /// Returns the record of one message in each of many logs, with the oldest dormant.
+    fn build_copies(store: &mut Store) -> SecondCopies {
+        let mut copies = SecondCopies::default();
+        for incarnation in 0..=MAX_LOADED_GROUPS as u32 {
+            let id = MessageId { log: LogId { incarnation, ..OLDEST_LOG }, sequence: 1 };
+            copies.add_message(HOLDER, &Draft::from_lineage(Default::default()).into_message(id, 0, 0));
+        }
+        copies.unload_oldest_group(store, |_| true);
+        copies.save_entries(store);
+        assert_eq!(copies.groups.len(), MAX_LOADED_GROUPS);
+        copies
+    }
+
+    #[test]
+    fn loss_of_holder_covers_its_dormant_entries_in_the_same_transaction() {
+        let store: &mut Store = &mut Store { error: None, storage: MemoryStorage::default() };
+        let mut copies = build_copies(store);
+        copies.mark_lost(HOLDER);
+        copies.save_entries(store);
+        let keys = Vec::from_iter(StoredState::load(store).unwrap().list_keys());
+        assert!(keys.contains(&StateKey::HeldCopies(None, OLDEST_LOG)));
+        assert!(keys.iter().all(|key| matches!(key, StateKey::Version | StateKey::HeldCopies(None, _))));
+    }
+
+    #[test]
+    fn loaded_entries_do_not_replace_the_probes() {
+        let store: &mut Store = &mut Store { error: None, storage: MemoryStorage::default() };
+        let mut copies = build_copies(store);
+        let probes = Vec::from_iter(copies.list_probes(HOLDER));
+        copies.load_dormant_groups(store, HOLDER, false);
+        assert!(copies.groups.contains_key(&(Some(HOLDER), OLDEST_LOG)));
+        assert_eq!(Vec::from_iter(copies.list_probes(HOLDER)), probes);
+    }
+}
