@@ -56,7 +56,7 @@ impl Engine {
         for &link in heard_links {
             let (peer, view) = (ReportPeer::Link(link), build_view!(self, now, store));
             let is_behind = self.lag_reports.has_sent_report(peer)
-                || self.backlog_reports.has_backlog(peer)
+                || self.replicator.has_catch_up(&view, link)
                 || self.replicator.has_unfinished_transfer(link)
                 || has_absent_server && self.replicator.has_fetches(&view, link, is_absent);
             let sample = || self.replicator.sample_waiting_messages(&view, link, is_absent);

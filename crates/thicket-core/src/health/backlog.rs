@@ -48,11 +48,6 @@ impl BacklogReports {
         self.received.get(&peer).and_then(|backlog| backlog.tree_counts.get(&tree)).copied().unwrap_or(0)
     }
 
-    /// Returns whether catch-up waits at this node for `peer`.
-    pub fn has_backlog(&self, peer: ReportPeer) -> bool {
-        self.started_at.contains_key(&peer)
-    }
-
     pub fn handle_report(&mut self, peer: ReportPeer, backlog: Backlog) {
         self.received.insert(peer, backlog);
         self.received.retain(|_, backlog| backlog.count_total() > 0);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::bits::{BitReader, BitWriter, DecodeResult, check_below};
 use super::fields::{read_room, read_server, read_servers, write_room, write_server, write_servers};
 use crate::federation::MAX_TREE_COUNT;
-use crate::message::{Message, Payload, RoomId, ServerId};
+use crate::message::{Message, Payload, Priority, RoomId, ServerId};
 use crate::status::Lag;
 
 const UNREACHABLE_KIND: u32 = 0;
@@ -78,10 +78,13 @@ pub enum Destination {
 }
 
 impl Destination {
-    /// Iterates over the recipients of `message`, or else over its room.
+    /// Iterates over the recipients of `message`, or else over its room. For an urgent message that is the room's urgent alias,
+    /// which servers that follow only those have too.
     pub fn list_for_message(message: &Message) -> impl Iterator<Item = Self> {
         let recipients = &message.addressing.recipients;
-        let room = Some(message.room).filter(|&room| recipients.is_empty() && room != RoomId::FEDERATION);
+        let alias = message.room.get_urgent_alias().filter(|_| message.priority == Priority::Urgent);
+        let room =
+            Some(alias.unwrap_or(message.room)).filter(|&room| recipients.is_empty() && room != RoomId::FEDERATION);
         recipients.iter().copied().map(Self::Server).chain(room.map(Self::Room))
     }
 }

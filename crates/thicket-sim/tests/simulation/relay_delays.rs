@@ -72,6 +72,36 @@ fn member_is_not_up_to_date_while_a_message_waits_at_its_origin() {
 }
 
 #[test]
+fn member_is_not_up_to_date_while_short_messages_climb_to_the_root_after_a_cut() {
+    let mut scenario = build_slow_branch();
+    scenario.workload.clear();
+    scenario.add_room_message(START_S, 0, EVEN_NODES_ROOM, Priority::Normal, "before");
+    (0..100).for_each(|index| {
+        scenario.add_room_message(SENT_S, 0, EVEN_NODES_ROOM, Priority::Normal, &format!("{index:0120}"))
+    });
+    scenario.add_cut(SENT_S - 600.0, 2400.0, 1);
+    let mut simulator = start_simulator(&scenario);
+    for elapsed_s in (2400..=2700).step_by(30) {
+        run_until_second(&mut simulator, SENT_S + f64::from(elapsed_s));
+        assert!((2..101).contains(&simulator.get_disk(MEMBER).contents.get_timeline().len()), "no catch-up is running");
+        let [member, other] = [MEMBER, NON_MEMBER].map(|node| simulator.get_status(node).unwrap().is_catching_up);
+        assert_eq!((member, other), (true, false), "elapsed_s={elapsed_s}");
+    }
+    assert_convergence(simulator);
+}
+
+#[test]
+fn urgent_only_member_is_not_up_to_date_while_an_urgent_message_waits() {
+    let mut scenario = build_slow_branch();
+    scenario.workload.clear();
+    scenario.add_room_message(SENT_S, 0, EVEN_NODES_ROOM, Priority::Urgent, &"x".repeat(8000));
+    let room = &mut scenario.rooms[EVEN_NODES_ROOM];
+    room.nodes.retain(|&node| node != MEMBER);
+    room.urgent_only_nodes.push(MEMBER);
+    assert_only_members_report_delay(start_simulator(&scenario), SENT_S);
+}
+
+#[test]
 #[should_panic(expected = "the member is up to date")]
 fn known_issue_member_is_up_to_date_while_a_message_waits_briefly_at_each_of_several_relays() {
     let mut scenario = build_slow_branch();

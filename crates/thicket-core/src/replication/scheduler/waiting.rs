@@ -17,6 +17,11 @@ impl Replicator {
         self.peers.get(&link).is_some_and(|peer| !peer.scheduler.transfers.unfinished.is_empty())
     }
 
+    /// Returns whether catch-up waits for `link`, in either direction of a tree, and whether or not the peer knows of it.
+    pub fn has_catch_up(&self, view: &View, link: LinkId) -> bool {
+        self.peers.get(&link).is_some_and(|peer| peer.subscriptions.count_catch_up(view) > 0)
+    }
+
     /// Returns whether the peer on `link` fetches messages of an absent origin. No subscription carries those.
     pub fn has_fetches(&self, view: &View, link: LinkId, is_absent: impl Fn(ServerId) -> bool) -> bool {
         self.list_fetches(view, link, is_absent).next().is_some()
