@@ -11,9 +11,13 @@
 | Open | The backfill began after each origin's last shown message. That could be an administrator's withdrawal, which also reaches servers outside the room | Such a withdrawal does not count |
 | Open | That message could also be a live one from a short visit, whose backfill the next leave had cut short | After such a leave, the backfill begins after each origin's first shown message, until one has finished |
 
+A model that retested this on real processes found three holes. A member sent nothing unless it had seen the exit happen, which it has not after a disk loss, or under 3ade0ca. It now also takes the invitation's word
+for the absence. And a restore carried the frontier over from the replaced database, whose messages the backup lacks. The frontier is now taken whenever a disk ends its subscription.
+
 **What remains.** In a large room, none of the three members may have been there for the revision. A camp that left a large room under 3ade0ca, or with over 440 writers, has no frontier to report.
 
 **Cost.** Up to three more copies of a missed revision, and about 8 bytes for each writer when a camp returns to a large room. A camp that leaves an open room within 10 minutes of a join examines more at the next.
 
 **Tests.** In the simulator's `relations/history.rs`: `returning_server_gets_the_revisions_of_an_author_who_has_left_from_another_member`, `server_that_left_a_large_room_during_a_cut_gets_the_revisions_of_that_cut_when_it_returns`,
 `server_that_returns_to_an_open_room_gets_the_revisions_before_an_administrators_withdrawal` and `server_that_has_left_an_open_room_during_its_backfill_gets_the_remaining_revisions_when_it_returns`.
+In `directory/tests/invitations.rs`: `member_that_has_recovered_its_disk_sends_a_returning_server_a_former_members_withdrawal` and `server_that_was_restored_after_it_left_a_large_room_gets_a_withdrawal_again_when_it_returns`.

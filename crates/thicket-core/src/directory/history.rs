@@ -123,20 +123,19 @@ impl Room {
         }));
     }
 
-    /// Records the rank at which each server that `previous` had has left, and what `own_server` has shown if it is one of them.
-    pub(super) fn record_exit_ranks(&mut self, store: &mut Store, own_server: ServerId, previous: &Self) {
+    /// Records the rank at which each server that `previous` had has left, and what this server has shown if it unsubscribes.
+    pub(super) fn record_exit_ranks(&mut self, store: &mut Store, previous: &Self) {
+        if self.is_private() && previous.local.subscription.is_some() && self.local.subscription.is_none() {
+            let mut frontier = Frontier::default();
+            frontier.extend(read_history(store, self).iter().map(|message| message.get_rank()));
+            self.extension.own_exit_frontier = (frontier.count_origins() <= MAX_FRONTIER_ORIGINS).then_some(frontier);
+        }
         if !self.is_private() || self.state == previous.state {
             return;
         }
         for &server in previous.list_servers().difference(&self.list_servers()) {
             self.extension.exit_ranks.insert(server, store.run_operation(|storage| storage.get_last_rank(self.id)));
             self.extension.exit_frontiers.remove(&server);
-            if server == own_server && previous.local.subscription.is_some() {
-                let mut frontier = Frontier::default();
-                frontier.extend(read_history(store, self).iter().map(|message| message.get_rank()));
-                self.extension.own_exit_frontier =
-                    (frontier.count_origins() <= MAX_FRONTIER_ORIGINS).then_some(frontier);
-            }
         }
     }
 
@@ -386,6 +385,8 @@ impl Directory {
         let latest_count = count_latest_messages(room, server, &mut sorted, self.history_limit);
         let latest_ids = BTreeSet::from_iter(sorted[..latest_count].iter().map(|message| message.id));
         let last = history.iter().enumerate().find(|(_, message)| rank > 0 && message.get_rank() == rank);
+        // A server that has refilled its disk may not have seen the exit happen.
+        let has_returned = room.extension.exit_ranks.contains_key(&server) || invitee.exit_count > Some(0);
         let mut messages = Vec::new();
         for (index, message) in history.iter().enumerate().rev() {
             // A message of wire version 6 has no rank, so the frontier cannot name it.
@@ -409,7 +410,7 @@ impl Directory {
                 && !self.may_precede_subscription(store, room, server, message.id, compare_messages);
             // An origin that has left hears of no invitation, and the inviter's history may begin after the message.
             let is_orphaned_revision = message.id.log.origin != self.server
-                && room.extension.exit_ranks.contains_key(&server)
+                && has_returned
                 && (message.get_rank() < oldest_rank || !room.has_server(message.id.log.origin))
                 && room.is_revision_sender(self.server, server, message)
                 && self.is_missed_revision(store, room, server, message);
@@ -419,8 +420,7 @@ impl Directory {
                 && (is_above_frontier
                     || is_outranked
                     || is_later
-                    || room.extension.exit_ranks.contains_key(&server)
-                        && self.is_missed_revision(store, room, server, message))
+                    || has_returned && self.is_missed_revision(store, room, server, message))
                 && !is_enclosed(store, server, message)
             {
                 messages.push(message.clone());

@@ -183,7 +183,6 @@ pub fn carry_over_entries(
         room.extension.recovered_notices = later.extension.recovered_notices;
         room.extension.known_changes = later.extension.known_changes;
         room.extension.has_interrupted_backfill |= later.extension.has_interrupted_backfill;
-        room.extension.own_exit_frontier = later.extension.own_exit_frontier;
         room.extension.deferred_enclosures.extend(later.extension.deferred_enclosures);
         room.extension.exit_ranks.extend(later.extension.exit_ranks);
         entries.push((encode_value(&EntryKey::Room(id)), encode_value(&room)));

@@ -66,7 +66,7 @@ impl Directory {
     }
 
     fn store_room(&mut self, store: &mut Store, mut room: Room, previous: Option<Arc<Room>>) {
-        previous.iter().for_each(|previous| room.record_exit_ranks(store, self.server, previous));
+        previous.iter().for_each(|previous| room.record_exit_ranks(store, previous));
         self.unserved_rooms.extend(room.has_unserved_invitees().then_some(room.id));
         if room.extension != *previous.as_ref().map_or(&Default::default(), |previous| &previous.extension) {
             put_entry(store, &EntryKey::RoomExtension(room.id), Some(&room.extension));
@@ -179,6 +179,12 @@ impl Directory {
                 && (room.local.has_legacy_messages
                     || self.table.are_private_rooms_closed
                     || self.table.is_closed(room));
+            // The next subscription would otherwise fetch the absence. A late record can repeat an exit that the server has returned from.
+            room.local.has_skipped_messages &= is_needed
+                || !is_private
+                || self.is_refilling()
+                || self.is_recovering()
+                || room.state.has_subscribed_since_exits(self.server);
             // A restored creator may have skipped messages whose origins knew of a subscription that its disk has lost.
             room.local.has_history &= room.is_seeded() || room.local.has_legacy_messages;
             room.local.subscription = is_needed.then(Subscription::default);

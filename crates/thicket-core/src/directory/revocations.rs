@@ -59,23 +59,41 @@ fn derive_authority_id(content: &impl Serialize) -> u64 {
 }
 
 impl Member {
-    /// Counts the ended removals and demotions, and the undone appointments. The user may administer the room after any of them.
-    fn count_authority_changes(&self) -> usize {
+    fn count_ended_revocations(&self) -> usize {
         let is_ended = |mark: &Mark| mark.is_cancelled && [MarkKind::REMOVED, MarkKind::DEMOTED].contains(&mark.kind);
-        let is_reversal = |mark: &Mark| {
-            mark.kind == MarkKind::DEMOTED && self.marks.list_active_tags(MarkKind::AUTHOR).any(|tag| tag == mark.tag)
-        };
-        self.marks.iter().filter(is_ended).count() + self.marks.iter().filter(is_reversal).count()
+        self.marks.iter().filter(is_ended).count()
     }
 
-    /// Identifies this user until [`Self::count_authority_changes`] rises.
+    /// Counts the undone invitations and appointments.
+    fn count_reversals(&self) -> usize {
+        let is_reversal = |mark: &Mark| {
+            [MarkKind::REMOVED, MarkKind::DEMOTED].contains(&mark.kind)
+                && self.marks.list_active_tags(MarkKind::AUTHOR).any(|tag| tag == mark.tag)
+        };
+        self.marks.iter().filter(is_reversal).count()
+    }
+
+    fn derive_authority_id(&self, ended_count: usize, reversal_count: usize) -> u64 {
+        match reversal_count {
+            0 => derive_authority_id(&(&self.user, ended_count)),
+            _ => derive_authority_id(&(&self.user, ended_count, reversal_count)),
+        }
+    }
+
+    /// Identifies this user until a removal or a demotion is ended, or a grant is undone.
     fn compute_authority_id(&self) -> u64 {
-        derive_authority_id(&(&self.user, self.count_authority_changes()))
+        self.derive_authority_id(self.count_ended_revocations(), self.count_reversals())
     }
 
     /// Lists the present and the earlier results of [`Self::compute_authority_id`].
     fn list_authority_ids(&self) -> BTreeSet<u64> {
-        (0..=self.count_authority_changes()).map(|count| derive_authority_id(&(&self.user, count))).collect()
+        self.list_authority_ids_before(self.count_reversals() + 1)
+    }
+
+    /// Lists those of a server that knows fewer than `reversal_count` reversals.
+    fn list_authority_ids_before(&self, reversal_count: usize) -> BTreeSet<u64> {
+        let list_ids = |ended_count| (0..reversal_count).map(move |count| self.derive_authority_id(ended_count, count));
+        (0..=self.count_ended_revocations()).flat_map(list_ids).collect()
     }
 }
 
@@ -152,16 +170,25 @@ impl Room {
         revoked_administrators
     }
 
-    /// Returns the marks that show who has invited and appointed `user`. What that user does may overtake their records, except in
-    /// a signed room.
+    /// Returns the marks that show who has invited and appointed `user`, and those administrators in turn. What that user does may
+    /// overtake their records, except in a signed room.
     pub(super) fn select_provenance(&self, user: &UserId) -> RoomState {
-        let member = self.state.find_member(user).filter(|member| member.marks.has_active(&[MarkKind::AUTHOR]));
-        let select_marks = |member: &Member| {
+        let has_author = |member: &&Member| member.marks.has_active(&[MarkKind::AUTHOR]) && !self.is_signed();
+        let mut members = Vec::from_iter(self.state.find_member(user).filter(has_author));
+        let mut provenance = RoomState::default();
+        while let Some(member) = members.pop() {
             let marks = member.marks.iter().filter(|mark| MarkKind::AUTHORITY.contains(&mark.kind));
-            Member { user: user.clone(), marks: marks.collect() }
-        };
-        let members = Vec::from_iter(member.filter(|_| !self.is_signed()).map(select_marks));
-        RoomState { members, ..RoomState::default() }
+            provenance.edit_member(&member.user).marks = marks.collect();
+            let author_ids = BTreeSet::from_iter(member.marks.list_active_tags(MarkKind::AUTHOR).map(get_authority_id));
+            // A former administrator's exit would need the remaining administrators.
+            let is_author = |other: &&Member| {
+                provenance.find_member(&other.user).is_none()
+                    && self.is_administrator(&other.user)
+                    && !other.list_authority_ids().is_disjoint(&author_ids)
+            };
+            members.extend(self.state.list_users().filter(has_author).filter(is_author));
+        }
+        provenance
     }
 
     fn has_access(&self, user: &UserId) -> bool {
@@ -230,8 +257,11 @@ impl Directory {
             let Some((index, tag)) = changes.iter().enumerate().find_map(find_change) else { break };
             let change = changes.swap_remove(index);
             let member = state.edit_member(&change.user);
-            let authority_ids = member.list_authority_ids();
-            if room.undo_member_change(previous, change, tag, &mut member.marks) {
+            let is_empowered = room.undo_member_change(previous, change, tag, &mut member.marks);
+            // A later grant has no effect after the reversal, but gives the user another ID at a server that lacks it.
+            let authority_ids = member.list_authority_ids_before(member.count_reversals());
+            let revocation = room.extension.revocations.get(&change.user);
+            if is_empowered || revocation.is_some_and(|known| !known.authority_ids.is_superset(&authority_ids)) {
                 room.add_revocation(&change.user, authority_ids);
                 revoked_users.push(change.user.clone());
             }

@@ -51,7 +51,7 @@ pub(super) struct LocalState {
     pub leave_recipients: BTreeSet<ServerId>,
     pub subscription: Option<Subscription>,
     /// Whether origins have relied on a subscription that this server lacked, as after a disk loss. Every origin's earlier
-    /// messages are then requested. It outlasts a subscription, since the records that justify one return in any order.
+    /// messages are then requested. It outlasts a subscription that ends during a refill, since the records that justify one return in any order.
     pub has_skipped_messages: bool,
     /// Whether the room may have messages of wire version 6, which name no recipients.
     pub has_legacy_messages: bool,

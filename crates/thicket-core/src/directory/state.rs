@@ -255,6 +255,13 @@ impl RoomState {
         })
     }
 
+    /// Like [`Self::is_subscribed`], but also if the subscription follows exits that this state lacks.
+    pub fn has_subscribed_since_exits(&self, server: ServerId) -> bool {
+        self.find_member(&UserId::from_server(server)).is_some_and(|member| {
+            member.marks.list_active_tags(MarkKind::SUBSCRIBED).any(|tag| tag >= self.count_exits(server))
+        })
+    }
+
     pub fn merge(&mut self, other: &Self) {
         self.description = self.description.take().max(other.description.clone());
         self.marks.merge(&other.marks);

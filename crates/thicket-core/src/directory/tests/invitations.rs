@@ -581,3 +581,90 @@ fn invitee_of_an_earlier_release_gets_a_cut_off_origins_text_again_after_a_disk_
         cluster.call_directory(15, |directory, _, store| directory.handle_rollback(store));
     }
 }
+
+#[test]
+fn member_that_has_recovered_its_disk_sends_a_returning_server_a_former_members_withdrawal() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1", "jean@2"]);
+    let order = cluster.send_text("jean@2", room, "cross the river").unwrap().id;
+    cluster.change_room("jean@1", room, Change::Leave).unwrap();
+    cluster.synchronize_all();
+    let withdrawal = cluster.force_relation("jean@2", room, MessageKind::WITHDRAWAL, order).id;
+    cluster.change_room("jean@2", room, Change::Leave).unwrap();
+    cluster.wipe_server(0);
+    cluster.synchronize_all();
+    // A refill that returns a leave before its user's invitation records no exit.
+    cluster.call_directory(0, |directory, now, store| {
+        let mut room = directory.copy_room(room);
+        room.extension.exit_ranks.clear();
+        directory.save_room(now, store, room);
+    });
+    (0..101).for_each(|_| drop(cluster.send_text("amina@0", room, "report")));
+    cluster.synchronize_all();
+    cluster.invite_user("amina@0", room, "jean@3");
+    cluster.appoint_administrator("amina@0", room, "jean@3");
+    cluster.synchronize_all();
+    cluster.change_room("jean@3", room, Change::Join).unwrap();
+    cluster.invite_user("jean@3", room, "jean@1");
+    cluster.synchronize_all();
+    assert!(cluster.servers[1].store.storage.is_shown(withdrawal).unwrap());
+}
+
+#[test]
+fn server_that_was_restored_after_it_left_a_large_room_gets_a_withdrawal_again_when_it_returns() {
+    let mut cluster = Cluster::new();
+    let room = create_large_room(&mut cluster);
+    let order = cluster.send_text("jean@2", room, "cross the river").unwrap().id;
+    cluster.synchronize_all();
+    let backup = cluster.servers[1].store.storage.clone();
+    let withdrawal = cluster.force_relation("jean@2", room, MessageKind::WITHDRAWAL, order).id;
+    cluster.synchronize_all();
+    cluster.change_room("jean@1", room, Change::Leave).unwrap();
+    cluster.synchronize_all();
+    cluster.restore_server(1, backup);
+    cluster.call_directory(1, |directory, now, store| directory.finish_recovery(now, store));
+    (0..101).for_each(|_| drop(cluster.send_text("amina@0", room, "report")));
+    cluster.synchronize_all();
+    cluster.pass_whole_log(1, 2);
+    cluster.invite_user("amina@0", room, "jean@1");
+    cluster.synchronize_all();
+    assert!(cluster.servers[1].store.storage.is_shown(withdrawal).unwrap());
+}
+
+/// Returns how many of 150 texts from its absence server 1 shows once it is back in a large room.
+fn count_texts_of_absence(is_wiped_before_absence: bool) -> usize {
+    let mut cluster = Cluster::new();
+    let room = create_large_room(&mut cluster);
+    let recover_disk = |cluster: &mut Cluster| {
+        cluster.wipe_server(1);
+        cluster.call_directory(1, |directory, _, store| directory.handle_rollback(store));
+        (0..2).for_each(|_| cluster.synchronize_all());
+        cluster.call_directory(1, |directory, now, store| {
+            directory.finish_recovery(now, store);
+            directory.finish_refill(now, store);
+        });
+        cluster.synchronize_all();
+    };
+    is_wiped_before_absence.then(|| recover_disk(&mut cluster));
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    cluster.synchronize_all();
+    (0..150).for_each(|_| drop(cluster.send_text("jean@2", room, "report")));
+    cluster.synchronize_all();
+    cluster.pass_whole_log(1, 2);
+    cluster.invite_user("amina@0", room, "jean@1");
+    (0..2).for_each(|_| cluster.synchronize_all());
+    (!is_wiped_before_absence).then(|| recover_disk(&mut cluster));
+    cluster.list_texts(1).len()
+}
+
+#[test]
+fn server_that_once_lost_its_disk_gets_only_the_latest_texts_of_a_later_absence() {
+    assert_eq!(count_texts_of_absence(true), 100);
+}
+
+#[test]
+#[should_panic(expected = "the server shows text_count=150")]
+fn known_issue_server_that_has_returned_to_a_large_room_shows_its_whole_absence_after_a_disk_loss() {
+    let text_count = count_texts_of_absence(false);
+    assert!(text_count == 100, "the server shows text_count={text_count}");
+}

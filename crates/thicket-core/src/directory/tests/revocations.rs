@@ -396,3 +396,36 @@ fn known_issue_removed_administrators_change_stays_if_an_earlier_release_has_mad
     assert!(cluster.get_room(2, room).is_removed(&get_user("jean@1")));
     assert_eq!(cluster.list_administrators(2, room), [get_user("amina@0")], "the appointment stays");
 }
+
+#[test]
+fn join_of_an_appointees_invitee_that_overtakes_both_invitations_is_undone() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1", "jean@2"]);
+    cluster.appoint_administrator("amina@0", room, "jean@1");
+    cluster.synchronize_all();
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    for index in [3, 4, 5] {
+        let (inviter, invitee) = (if index == 3 { 1 } else { index - 1 }, format!("jean@{index}"));
+        cluster.invite_user(&format!("jean@{inviter}"), room, &invitee);
+        cluster.appoint_administrator(&format!("jean@{inviter}"), room, &invitee);
+        cluster.pass_whole_log(index.into(), inviter);
+        cluster.change_room(&invitee, room, Change::Join).unwrap();
+    }
+    [5, 4, 3, 1].into_iter().for_each(|origin| cluster.pass_whole_log(0, origin));
+    (0..4).for_each(|_| cluster.synchronize_all());
+    assert_eq!(cluster.get_room(2, room).list_servers(), [ServerId(0), ServerId(2)].into());
+}
+
+#[test]
+fn invitation_by_a_user_whom_a_removed_administrator_has_appointed_twice_is_undone() {
+    let (mut cluster, room) = Cluster::create_room_with_two_administrators(Access::InviteOnly);
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    for is_granted in [true, false, true] {
+        cluster.change_room("jean@1", room, build_appointment("jean@2", is_granted)).unwrap();
+    }
+    cluster.pass_whole_log(2, 1);
+    cluster.invite_user("jean@2", room, "jean@3");
+    [1, 2].into_iter().for_each(|origin| cluster.pass_whole_log(0, origin));
+    (0..4).for_each(|_| cluster.synchronize_all());
+    assert_eq!(cluster.get_membership(0, room, "jean@3"), Some(Membership::Removed));
+}
