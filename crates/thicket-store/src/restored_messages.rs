@@ -112,7 +112,8 @@ fn compare_states(replaced: &Connection, backup: StateSnapshot, server: ServerId
         result => result.ok().filter(|_| is_outdated(replaced, "directory") == Ok(false)),
     };
     let table = entries.and_then(|entries| load_room_table(server, &Roster::default(), entries).ok());
-    let logs = ReplacedLogs::compare_states(server, read_state(replaced)?, backup, table.as_ref());
+    let rooms = table.map(|table| Vec::from_iter(table.list_interrupted_rooms()));
+    let logs = ReplacedLogs::compare_states(server, read_state(replaced)?, backup, rooms.as_deref());
     let logs = logs.map_err(|error| create_damage_error(error.to_string()))?;
     Ok((!is_outdated(replaced, "state")?).then_some(logs))
 }

@@ -105,7 +105,7 @@ impl RoomTable {
 
     /// Lists the rooms whose history is truncated, and which this server may have left before it joined them. Their missing
     /// messages may follow those that it has from its earlier membership.
-    pub(crate) fn list_interrupted_rooms(&self) -> impl Iterator<Item = RoomId> {
+    pub fn list_interrupted_rooms(&self) -> impl Iterator<Item = RoomId> {
         let rooms = self.list_rooms().filter(|room| room.local.truncation.is_some());
         rooms.filter(|room| room.state.count_exits(self.server) > 0).map(|room| room.id)
     }

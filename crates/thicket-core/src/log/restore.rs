@@ -9,7 +9,6 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{LogExtension, LogIndex, LogState, Logs, StateRepair};
-use crate::directory::RoomTable;
 use crate::message::{LogId, MessageId, RoomId, ServerId};
 use crate::range_set::RangeSet;
 use crate::storage::{StateEntry, StateKey, StorageError, Store, StoredState, describe_damage};
@@ -88,13 +87,13 @@ impl ReplacedLogs {
         postcard::from_bytes(bytes).unwrap_or_default()
     }
 
-    /// Returns the logs, other than those of `server`, in which `replaced` was ahead of `backup`. `table` has the rooms of
-    /// `replaced`, if they are readable.
+    /// Returns the logs, other than those of `server`, in which `replaced` was ahead of `backup`. `interrupted_rooms` are
+    /// those for which `replaced` may lack messages from an absence, or `None` if that is unknown.
     pub fn compare_states(
         server: ServerId,
         replaced: StateSnapshot,
         backup: StateSnapshot,
-        table: Option<&RoomTable>,
+        interrupted_rooms: Option<&[RoomId]>,
     ) -> Result<Self, StorageError> {
         let ((stored, logs), (backup, backup_logs)) = (replaced.decode()?, backup.decode()?);
         // `replaced` may be the result of a restore itself.
@@ -126,10 +125,10 @@ impl ReplacedLogs {
                 .into_iter()
                 .filter(|room| room.has_flag(RoomId::ENCRYPTED_FLAG) || backup_rooms.contains(room)),
         );
-        for room in table.into_iter().flat_map(RoomTable::list_interrupted_rooms) {
+        for &room in interrupted_rooms.into_iter().flatten() {
             result.rooms.remove(&room.get_seed_index().map_or(room, RoomId::from_seed_index));
         }
-        if table.is_none()
+        if interrupted_rooms.is_none()
             || stored.get_value::<StateRepair>(StateKey::Repair)?.is_some_and(|repair| repair.needs_refetch)
         {
             result.forget_complete_ranges();
