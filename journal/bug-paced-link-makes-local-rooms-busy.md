@@ -16,6 +16,6 @@ A server therefore needs a link without an allowance.
 After 6 hours of 5 messages a minute, all 1,800 were accepted instead of 532, and a later report to the other region took 86 hours instead of 25. The queue then has no limit.
 Only filtering the way to the root would remove the cause. That changes what every parent holds and answers, and was not tried.
 
-**Cost.** Up to 5 minutes of refusals remain, again after each restart. A change costs a new log, at most once an hour, and departs from the planned balance of the trees until the restart.
+**Cost.** Up to 5 minutes of refusals remain, again after each restart, or 10 after the server's own heavy sending. A change costs a new log, at most once an hour, and departs from the planned balance of the trees until the restart.
 
 **Tests.** `paced_link_toward_root_leaves_room_of_one_region_usable`. `known_issue_paced_link_toward_every_root_makes_room_of_one_region_busy` shows the rest.

@@ -137,14 +137,14 @@ impl Admission {
             let (federation, delayed_servers) =
                 (&view.config.federation, Vec::from_iter(self.signal.list_delayed_servers()));
             let get_room_bps = |room| view.forest.get_room_bps(room);
-            let (own_rooms, is_flooding) =
-                (view.logs.get_own_rooms(), |room| self.limiter.is_flooding(now, Some(room)));
-            self.prices.update_rooms(now, federation, own_rooms, &delayed_servers, get_room_bps, is_flooding);
+            let (own_rooms, get_sent_weight) =
+                (view.logs.get_own_rooms(), |room| self.limiter.sum_recent_weight(now, Some(room)));
+            self.prices.update_rooms(now, federation, own_rooms, &delayed_servers, get_room_bps, get_sent_weight);
             // A queue that this server or all servers cause would follow it to any tree.
-            let distance = self.signal.find_undelayed_tree(view, replicator);
             let distance =
-                distance.filter(|_| !self.prices.has_general_price() && !self.limiter.is_flooding(now, None));
-            self.tree_change.update_candidate(now, distance);
+                self.signal.find_undelayed_tree(view, replicator).filter(|_| !self.prices.has_general_price());
+            let is_blocked = distance.is_some() && self.limiter.sum_recent_weight(now, None) > SERVER_FLOOD_WEIGHT;
+            self.tree_change.update_candidate(now, distance, is_blocked);
             if !view.config.nets.is_empty() {
                 let [price_s, uninformed_price_s] = self.prices.get_attached_prices_s(federation);
                 let prices_s = [price_s, urgent_interval_s, uninformed_price_s];
@@ -263,7 +263,7 @@ mod tests {
             logs.get_own_rooms(),
             &[(ServerId(1), 600.0)],
             |_| 1.0,
-            |_| false,
+            |_| 0.0,
         );
         let (room, payload) = (RoomId::from_configured_index(0), vec![0; 14].into());
         let draft = Draft { room, kind: MessageKind::Text, priority: Priority::Normal, user: "amina".into(), payload };

@@ -84,7 +84,7 @@ impl Prices {
     }
 
     /// `delayed_servers` lists each server that reports a delay, with that delay in seconds. `get_room_bps` estimates the
-    /// traffic of a configured room. `is_flooding` tells whether this server floods a room.
+    /// traffic of a configured room. `get_sent_weight` returns the size of this server's recent sends to a room.
     pub fn update_rooms(
         &mut self,
         now: Instant,
@@ -92,7 +92,7 @@ impl Prices {
         own_rooms: &RoomSet,
         delayed_servers: &[(ServerId, f64)],
         get_room_bps: impl Fn(RoomId) -> f64,
-        is_flooding: impl Fn(RoomId) -> bool,
+        get_sent_weight: impl Fn(RoomId) -> f64,
     ) {
         self.server_sets.retain(|_, (_, expires_at)| now < *expires_at);
         self.attached_room_price_s = 0.0;
@@ -135,7 +135,7 @@ impl Prices {
             }
             delays.clear();
             delays.extend(delayed_members.iter().map(|&(_, delay_s)| delay_s));
-            remove_outliers(&mut delays, member_count, || is_flooding(room));
+            remove_outliers(&mut delays, member_count, || get_sent_weight(room));
             if is_widely_delayed(&delays, member_count)
                 && (self.congested_rooms.contains_key(&room)
                     || self.has_general_price()
@@ -242,14 +242,18 @@ impl Prices {
 
 /// Removes the slowest members of a large room from `delays`, and those that have fallen behind unless they are many.
 /// In a small room that this server floods, they need only be as many as make a room congested.
-fn remove_outliers(delays: &mut Vec<f64>, member_count: usize, is_flooding: impl Fn() -> bool) {
+fn remove_outliers(delays: &mut Vec<f64>, member_count: usize, get_sent_weight: impl Fn() -> f64) {
     if member_count >= LARGE_ROOM_SIZE {
         delays.sort_unstable_by(f64::total_cmp);
         delays.truncate(delays.len().saturating_sub(1 + member_count / 100));
     }
     let behind_count = delays.iter().filter(|&&delay_s| delay_s >= BEHIND_DELAY_S).count();
     let behind_share = behind_count as f64 / member_count as f64;
-    let is_flooded = || member_count < LARGE_ROOM_SIZE && behind_share >= ONSET_SHARE && is_flooding();
+    let is_flooded = || {
+        member_count < LARGE_ROOM_SIZE
+            && behind_share >= ONSET_SHARE
+            && get_sent_weight() * (member_count - 1) as f64 > ROOM_FLOOD_WEIGHT
+    };
     if behind_share < MAX_BEHIND_SHARE && !is_flooded() {
         delays.retain(|&delay_s| delay_s < BEHIND_DELAY_S);
     }

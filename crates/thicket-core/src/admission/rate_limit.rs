@@ -35,7 +35,9 @@ struct Send {
     sent_at: Instant,
     user: Arc<str>,
     room: RoomId,
+    /// The part of `full_weight` that is charged.
     weight: f64,
+    full_weight: f64,
 }
 
 /// The last accepted sends, oldest first.
@@ -47,8 +49,8 @@ impl SendHistory {
         if self.0.len() == HISTORY_LENGTH {
             self.0.pop_front();
         }
-        let (user, room) = (draft.user.clone(), draft.room);
-        self.0.push_back(Send { sent_at: now, user, room, weight: compute_weight(draft).min(max_weight) });
+        let (user, room, full_weight) = (draft.user.clone(), draft.room, compute_weight(draft));
+        self.0.push_back(Send { sent_at: now, user, room, weight: full_weight.min(max_weight), full_weight });
     }
 
     /// Returns the debt for a room at `price_s`. A send adds nothing if the limit for its user, `get_max_debt_s`, would have
@@ -111,18 +113,19 @@ impl RateLimiter {
 
     /// Returns whether `draft` and the recent sends to its room together are within [`MAX_QUIET_ROOM_WEIGHT`].
     pub fn is_room_quiet(&self, now: Instant, draft: &Draft) -> bool {
-        self.sum_recent_weight(now, Some(draft.room)) + compute_weight(draft) <= MAX_QUIET_ROOM_WEIGHT
+        let weight: f64 = self.list_recent_sends(now, Some(draft.room)).map(|send| send.weight).sum();
+        weight + compute_weight(draft) <= MAX_QUIET_ROOM_WEIGHT
     }
 
-    /// Returns whether the recent sends to `room`, or else to all rooms, exceed [`MIN_FLOOD_WEIGHT`].
-    pub fn is_flooding(&self, now: Instant, room: Option<RoomId>) -> bool {
-        self.sum_recent_weight(now, room) > MIN_FLOOD_WEIGHT
+    /// Returns the size of the recent sends to `room`, or else to all rooms, in typical messages.
+    pub fn sum_recent_weight(&self, now: Instant, room: Option<RoomId>) -> f64 {
+        self.list_recent_sends(now, room).map(|send| send.full_weight).sum()
     }
 
-    fn sum_recent_weight(&self, now: Instant, room: Option<RoomId>) -> f64 {
+    fn list_recent_sends(&self, now: Instant, room: Option<RoomId>) -> impl Iterator<Item = &Send> {
         let sends = self.priced_sends.0.iter().rev();
-        let recent = sends.take_while(|send| now.get_seconds_since(send.sent_at) < RECENT_SEND_TIMEOUT_S);
-        recent.filter(|send| room.is_none_or(|room| send.room == room)).map(|send| send.weight).sum()
+        let recent = sends.take_while(move |send| now.get_seconds_since(send.sent_at) < RECENT_SEND_TIMEOUT_S);
+        recent.filter(move |send| room.is_none_or(|room| send.room == room))
     }
 
     /// Returns how often the debt limit of `user` is halved, which grows with the user's share of the recent sends.

@@ -85,8 +85,11 @@ pub const LARGE_ROOM_SIZE: usize = 8;
 /// In a smaller room, a server may send this many typical messages in `RECENT_SEND_TIMEOUT_S` without the room's own price.
 /// One member that has fallen behind sets that price, and refusing 2 bps would not help it.
 pub const MAX_QUIET_ROOM_WEIGHT: f64 = 8.0;
-/// A server *floods* while its sends in `RECENT_SEND_TIMEOUT_S` exceed this many typical messages. That is a quarter of 100 bps.
-pub const MIN_FLOOD_WEIGHT: f64 = 100.0;
+/// A server *floods* a room while its sends in `RECENT_SEND_TIMEOUT_S` exceed this many typical messages, divided by the number of other
+/// members. Below that, all senders together use at most half of 100 bps.
+pub const ROOM_FLOOD_WEIGHT: f64 = 200.0;
+/// A server that has sent more than this to all rooms in that time may be the cause of its own queue.
+pub const SERVER_FLOOD_WEIGHT: f64 = 100.0;
 /// The price of all rooms rises to its maximum as the delay toward the root passes through this range.
 pub const OUTBOUND_DELAY_RANGE_S: Range<f64> = 180.0..900.0;
 /// A server that has had that price for this long changes to a tree without a queue, at most once in this interval.

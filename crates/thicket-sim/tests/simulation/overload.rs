@@ -461,6 +461,21 @@ fn flood_of_small_room_is_refused_after_restart_of_its_slow_member() {
 }
 
 #[test]
+fn flood_of_long_messages_or_of_several_servers_is_refused_after_restart_of_slow_member() {
+    for (bps, origins, byte_count, interval_s) in [(300, &[2][..], 1000, 15.0), (100, &[0, 2, 3], 100, 3.0)] {
+        let mut scenario = build_network(2000, (1..4).map(|leaf| (0, leaf)));
+        scenario.links[0].bps = bps;
+        scenario.add_node_fault(START_S, Some(5.0), 1, NodeFault::Kill);
+        for index in 0..(10_800.0 / interval_s) as usize {
+            let (at_s, node) = (START_S + 30.0 + index as f64 * interval_s, origins[index % origins.len()]);
+            scenario.add_message(at_s, node, &format!("{index:0byte_count$}"));
+        }
+        let (result, _) = run_scenario(&scenario);
+        assert_at_most(result.latency.all.max, 1800.0);
+    }
+}
+
+#[test]
 fn member_that_is_behind_for_larger_room_causes_no_refusal_in_small_room() {
     let mut scenario = build_network(2000, (1..12).map(|leaf| (0, leaf)));
     scenario.links[10].bps = 100;
