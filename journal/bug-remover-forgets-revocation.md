@@ -10,7 +10,7 @@
 
 **Rejected.** Letting it take effect at once. Records return in any order, so the server could undo a change that another administrator has made too, and that had stood before the loss.
 
-**What remains.** A change that arrives before the server has caught up stays (`known_issue_removed_administrators_change_stays_if_it_arrives_while_the_remover_catches_up`). So do all, if the notice is destroyed
+**What remains.** A change that arrives before the server has caught up stays (`known_issue_removed_administrators_change_stays_if_it_arrives_while_the_remover_catches_up`). A remover that a cut leaves without a majority of the camps catches up only when that cut ends. All changes stay if the notice is destroyed
 or the remover knew over 500 changes of that user. A reversal is derived from the states before and after one merge, and a refill does not repeat the merges in their order.
 
 **Test.** `remover_that_has_lost_its_disk_undoes_just_the_changes_that_it_never_had` in `directory/tests/revocations.rs`.

@@ -668,3 +668,34 @@ fn known_issue_server_that_has_returned_to_a_large_room_shows_its_whole_absence_
     let text_count = count_texts_of_absence(false);
     assert!(text_count == 100, "the server shows text_count={text_count}");
 }
+
+#[test]
+#[should_panic(expected = "the withdrawal is never sent")]
+fn known_issue_short_visit_to_a_large_room_loses_the_revisions_of_a_cut_off_origin() {
+    let mut cluster = Cluster::new();
+    let room = create_large_room(&mut cluster);
+    let order = cluster.send_text("jean@2", room, "cross the river").unwrap().id;
+    cluster.synchronize_all();
+    let withdrawal = cluster.force_relation("jean@2", room, MessageKind::WITHDRAWAL, order).id;
+    cluster.synchronize_servers(&Vec::from_iter((0..14).filter(|&index| index != 1)));
+    cluster.change_room("jean@1", room, Change::Leave).unwrap();
+    cluster.synchronize_all();
+    (0..101).for_each(|_| drop(cluster.send_text("jean@2", room, "report")));
+    cluster.synchronize_all();
+    cluster.pass_whole_log(1, 2);
+    cluster.invite_user("amina@0", room, "jean@14");
+    cluster.appoint_administrator("amina@0", room, "jean@14");
+    cluster.synchronize_all();
+    cluster.change_room("jean@14", room, Change::Join).unwrap();
+    let reachable = Vec::from_iter((0..15).filter(|&index| index != 2));
+    cluster.invite_user("jean@14", room, "jean@1");
+    cluster.synchronize_servers(&reachable);
+    cluster.change_room("jean@1", room, Change::Leave).unwrap();
+    cluster.synchronize_servers(&reachable);
+    cluster.invite_user("jean@14", room, "jean@1");
+    cluster.synchronize_servers(&reachable);
+    [1, 14].into_iter().for_each(|origin| cluster.pass_whole_log(2, origin));
+    (0..2).for_each(|_| cluster.synchronize_all());
+    assert_eq!(cluster.list_texts(1).len(), 101);
+    assert!(cluster.servers[1].store.storage.is_shown(withdrawal).unwrap(), "the withdrawal is never sent");
+}

@@ -25,13 +25,15 @@ fn build_appointment(user: &str, is_granted: bool) -> Change {
 
 #[test]
 fn removed_administrator_cannot_take_the_room_during_a_cut() {
-    for (access, clock_s) in
-        [Access::Open, Access::InviteOnly].into_iter().flat_map(|access| [(access, 0), (access, 86_400)])
-    {
+    let cases = [Access::Open, Access::InviteOnly].into_iter().flat_map(|access| [(access, 0), (access, 86_400)]);
+    for ((access, clock_s), has_counter_removal) in cases.flat_map(|case| [(case, false), (case, true)]) {
         let (mut cluster, room) = Cluster::create_room_with_two_administrators(access);
         cluster.unix_time_s = 6000;
         cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
         cluster.unix_time_s = clock_s;
+        if has_counter_removal {
+            cluster.change_room("jean@1", room, Change::Remove(get_user("amina@0"))).unwrap();
+        }
         cluster.change_room("jean@1", room, Change::SetRestricted(false)).unwrap();
         if access == Access::InviteOnly {
             cluster.invite_user("jean@1", room, "amina@1");
@@ -43,6 +45,14 @@ fn removed_administrator_cannot_take_the_room_during_a_cut() {
         cluster.change_room("amina@0", room, poster_grant).unwrap();
         (0..2).for_each(|index| cluster.restart_server(index));
         (0..8).for_each(|_| cluster.synchronize_all());
+        if has_counter_removal {
+            let view = cluster.get_room(2, room);
+            assert!(["amina@0", "jean@1"].iter().all(|user| view.is_removed(&get_user(user))), "{access:?}");
+            assert!(view.is_restricted() && !view.has_user(&get_user("amina@1")), "{access:?}");
+            assert!(!view.state.members.iter().any(state::Member::is_named_administrator), "{access:?}");
+            assert!(!cluster.get_room(1, room).has_user(&get_user("amina@1")), "{access:?}");
+            continue;
+        }
         cluster.send_text("jean@2", room, "report").unwrap();
         cluster.synchronize_all();
         for index in [0, 2] {
@@ -196,6 +206,16 @@ fn removal_undoes_invitation_in_room_without_named_administrator() {
 
 #[test]
 fn join_and_change_that_overtake_a_removed_administrators_records_are_undone() {
+    let (cluster, room) = run_overtaking_changes(build_appointment("amina@0", false));
+    assert_eq!(cluster.list_administrators(2, room), [get_user("amina@0")]);
+
+    let (cluster, room) = run_overtaking_changes(Change::Remove(get_user("amina@0")));
+    assert_eq!(cluster.get_membership(2, room, "amina@0"), Some(Membership::Removed));
+    assert!(!cluster.get_room(2, room).state.has_named_administrator());
+}
+
+/// Asserts that a removed administrator's invitee and an appointee's are removed. That appointee also makes `last_change`.
+fn run_overtaking_changes(last_change: Change) -> (Cluster, RoomId) {
     let mut cluster = Cluster::new();
     let room = cluster.create_joined_room(&["jean@1", "jean@2"]);
     cluster.appoint_administrator("amina@0", room, "jean@1");
@@ -208,13 +228,13 @@ fn join_and_change_that_overtake_a_removed_administrators_records_are_undone() {
     [2, 3].into_iter().for_each(|index| cluster.pass_whole_log(index, 1));
     cluster.change_room("jean@3", room, Change::Join).unwrap();
     cluster.invite_user("jean@2", room, "jean@4");
-    cluster.change_room("jean@2", room, build_appointment("amina@0", false)).unwrap();
+    cluster.change_room("jean@2", room, last_change).unwrap();
     [3, 2].into_iter().for_each(|origin| cluster.pass_whole_log(0, origin));
     cluster.pass_whole_log(3, 0);
     assert!(cluster.list_texts(3).is_empty());
     (0..2).for_each(|_| cluster.synchronize_all());
-    assert_eq!(cluster.list_administrators(2, room), [get_user("amina@0")]);
     assert_eq!(["jean@3", "jean@4"].map(|user| cluster.get_membership(2, room, user)), [Some(Membership::Removed); 2]);
+    (cluster, room)
 }
 
 #[test]
