@@ -113,5 +113,41 @@ async fn list_that_a_cut_has_delayed_is_not_complete() {
     amina.wait_for_reply(path, |list| list["users"][0]["user"] == "jean").await;
     wait_for_hours(&hq, 0.01).await;
     assert_eq!(amina.fetch_json(path).await["state"], "outdated");
-    assert_eq!(fetch_list(&amina, path).await["state"], "complete");
+    wait_until("a current list", async || fetch_list(&amina, path).await["state"] == "complete").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the answer to an earlier request is complete")]
+async fn known_issue_answer_to_a_request_from_before_a_restart_is_complete() {
+    let deployment = Deployment::new(&build_chain(""));
+    let ([hq, relay, field], [amina, kofi, jean]) = start_camps(&deployment).await;
+    let path = "/v1/servers/field/users";
+    field.stop().await.unwrap();
+    amina.call_api(&format!("POST {path}"), json!({})).await;
+    amina.send_text("operations", "after the request").await;
+    kofi.wait_for_bodies("operations", &["after the request"]).await;
+    hq.stop().await.unwrap();
+    let field = deployment.start_server("field").await;
+    let jean = Client::new(&field, &jean.token);
+    jean.wait_for_bodies("operations", &["after the request"]).await;
+    wait_for_hours(&field, 0.26).await;
+    jean.send_text("operations", "after the answer").await;
+    kofi.wait_for_bodies("operations", &["after the request", "after the answer"]).await;
+    // No later answer can arrive.
+    field.stop().await.unwrap();
+    relay.stop().await.unwrap();
+
+    // The answer has to arrive within its lifetime, also on a stalled machine.
+    let start_server = async |camp| {
+        let mut config = deployment.load_config(camp);
+        config.testing.time_scale = 8.0;
+        thicket_server::Server::start(config).await.unwrap()
+    };
+    let hq = start_server("hq").await;
+    let amina = Client::new(&hq, &amina.token);
+    amina.call_api(&format!("POST {path}"), json!({})).await;
+    let _relay = start_server("relay").await;
+    amina.wait_for_reply(path, |list| list["users"][0]["user"] == "jean").await;
+    let list = amina.wait_for_reply(path, |list| list["state"] != "fetching").await;
+    assert!(list["state"] != "complete", "the answer to an earlier request is complete");
 }

@@ -169,8 +169,12 @@ fn server_is_behind_while_a_long_message_takes_minutes_to_reach_it() {
 
 #[test]
 fn server_behind_a_paced_allowance_counts_the_messages_that_wait_for_it() {
-    // Node 2 is under a quarter of the room, so its delay causes no refusals.
-    let mut scenario = build_network(1200, [(0, 1), (1, 2), (0, 3), (0, 4)]);
+    // In the second room node 2 is under a quarter, so its delay causes no refusals.
+    check_count_behind_paced_allowance(build_chain(3, 1200), true);
+    check_count_behind_paced_allowance(build_network(1200, [(0, 1), (1, 2), (0, 3), (0, 4)]), false);
+}
+
+fn check_count_behind_paced_allowance(mut scenario: thicket_sim::scenario::Scenario, is_expected_busy: bool) {
     scenario.links[1].budget = Some(Budget { bytes: 30_000, window_s: 86_400.0 });
     scenario.links[1].frame_overhead_bytes = 28;
     for index in 0..120 {
@@ -180,7 +184,9 @@ fn server_behind_a_paced_allowance_counts_the_messages_that_wait_for_it() {
     run_until_second(&mut simulator, HEALED_S + 1000.0);
     let (missing_count, status) =
         (count_shown(&simulator, 1) - count_shown(&simulator, 2), simulator.get_status(2).unwrap());
-    assert!(missing_count > 20, "the allowance holds back only {missing_count} messages");
+    assert_eq!(count_shown(&simulator, 0) < 120, is_expected_busy);
+    let min_count = if is_expected_busy { 0 } else { 20 };
+    assert!(missing_count > min_count, "the allowance holds back only {missing_count} messages");
     assert!(
         status.is_catching_up && status.missing_count >= missing_count,
         "missing_count is too low: {} of {missing_count}",
