@@ -89,8 +89,16 @@ impl Router {
                 preference.rank.0 != lost.backbone || preference.rank >= lost.get_rank() || heard_at > Some(until)
             })
         };
-        let best =
-            candidates.iter().filter(is_credible).max_by_key(|(preference, parent)| (*preference, Reverse(*parent)));
+        // The coordinator of another term may not hear this station, and is given up before a join counts as failed.
+        let may_replace = |&&(preference, parent): &&Candidate| {
+            !is_rival_coordinator(&stations[parent.net.0], parent.station)
+                || current.is_none_or(|(current, _)| preference.rank.0 > current.rank.0)
+        };
+        let best = candidates
+            .iter()
+            .filter(is_credible)
+            .filter(may_replace)
+            .max_by_key(|(preference, parent)| (*preference, Reverse(*parent)));
         let better = best.copied().filter(|(best, _)| current.is_none_or(|(current, _)| *best > current));
         self.better_since = if better.is_some() { self.better_since.min(now) } else { Instant::NEVER };
         let delay_s = self.get_change_delay_s(now, stations, current, better);
@@ -240,6 +248,11 @@ fn is_withdrawn(now: Instant, station: &NetStation, backbone: Backbone, local_pa
     present
         .chain([(station.neighbors.own, local_path)])
         .any(|(other, path)| station.medium.config.stations[other].server == root && path.backbone != backbone)
+}
+
+fn is_rival_coordinator(station: &NetStation, other: usize) -> bool {
+    let neighbor = station.neighbors.get(other);
+    neighbor.is_some_and(|neighbor| neighbor.report.is_none() && Some(neighbor.term) != station.election.term)
 }
 
 fn is_coordinator_heard_by_others(now: Instant, station: &NetStation) -> bool {

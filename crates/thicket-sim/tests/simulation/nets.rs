@@ -266,3 +266,11 @@ fn delivery_query_reaches_stations_in_both_directions_and_ends_without_a_dead_on
         }
     }
 }
+
+/// On 3ade0ca the first three left a net busy with nothing to send, and the last left a message missing.
+#[test]
+fn seeds_that_never_became_idle_pass() {
+    for seed in [24_153_485, 53_005_246, 53_008_707, 53_014_146] {
+        assert_seeds_pass(seed..seed + 1, FuzzMode::Nets);
+    }
+}

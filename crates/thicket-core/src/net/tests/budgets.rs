@@ -40,19 +40,32 @@ fn parent_without_budget_keeps_child_that_can_pay_for_three_frames_an_hour() {
     assert_eq!(channel.ends[GATEWAY].received[0], build_bytes(0, 100));
 }
 
-#[test]
-fn child_keeps_its_session_if_it_loses_three_frames_of_parent_that_saves_minutes_for_each() {
+/// The parent saves its budget for over 5 minutes before each frame.
+fn assert_session_survives_three_lost_frames(has_child_budget: bool) {
     let budget = Some(Budget { bytes: 3000, window: Duration::from_secs(7200) });
-    let mut channel = Channel::with_config(&NetConfig { bps: 100.0, budget, ..build_net_config() });
+    let budgets = [budget.filter(|_| has_child_budget), budget, budget, budget];
+    let mut channel = Channel::with_budgets(&NetConfig { bps: 100.0, ..build_net_config() }, budgets);
     channel.advance_time(7200.0);
-    let session_count = channel.get_status(0).counters.session_count;
+    let NetStatus { parent, counters, .. } = channel.get_status(0);
+    assert_eq!(parent, Some(ServerId(GATEWAY as u16)));
     channel.ends[GATEWAY].source.bytes = build_bytes(0, 2000);
     for (muted_station, duration_s) in [(None, 2000.0), (Some(GATEWAY), 1000.0), (None, 12_000.0)] {
         channel.muted_station = muted_station;
         channel.advance_time(duration_s);
     }
-    assert_eq!(channel.get_status(0).counters.session_count, session_count);
+    assert_eq!(channel.get_status(0).counters.session_count, counters.session_count, "the session has ended");
     assert!(channel.ends[0].received[GATEWAY] == build_bytes(0, 2000));
+}
+
+#[test]
+fn child_keeps_its_session_if_it_loses_three_frames_of_parent_that_saves_minutes_for_each() {
+    assert_session_survives_three_lost_frames(true);
+}
+
+#[test]
+#[should_panic(expected = "the session has ended")]
+fn known_issue_child_without_budget_leaves_parent_with_small_one_after_few_lost_frames() {
+    assert_session_survives_three_lost_frames(false);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A station that can be heard gets its turn within minutes, whatever the other stations transmit.
 
 use thicket_core::{NetStatus, ServerId};
-use thicket_sim::scenario::{FaultKind, Link, NodeFault, Priority, Scenario};
+use thicket_sim::scenario::{FaultKind, Link, Net, Node, NodeFault, Priority, Scenario};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
 use super::fixtures::*;
@@ -182,4 +182,35 @@ fn idle_terms_merge_although_their_coordinators_are_three_hops_apart() {
 #[should_panic(expected = "exceeds the limit")]
 fn known_issue_slow_net_of_many_hidden_stations_forms_slowly_under_load() {
     assert_at_most(run_scenario(&build_loaded_star()).0.latency.all.max, 900.0);
+}
+
+#[test]
+fn station_keeps_its_parent_although_it_hears_deaf_rival_coordinator_on_faster_net() {
+    // The gateway and station 2 share two nets. Node 3 is on the faster one, and node 4 has a link to that station.
+    let modem = Link { bps: 200, frame_overhead_bytes: 28, mtu_bytes: 100, ..build_direwolf_300() };
+    let mut scenario = build_office_net(&modem, 2, &[]);
+    scenario.links[0].bps = 300;
+    scenario.nodes.extend((3..8).map(|node| Node::new(format!("n{node}"))));
+    scenario.nets.push(Net::new("vhf".to_owned()));
+    for (a, b) in [(GATEWAY, 2), (2, 3)] {
+        scenario.links.push(Link {
+            name: format!("vhf{b}"),
+            a,
+            b,
+            bps: 300,
+            net: Some("vhf".to_owned()),
+            ..modem.clone()
+        });
+    }
+    for (a, b) in [(2, 4), (OFFICE, 5), (OFFICE, 6), (OFFICE, 7)] {
+        scenario.links.push(Link { name: format!("extra{b}"), a, b, bps: 1200, ..scenario.links[0].clone() });
+    }
+    scenario.add_fault(1813.0, None, FaultKind::CutLink { link: 2, from: Some(2) });
+    let mut simulator = start_simulator(&scenario);
+    let [initial_count, final_count] = [7200.0, 14_400.0].map(|time_s| {
+        run_until_second(&mut simulator, time_s);
+        assert!(simulator.get_status(2).unwrap().nets[0].parent.is_some(), "time_s={time_s}");
+        sum_net_counters(&simulator, |counters| counters.session_count)
+    });
+    assert_eq!(final_count, initial_count, "the station keeps changing its parent");
 }
