@@ -86,7 +86,15 @@ impl Engine {
                 delays.extend(self.list_masked_servers(net, &reported));
             }
             if self.delay_reports.poll_report(now, peer, &delays) {
+                let is_withdrawal = delays.is_empty();
                 self.send_report(peer, HealthRecord::Delays(delays));
+                // A report that has passed before the pacing began would otherwise outlast its messages by hours.
+                if let ReportPeer::Link(link) = peer
+                    && is_withdrawal
+                    && self.links[link].path.paced_bps.is_finite()
+                {
+                    self.expedite_reports(link);
+                }
             }
         }
     }

@@ -149,11 +149,16 @@ impl Engine {
             let has_risen = backlog.unannounced_count > sent_count;
             self.send_report(peer, HealthRecord::Backlog(backlog));
             if has_risen {
-                let position = self.links.get_last_position(link);
-                self.links[link].expedite_records(position);
-                self.links[link].session.iter_mut().for_each(|session| session.request_acknowledgement());
+                self.expedite_reports(link);
             }
         }
+    }
+
+    /// Exempts the records that wait for `link` from the pacing of an allowance.
+    pub(super) fn expedite_reports(&mut self, link: LinkId) {
+        let position = self.links.get_last_position(link);
+        self.links[link].expedite_records(position);
+        self.links[link].session.iter_mut().for_each(|session| session.request_acknowledgement());
     }
 
     fn report_lag(&mut self, now: Instant, store: &mut Store, heard_links: &[LinkId]) {

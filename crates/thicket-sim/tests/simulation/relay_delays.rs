@@ -1,6 +1,6 @@
 //! A message that waits at a relay on its way to the root makes its recipients report an incomplete history.
 
-use thicket_sim::scenario::{NodeFault, Priority, Scenario};
+use thicket_sim::scenario::{ActionKind, Budget, NodeFault, Priority, Scenario};
 use thicket_sim::simulator::Simulator;
 
 use crate::support::*;
@@ -110,4 +110,43 @@ fn known_issue_member_is_up_to_date_while_a_message_waits_briefly_at_each_of_sev
     run_until_second(&mut simulator, SENT_S + 360.0);
     assert!(simulator.get_disk(MEMBER).contents.get_timeline().is_empty(), "the message has arrived already");
     assert!(simulator.get_status(MEMBER).unwrap().is_catching_up, "the member is up to date after 6 minutes");
+}
+
+/// The origin's link has an allowance of 30,000 bytes, which it spends on `order_count` urgent messages.
+fn build_metered_origin(order_count: u32) -> Scenario {
+    let mut scenario = build_slow_branch();
+    scenario.workload.clear();
+    scenario.links[1].bps = 2000;
+    scenario.links[0].budget = Some(Budget { bytes: 30_000, window_s: 86_400.0 });
+    scenario.links[0].frame_overhead_bytes = 28;
+    for index in 0..order_count {
+        let kind =
+            ActionKind::Message { room: EVEN_NODES_ROOM, priority: Priority::Urgent, body: format!("{index:0400}") };
+        scenario.add_action(START_S + 25.0 * f64::from(index), 0, &format!("user{index}"), kind);
+    }
+    scenario
+}
+
+#[test]
+fn report_is_withdrawn_over_a_paced_link() {
+    for order_count in 38..42 {
+        // The link is behind for minutes, and ends with about 80% of its allowance spent.
+        let mut scenario = build_metered_origin(order_count);
+        scenario.links[0].bps = 130;
+        let mut simulator = start_simulator(&scenario);
+        run_until_second(&mut simulator, START_S + 2400.0);
+        assert_eq!(simulator.get_disk(MEMBER).contents.get_timeline().len(), order_count as usize);
+        assert!(!simulator.get_status(MEMBER).unwrap().is_catching_up, "order_count={order_count}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the member is up to date")]
+fn known_issue_paced_link_holds_back_the_report_of_a_waiting_message() {
+    let mut scenario = build_metered_origin(36);
+    scenario.add_room_message(SENT_S + 900.0, 0, EVEN_NODES_ROOM, Priority::Normal, &"x".repeat(300));
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, SENT_S + 2100.0);
+    assert_eq!(simulator.get_disk(MEMBER).contents.get_timeline().len(), 36, "only the last message waits");
+    assert!(simulator.get_status(MEMBER).unwrap().is_catching_up, "the member is up to date after 20 minutes");
 }

@@ -61,7 +61,8 @@ impl Replicator {
         for queued in peer.scheduler.urgent.iter().chain(peer.scheduler.live.iter()) {
             add_message(queued.key, &queued.message);
         }
-        for transfer in &peer.scheduler.transfers.unfinished {
+        // An allowance can hold back the acknowledgement of the last fragment for hours.
+        for transfer in peer.scheduler.transfers.unfinished.iter().filter(|transfer| !transfer.unsent.is_empty()) {
             for replica in view.list_replicas() {
                 add_message(SubscriptionKey { log: transfer.log, replica }, &transfer.message);
             }
