@@ -10,4 +10,4 @@
 
 **Cost.** Spreading starts and ends a minute later. With an origin that overloads its leaves' links, in the simulator, the median delay was 12.2 s against 11.8, and the worst 18.9 s against 20.6.
 
-**Test.** `message_at_the_end_of_spreading_takes_no_further_round_trip` and `announced_logs_survive_each_fault_before_and_after_they_become_current`.
+**Test.** `message_at_the_end_of_spreading_takes_no_further_round_trip`, its counterpart for the start, and `announced_logs_survive_each_fault_before_and_after_they_become_current`.

@@ -10,6 +10,7 @@ that notice resumes the renewal, so on real processes it took a holder that star
 **Fix.** An origin whose probe shows a loss appends an empty lineage record. A rollback to before the probe then loses a record that other servers have, and the origin doubts all its holders.
 
 **Limit.** The record is written within 15 s, and has to leave the origin. An origin that is rolled back before that has the same disk and hears the same answers as one whose holder never lost anything.
+The seed itself is such a case, and still fails in the simulator: its holder stops 8 s after the probe, and the origin is restored before it returns.
 
 **Cost.** One empty record to all servers from each neighbour whose probe fails.
 

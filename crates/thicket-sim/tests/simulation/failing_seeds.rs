@@ -9,3 +9,9 @@ use crate::support::assert_seeds_pass;
 fn known_issue_server_stays_unreachable_after_a_start_on_a_lossy_metered_link() {
     assert_seeds_pass(200_100_981..200_100_982, FuzzMode::Faults);
 }
+
+#[test]
+#[should_panic(expected = "and the only copy")]
+fn known_issue_origin_is_restored_before_its_record_of_a_failed_probe_has_left() {
+    assert_seeds_pass(300_000_093..300_000_094, FuzzMode::Rooms);
+}

@@ -239,3 +239,8 @@ fn fixed_healthy_fuzz_seeds_pass() {
     // Headers of late names counted as the backlog of an outage.
     assert_seeds_pass(6_101_637..6_101_638, FuzzMode::Healthy);
 }
+
+#[test]
+fn fuzz_seed_with_crossing_dials_after_key_replacement_passes() {
+    assert_seeds_pass(300_000_375..300_000_376, FuzzMode::Rooms);
+}

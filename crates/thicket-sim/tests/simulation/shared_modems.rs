@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use thicket_core::{LinkState, ServerId};
+use thicket_sim::fuzz::FuzzMode;
 use thicket_sim::scenario::{Modem, NodeFault, Scenario};
 
 use crate::support::*;
@@ -94,4 +95,9 @@ fn dead_leaf_of_idle_hub_with_slow_modem_is_reported_within_an_hour() {
         run_until_second(&mut simulator, at_s + 3600.0);
         assert_eq!(simulator.get_status(0).unwrap().unreachable_servers, Vec::from_iter((1..=leaf).map(ServerId)));
     }
+}
+
+#[test]
+fn fuzz_seeds_with_idle_links_on_slow_modems_pass() {
+    [200_040_026, 200_110_978].into_iter().for_each(|seed| assert_seeds_pass(seed..seed + 1, FuzzMode::Faults));
 }

@@ -79,18 +79,30 @@ fn build_dominant_chain() -> Scenario {
 }
 
 #[test]
+fn message_at_the_start_of_spreading_takes_no_further_round_trip() {
+    let mut scenario = build_dominant_chain();
+    scenario.workload.truncate(60);
+    assert_prompt_delivery_at_next_change(&scenario, 70, 0);
+}
+
+#[test]
 fn message_at_the_end_of_spreading_takes_no_further_round_trip() {
-    let scenario = build_dominant_chain();
-    let mut simulator = Simulator::new(&scenario, SimulatorOptions { tree_count: 2, ..build_options() }).unwrap();
+    assert_prompt_delivery_at_next_change(&build_dominant_chain(), 600, 1);
+}
+
+/// Sends a message within a second of the first change of placement after `elapsed_s`, when the origin has `last_stripe`.
+fn assert_prompt_delivery_at_next_change(scenario: &Scenario, elapsed_s: u32, last_stripe: u8) {
+    let mut simulator = Simulator::new(scenario, SimulatorOptions { tree_count: 2, ..build_options() }).unwrap();
     let events = EventLog::attach_to(&mut simulator);
-    run_until_second(&mut simulator, START_S + 600.0);
-    assert_eq!(simulator.get_node(0).unwrap().find_placement(find_last_log(&simulator)).unwrap().last_stripe, 1);
+    run_until_second(&mut simulator, START_S + f64::from(elapsed_s));
+    let placement = simulator.get_node(0).unwrap().find_placement(find_last_log(&simulator)).unwrap();
+    assert_eq!(placement.last_stripe, last_stripe);
     let log_count = simulator.get_disk(0).contents.count_logs();
     let has_new_log = |&time_s: &f64| {
         run_until_second(&mut simulator, time_s);
         simulator.get_disk(0).contents.count_logs() > log_count
     };
-    let change_s = (600..1800).map(|second| START_S + f64::from(second)).find(has_new_log).unwrap();
+    let change_s = (elapsed_s..1800).map(|second| START_S + f64::from(second)).find(has_new_log).unwrap();
     let [first_s, later_s] = [(change_s, "first"), (change_s + 100.0, "later")].map(|(at_s, body)| {
         let (room, user, payload) = (RoomId::from_configured_index(0), "amina".into(), body.as_bytes().to_vec().into());
         let draft = Draft { room, kind: MessageKind::Text, priority: thicket_core::Priority::Normal, user, payload };
