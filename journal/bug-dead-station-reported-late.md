@@ -18,6 +18,7 @@ A request counts only once it has been sent, so a parent that waits for its budg
 
 **Limit.** Without traffic, nothing shows a death before the next heartbeat, and the heartbeats of all stations together get 3% of the channel. For 24 stations at 300 bps that is one in 14 minutes, and a report
 within 40. The report is an item of the parent's stream, so it also waits for repairs: on lossy nets of 100 bps, about 1 of 300 fuzz seeds still takes over an hour (200330189, 200330354). So does any net whose heartbeats are over 22 minutes apart
-(`known_issue_dead_station_on_large_idle_net_of_100_bps_is_reported_after_an_hour`). The failed attempt above is the shortest timeout that was tried.
+(`known_issue_dead_station_on_large_idle_net_of_100_bps_is_reported_after_an_hour`). The failed attempt above is the shortest timeout that was tried. A station whose budget pays for only a few frames an hour
+has heartbeats as far apart (`known_issue_dead_station_whose_budget_pays_for_few_frames_an_hour_is_reported_after_an_hour`).
 
 **Test.** `dead_station_on_large_idle_net_is_reported_by_all_servers_with_or_without_budget`.

@@ -217,3 +217,16 @@ fn stations_that_send_to_one_room_in_one_tree_are_not_up_to_date_without_each_ot
     let simulator = Simulator::new(&scenario, SimulatorOptions { tree_count: 1, ..build_options() }).unwrap();
     assert_catch_up(simulator, &[2, 3, 4], 6700..7300, 2);
 }
+
+#[test]
+#[should_panic(expected = "the dead station is not reported")]
+fn known_issue_dead_station_whose_budget_pays_for_few_frames_an_hour_is_reported_after_an_hour() {
+    let budget = Some(Budget { bytes: 16_000, window_s: 86_400.0 });
+    let mut scenario = build_office_net(&Link { budget, ..build_direwolf_1200() }, 3, &[]);
+    scenario.add_node_fault(60_000.0, None, 3, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, 59_999.0);
+    assert_eq!(simulator.get_status(OFFICE).unwrap().unreachable_servers, []);
+    run_until_second(&mut simulator, 60_000.0 + 3600.0);
+    assert!(!simulator.get_status(OFFICE).unwrap().unreachable_servers.is_empty(), "the dead station is not reported");
+}
