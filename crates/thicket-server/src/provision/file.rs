@@ -128,13 +128,15 @@ impl FederationFile {
         if let Some(links_file) = &file.links_file {
             file.links.extend(read_rows::<Link>(&directory.join(links_file), &["a", "b"])?);
         }
-        if let Some((camps_file, last_row)) = file.camps_file.as_ref().zip(file.camps[inline_camp_count..].last()) {
-            ensure!(
-                !file.is_probable_note(last_row),
-                "{} is invalid: {:?} looks like a note below the table, since it has no other value and no link or net; \
-                 delete it, or move it up if it is a camp",
+        let rows = &file.camps[inline_camp_count..];
+        if let Some(camps_file) = &file.camps_file
+            && let Some(note) = rows.iter().find(|row| file.is_probable_note(row, rows))
+        {
+            bail!(
+                "{} is invalid: {:?} looks like a note, a heading or a row of totals, since it has no address, link or net; \
+                 delete it, or list it under [[camps]] if it is a camp",
                 directory.join(camps_file).display(),
-                last_row.name
+                note.name
             );
         }
         let describe_file = || format!("{} is invalid", path.display());
@@ -144,8 +146,9 @@ impl FederationFile {
         Ok(file)
     }
 
-    /// Returns whether `camp` has only a name, and this file connects other camps but never mentions that one.
-    fn is_probable_note(&self, camp: &Camp) -> bool {
+    /// Returns whether `camp` has only a name, or also the total staff of the other `rows`, and this file connects other camps
+    /// but never mentions that one.
+    fn is_probable_note(&self, camp: &Camp, rows: &[Camp]) -> bool {
         let link_ends = self.links.iter().flat_map(|link| [&link.a, &link.b]);
         let mut connected = link_ends.chain(self.nets.iter().flat_map(|net| &net.stations)).peekable();
         let members = self.rooms.iter().flat_map(|room| room.camps.iter().flatten());
@@ -154,7 +157,9 @@ impl FederationFile {
         else {
             return false;
         };
-        matches!(planning, CampPlanning { latitude: None, longitude: None, staff: None, hours: None })
+        let staff_sum: u64 = rows.iter().filter_map(|row| row.planning.staff).map(u64::from).sum();
+        matches!(planning, CampPlanning { latitude: None, longitude: None, hours: None, .. })
+            && planning.staff.is_none_or(|staff| 2 * u64::from(staff) == staff_sum)
             && settings.is_empty()
             && connected.peek().is_some()
             && !connected.chain(members).any(|other| other == name)

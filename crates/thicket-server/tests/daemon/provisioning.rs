@@ -213,5 +213,21 @@ fn note_directly_below_a_table_of_camps_is_refused() {
 
     provision_rows("North Ridge,\n").unwrap();
     provision_rows("North Ridge,\nplanned,127.0.0.1:7401\n").unwrap();
-    provision_rows("planned,\nNorth Ridge,\n").unwrap();
+}
+
+#[test]
+fn heading_or_row_of_totals_in_a_table_of_camps_is_refused() {
+    let deployment = Deployment::new_empty();
+    let provision_rows = |rows: &str| {
+        std::fs::write(deployment.get_path("camps.csv"), format!("name,address,staff\nhq,127.0.0.1:7400,7\n{rows}"))
+            .unwrap();
+        deployment
+            .provision_text("camps_file = 'camps.csv'\nlinks = [{ a = 'hq', b = 'ridge', bps = 300, latency_ms = 9 }]")
+    };
+    for (rows, name) in [("North region,,\nridge,,4\n", "North region"), ("ridge,,4\nAll camps,,11\n", "All camps")] {
+        let error = format!("{:#}", provision_rows(rows).expect_err(name));
+        assert!(error.contains(&format!("{name:?} looks like a note")), "{error}");
+    }
+    provision_rows("ridge,,7\n").unwrap();
+    provision_rows("ridge,,7\nplanned,,5\n").unwrap();
 }
