@@ -14,10 +14,11 @@
 A model that retested this on real processes found three holes. A member sent nothing unless it had seen the exit happen, which it has not after a disk loss, or under 3ade0ca. It now also takes the invitation's word
 for the absence. And a restore carried the frontier over from the replaced database, whose messages the backup lacks. The frontier is now taken whenever a disk ends its subscription.
 
-**What remains.** A camp that returns to a large room and leaves again while an origin is cut off never gets that origin's missed revisions, if its inviter lacks them too. The visit's history raises its second frontier
-above them (`known_issue_short_visit_to_a_large_room_loses_the_revisions_of_a_cut_off_origin` in `directory/tests/invitations.rs`). The retest found this, and no fix was tried. Keeping the lower frontier would cover it.
+It also found that a short visit to a large room, while an origin was cut off, lost that origin's missed revisions. The visit's history had raised the second frontier above them. A member now keeps every reported
+frontier, and sends each revision that lies above one and whose target does not (`server_gets_the_revisions_of_an_origin_that_was_cut_off_during_its_short_visit_to_a_large_room`). At a second return, a camp can thus
+be sent revisions again that its subscription had brought.
 
-In a large room, none of the three members may have been there for the revision. A camp that left a large room under 3ade0ca, or with over 440 writers, has no frontier to report.
+**What remains.** In a large room, none of the three members may have been there for the revision. A camp that left a large room under 3ade0ca, or with over 440 writers, has no frontier to report.
 
 **Cost.** Up to three more copies of a missed revision, and about 8 bytes for each writer when a camp returns to a large room. A camp that leaves an open room within 10 minutes of a join examines more at the next.
 

@@ -305,6 +305,13 @@ impl Directory {
             return false;
         };
         let (target, exit_rank) = (store.read_message(target), room.extension.exit_ranks.get(&server));
+        let is_between = |frontier: &Frontier| {
+            let is_shown = |message: &Message| message.get_rank() <= frontier.get_rank(message.id.log.origin);
+            message.room == room.id && target.as_deref().is_some_and(is_shown) && !is_shown(message)
+        };
+        if room.extension.reported_frontiers.get(&server).is_some_and(|frontiers| frontiers.iter().any(is_between)) {
+            return true;
+        }
         let is_target_addressed = target.as_ref().is_some_and(|target| is_addressed(server, target));
         let may_have_target = is_target_addressed
             || target.is_none_or(|target| exit_rank.map_or(target.room == room.id, |&rank| target.get_rank() <= rank));

@@ -262,6 +262,7 @@ impl Directory {
             Attachment::Revocation(notice) => self.apply_revocation_notice(room, origin, notice),
             Attachment::ExitFrontier(frontier) if origin != self.server => {
                 room.extension.exit_frontiers.insert(origin, frontier.clone());
+                room.extension.reported_frontiers.entry(origin).or_default().push(frontier.clone());
                 room.extension.has_unforwarded_messages = true;
             }
             Attachment::EntryPositions(positions) if origin == self.server => {

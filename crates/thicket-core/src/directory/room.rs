@@ -133,6 +133,8 @@ pub(super) struct RoomExtension {
     pub entry_positions: BTreeMap<ServerId, MessageId>,
     /// Whether a recovery has left out messages that the entry positions decide on.
     pub has_withheld_messages: bool,
+    /// Every frontier that each returned server has reported. It may have left again before this server could answer one.
+    pub reported_frontiers: BTreeMap<ServerId, Vec<Frontier>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -670,8 +670,7 @@ fn known_issue_server_that_has_returned_to_a_large_room_shows_its_whole_absence_
 }
 
 #[test]
-#[should_panic(expected = "the withdrawal is never sent")]
-fn known_issue_short_visit_to_a_large_room_loses_the_revisions_of_a_cut_off_origin() {
+fn server_gets_the_revisions_of_an_origin_that_was_cut_off_during_its_short_visit_to_a_large_room() {
     let mut cluster = Cluster::new();
     let room = create_large_room(&mut cluster);
     let order = cluster.send_text("jean@2", room, "cross the river").unwrap().id;
