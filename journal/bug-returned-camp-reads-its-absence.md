@@ -8,8 +8,12 @@
 
 **Fix.** An exit clears the flag, unless the server is refilling or knows of an own subscription that followed it.
 
-**What remains.** A disk loss after the return has the same effect. Only a first invitation's frontier limits a refill. An absence would need a second frontier, that of the exit, and the server reports that only
-if it has not lost a disk, and only under this release. Hiding messages by a wrong one would lose those of its first stay. No code was tried.
+**What remains.** A disk loss after the return has the same effect. Only a first invitation's frontier limits a refill.
+
+**Failed attempt.** On its return a server appended both ends of its absence to its own log: its frontier at the exit, and that of the invitation. A refill withheld every large room's messages until that log was back,
+and then hid those between the two. The expected-failure test passed, but the withheld messages were now shown after the recovery, when a server forwards what it shows. A wiped member thus sent all 150 texts
+to an invitee that was entitled to 100 (`wiped_member_of_large_room_forwards_no_history_to_a_server_that_it_once_sent_its_state`), which is the same leak at another camp. On seeds 86 and 114 of
+`concurrent_changes_converge_without_leak_or_loss`, withheld texts were also still unshown at the end. It was dropped.
 
 **Cost.** None.
 

@@ -698,3 +698,26 @@ fn server_gets_the_revisions_of_an_origin_that_was_cut_off_during_its_short_visi
     assert_eq!(cluster.list_texts(1).len(), 101);
     assert!(cluster.servers[1].store.storage.is_shown(withdrawal).unwrap(), "the withdrawal is never sent");
 }
+
+#[test]
+fn wiped_member_of_large_room_forwards_no_history_to_a_server_that_it_once_sent_its_state() {
+    let mut cluster = Cluster::new();
+    let room = create_large_room(&mut cluster);
+    (0..150).for_each(|_| drop(cluster.send_text("jean@2", room, "report")));
+    cluster.synchronize_all();
+    cluster.pass_whole_log(15, 2);
+    cluster.invite_user("amina@0", room, "jean@15");
+    cluster.synchronize_all();
+    cluster.call_directory(1, |directory, now, store| {
+        let mut room = directory.copy_room(room);
+        room.local.outdated_servers.insert(ServerId(15));
+        directory.save_room(now, store, room);
+    });
+    cluster.synchronize_all();
+    cluster.wipe_server(1);
+    cluster.call_directory(1, |directory, _, store| directory.handle_rollback(store));
+    (0..2).for_each(|_| cluster.synchronize_all());
+    cluster.call_directory(1, |directory, now, store| directory.finish_recovery(now, store));
+    (0..2).for_each(|_| cluster.synchronize_all());
+    assert_eq!(cluster.list_texts(15).len(), 100);
+}
