@@ -14,7 +14,11 @@
 A model that retested this on real processes found three holes. A member sent nothing unless it had seen the exit happen, which it has not after a disk loss, or under 3ade0ca. It now also takes the invitation's word
 for the absence. And a restore carried the frontier over from the replaced database, whose messages the backup lacks. The frontier is now taken whenever a disk ends its subscription.
 
-It also found that a short visit to a large room, while an origin was cut off, lost that origin's missed revisions. The visit's history had raised the second frontier above them. A member now keeps every reported
+Taking the invitation's word caused a leak, which another model found on real processes: a member that had joined a large room after the exit sent the corrections of all its texts. Without its own record of the exit, a member
+now sends a correction only if the target names that server or is within its reported frontier (`later_member_of_large_room_sends_a_returning_server_no_correction_of_a_text_from_its_absence`).
+It still sends every withdrawal, which has no text. An inviter without that record still sends every correction, since a server of 3ade0ca reports no frontier.
+
+The first retest also found that a short visit to a large room, while an origin was cut off, lost that origin's missed revisions. The visit's history had raised the second frontier above them. A member now keeps every reported
 frontier, and sends each revision that lies above one and whose target does not (`server_gets_the_revisions_of_an_origin_that_was_cut_off_during_its_short_visit_to_a_large_room`). At a second return, a camp can thus
 be sent revisions again that its subscription had brought.
 

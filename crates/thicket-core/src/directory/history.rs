@@ -139,6 +139,11 @@ impl Room {
         }
     }
 
+    /// Returns whether this server has seen `server` leave, or has that server's report of it.
+    fn has_known_exit(&self, server: ServerId) -> bool {
+        self.extension.exit_ranks.contains_key(&server) || self.extension.reported_frontiers.contains_key(&server)
+    }
+
     /// Returns whether the returned `server` may have ended its subscription before the revision `message` arrived.
     fn has_unsubscribed_before(&self, server: ServerId, message: &Message) -> bool {
         self.extension.exit_frontiers.get(&server).is_some_and(|frontier| {
@@ -276,7 +281,7 @@ impl Directory {
             if is_addressed(server, &message) {
                 continue;
             } else if index < latest_count
-                || invitation.exit_count > 0 && self.is_missed_revision(store, room, server, &message)
+                || invitation.exit_count > 0 && self.is_missed_revision(store, room, server, &message, true)
             {
                 messages.extend((!is_enclosed(store, server, &message)).then_some(message));
             } else {
@@ -297,7 +302,15 @@ impl Directory {
     }
 
     /// Returns whether `message` corrects or withdraws, during the absence of `server`, a text that it may have from before.
-    fn is_missed_revision(&self, store: &mut Store, room: &Room, server: ServerId, message: &Arc<Message>) -> bool {
+    /// If this server has not seen the exit, it takes an unaddressed text for such a one only for a withdrawal, or if `is_inviting`.
+    fn is_missed_revision(
+        &self,
+        store: &mut Store,
+        room: &Room,
+        server: ServerId,
+        message: &Arc<Message>,
+        is_inviting: bool,
+    ) -> bool {
         if ![MessageKind::CORRECTION, MessageKind::WITHDRAWAL].contains(&message.kind) {
             return false;
         }
@@ -313,6 +326,9 @@ impl Directory {
             return true;
         }
         let is_target_addressed = target.as_ref().is_some_and(|target| is_addressed(server, target));
+        if exit_rank.is_none() && !is_inviting && message.kind == MessageKind::CORRECTION {
+            return is_target_addressed;
+        }
         let may_have_target = is_target_addressed
             || target.is_none_or(|target| exit_rank.map_or(target.room == room.id, |&rank| target.get_rank() <= rank));
         may_have_target
@@ -339,7 +355,7 @@ impl Directory {
             let mut invitees = std::mem::take(&mut room.extension.unserved_invitees);
             invitees.retain(|&server, _| room.has_server(server));
             let mut servers = room.local.sponsored_servers.clone();
-            servers.extend(room.extension.exit_ranks.keys());
+            servers.extend(room.extension.exit_ranks.keys().chain(room.extension.reported_frontiers.keys()));
             let needs_forwarding = std::mem::take(&mut room.extension.has_unforwarded_messages);
             servers.retain(|&server| needs_forwarding && room.has_server(server));
             let is_idle = invitees.is_empty() && servers.is_empty();
@@ -352,7 +368,7 @@ impl Directory {
             for server in servers {
                 // The frontier may be lost, and the server is entitled to the latest messages in any case.
                 let latest_count = count_latest_messages(&room, server, &mut history, self.history_limit);
-                let has_returned = room.extension.exit_ranks.contains_key(&server);
+                let has_returned = room.has_known_exit(server);
                 let is_due = |&(index, message): &(usize, &Arc<Message>)| {
                     let is_responsible = match message.id.log.origin == self.server {
                         true => !invitees.contains_key(&server),
@@ -367,7 +383,7 @@ impl Directory {
                         && !resent.contains(&(server, message.id))
                         && (index < latest_count
                             || room.follows_sent_invitation(server, message)
-                            || has_returned && self.is_missed_revision(store, &room, server, message))
+                            || has_returned && self.is_missed_revision(store, &room, server, message, false))
                         && self.needs_forwarding(store, &room, server, message, false, compare_messages)
                 };
                 let messages =
@@ -393,7 +409,7 @@ impl Directory {
         let latest_ids = BTreeSet::from_iter(sorted[..latest_count].iter().map(|message| message.id));
         let last = history.iter().enumerate().find(|(_, message)| rank > 0 && message.get_rank() == rank);
         // A server that has refilled its disk may not have seen the exit happen.
-        let has_returned = room.extension.exit_ranks.contains_key(&server) || invitee.exit_count > Some(0);
+        let has_returned = room.has_known_exit(server) || invitee.exit_count > Some(0);
         let mut messages = Vec::new();
         for (index, message) in history.iter().enumerate().rev() {
             // A message of wire version 6 has no rank, so the frontier cannot name it.
@@ -420,14 +436,14 @@ impl Directory {
                 && has_returned
                 && (message.get_rank() < oldest_rank || !room.has_server(message.id.log.origin))
                 && room.is_revision_sender(self.server, server, message)
-                && self.is_missed_revision(store, room, server, message);
+                && self.is_missed_revision(store, room, server, message, false);
             if (message.id.log.origin == self.server || is_orphaned_revision)
                 && !is_addressed(server, message)
                 && (!is_subscribed || is_outranked)
                 && (is_above_frontier
                     || is_outranked
                     || is_later
-                    || has_returned && self.is_missed_revision(store, room, server, message))
+                    || has_returned && self.is_missed_revision(store, room, server, message, false))
                 && !is_enclosed(store, server, message)
             {
                 messages.push(message.clone());
@@ -463,7 +479,7 @@ impl Directory {
         }
         let is_due = room.local.sponsored_servers.contains(&server)
             && (rank == 0 || rank > room.extension.recovered_frontier.get_rank(origin))
-            || room.extension.exit_ranks.contains_key(&server) && self.is_missed_revision(store, room, server, message);
+            || room.has_known_exit(server) && self.is_missed_revision(store, room, server, message, false);
         is_due && !is_enclosed(store, server, message)
     }
 

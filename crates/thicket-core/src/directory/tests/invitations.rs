@@ -721,3 +721,29 @@ fn wiped_member_of_large_room_forwards_no_history_to_a_server_that_it_once_sent_
     (0..2).for_each(|_| cluster.synchronize_all());
     assert_eq!(cluster.list_texts(15).len(), 100);
 }
+
+#[test]
+fn later_member_of_large_room_sends_a_returning_server_no_correction_of_a_text_from_its_absence() {
+    let mut cluster = Cluster::new();
+    let room = create_large_room(&mut cluster);
+    cluster.change_room("jean@1", room, Change::Leave).unwrap();
+    cluster.synchronize_all();
+    cluster.invite_user("amina@0", room, "jean@14");
+    cluster.synchronize_all();
+    cluster.change_room("jean@14", room, Change::Join).unwrap();
+    let text = cluster.send_text("jean@14", room, "dose 50 mg").unwrap().id;
+    let correction = cluster.force_relation("jean@14", room, MessageKind::CORRECTION, text);
+    // The fixture shows no corrections by itself.
+    cluster.synchronize_all();
+    let plaintext = cluster.servers[14].directory.preview_message(&correction).unwrap();
+    for index in [0, 14] {
+        cluster.servers[index].store.storage.show_message(&plaintext, Delivery::InOrder).unwrap();
+    }
+    (0..101).for_each(|_| drop(cluster.send_text("amina@0", room, "report")));
+    cluster.synchronize_all();
+    [0, 14].into_iter().for_each(|origin| cluster.pass_whole_log(1, origin));
+    cluster.invite_user("amina@0", room, "jean@1");
+    (0..2).for_each(|_| cluster.synchronize_all());
+    assert_eq!(cluster.list_texts(1).len(), 100);
+    assert!(!cluster.servers[1].store.storage.has_message(correction.id), "the server is sent the correction");
+}
