@@ -10,7 +10,8 @@ Also, a second appointment of an undone appointee gave that user an ID that was 
 **Fix.** A join or change also has the marks of the administrators behind its author, and of theirs in turn, so one merge has the whole chain. An ID now depends separately on the number of a user's reversals,
 and every undone change of that user revokes the IDs from before the last reversal.
 
-**What remains.** The chain ends at a user who is no longer an administrator, since that exit would need all remaining administrators beside it.
+**What remains.** The chain ends at a user who is no longer an administrator, since that exit would need all remaining administrators beside it. Another model showed this on real processes
+(`known_issue_invitee_of_a_demoted_appointee_stays_if_its_join_overtakes_the_appointment`). No fix was tried.
 
 **Cost.** In an unsigned room, about 20 bytes in a join or change for each administrator in that chain.
 

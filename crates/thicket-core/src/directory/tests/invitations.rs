@@ -747,3 +747,45 @@ fn later_member_of_large_room_sends_a_returning_server_no_correction_of_a_text_f
     assert_eq!(cluster.list_texts(1).len(), 100);
     assert!(!cluster.servers[1].store.storage.has_message(correction.id), "the server is sent the correction");
 }
+
+#[test]
+#[should_panic(expected = "the server is sent the correction")]
+fn known_issue_inviter_that_has_not_seen_the_exit_sends_the_corrections_of_the_whole_absence() {
+    let mut cluster = Cluster::new();
+    let room = create_large_room(&mut cluster);
+    cluster.change_room("jean@1", room, Change::Leave).unwrap();
+    cluster.synchronize_all();
+    // An earlier release records no exit.
+    cluster.call_directory(0, |directory, now, store| {
+        let mut room = directory.copy_room(room);
+        room.extension.exit_ranks.clear();
+        directory.save_room(now, store, room);
+    });
+    let text = cluster.send_text("amina@0", room, "dose 50 mg").unwrap().id;
+    let correction = cluster.force_relation("amina@0", room, MessageKind::CORRECTION, text);
+    cluster.synchronize_all();
+    let plaintext = cluster.servers[0].directory.preview_message(&correction).unwrap();
+    cluster.servers[0].store.storage.show_message(&plaintext, Delivery::InOrder).unwrap();
+    (0..101).for_each(|_| drop(cluster.send_text("amina@0", room, "report")));
+    cluster.synchronize_all();
+    cluster.pass_whole_log(1, 0);
+    cluster.invite_user("amina@0", room, "jean@1");
+    cluster.synchronize_all();
+    assert_eq!(cluster.list_texts(1).len(), 100);
+    assert!(!cluster.servers[1].store.storage.has_message(correction.id), "the server is sent the correction");
+}
+
+#[test]
+#[should_panic(expected = "the server shows text_count=150")]
+fn known_issue_server_that_returns_to_a_large_room_shows_the_texts_that_it_has_not_passed() {
+    let mut cluster = Cluster::new();
+    let room = create_large_room(&mut cluster);
+    cluster.change_room("jean@1", room, Change::Leave).unwrap();
+    cluster.synchronize_all();
+    (0..150).for_each(|_| drop(cluster.send_text("jean@2", room, "report")));
+    cluster.synchronize_all();
+    cluster.invite_user("amina@0", room, "jean@1");
+    cluster.synchronize_all();
+    let text_count = cluster.list_texts(1).len();
+    assert!(text_count == 100, "the server shows text_count={text_count}");
+}

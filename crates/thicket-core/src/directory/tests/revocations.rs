@@ -449,3 +449,23 @@ fn invitation_by_a_user_whom_a_removed_administrator_has_appointed_twice_is_undo
     (0..4).for_each(|_| cluster.synchronize_all());
     assert_eq!(cluster.get_membership(0, room, "jean@3"), Some(Membership::Removed));
 }
+
+#[test]
+#[should_panic(expected = "the appointee's invitee stays")]
+fn known_issue_invitee_of_a_demoted_appointee_stays_if_its_join_overtakes_the_appointment() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1", "jean@2"]);
+    cluster.appoint_administrator("amina@0", room, "jean@1");
+    cluster.synchronize_all();
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    cluster.appoint_administrator("jean@1", room, "jean@2");
+    cluster.pass_whole_log(2, 1);
+    cluster.invite_user("jean@2", room, "jean@3");
+    cluster.synchronize_servers(&[1, 2, 3]);
+    cluster.change_room("jean@1", room, build_appointment("jean@2", false)).unwrap();
+    cluster.pass_whole_log(3, 1);
+    cluster.change_room("jean@3", room, Change::Join).unwrap();
+    [3, 1, 2].into_iter().for_each(|origin| cluster.pass_whole_log(0, origin));
+    (0..4).for_each(|_| cluster.synchronize_all());
+    assert_eq!(cluster.get_membership(0, room, "jean@3"), Some(Membership::Removed), "the appointee's invitee stays");
+}
