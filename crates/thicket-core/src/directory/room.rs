@@ -170,6 +170,10 @@ impl Room {
         Self { id, state, keys, local, extension, seed: None }
     }
 
+    pub fn get_seed(&self) -> Option<&Arc<RoomSeed>> {
+        self.seed.as_ref()
+    }
+
     pub fn get_id(&self) -> RoomId {
         self.id
     }

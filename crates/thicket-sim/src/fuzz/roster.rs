@@ -184,10 +184,12 @@ impl RosterDriver<'_, '_> {
         let draft = Draft { room: self.room, kind: MessageKind::Text, priority, user: "amina".into(), payload };
         let sent = self.simulator.call_node(node, |core, now| {
             let id = core.send_message(now, draft).ok()?;
-            core.commit(now).ok().and(Some(id))
+            core.commit(now).ok()?;
+            // A node that has just resumed from a pause has not taken its latest roster yet.
+            let room = core.get_room_table().and_then(|table| table.get_room(self.room));
+            Some((id, room.and_then(|room| room.get_seed().cloned()).expect("the origin has the room")))
         })?;
-        if let Some(id) = sent.flatten() {
-            let seed = self.simulator.get_roster(node).rooms.last().expect("the origin has the room").clone();
+        if let Some((id, seed)) = sent.flatten() {
             tracing::trace!("t_ms={} sends {id} to {:?}", self.simulator.get_time_us() / 1000, seed.servers);
             self.simulator.record_log_use(id);
             self.checker.record_text(id, &seed);

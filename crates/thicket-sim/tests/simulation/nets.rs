@@ -274,3 +274,8 @@ fn seeds_that_never_became_idle_pass() {
         assert_seeds_pass(seed..seed + 1, FuzzMode::Nets);
     }
 }
+
+#[test]
+fn text_of_resumed_node_is_checked_against_roster_that_it_had() {
+    assert_seeds_pass(400_100_632..400_100_633, FuzzMode::Nets);
+}
