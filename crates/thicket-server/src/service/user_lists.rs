@@ -200,11 +200,17 @@ impl UserLists {
         }
     }
 
-    /// Like [`Self::fetch_users`], but does not use an earlier answer. Returns whether the new one is complete.
+    /// Like [`Self::fetch_users`], but does not use an earlier answer. Returns whether the new one is complete, and cannot be
+    /// for an earlier request.
     pub(super) async fn refresh_users(&self, server: ServerId, search: &str) -> Result<bool> {
-        lock_mutex(&self.exchanges).entry(server).or_default().answers.clear();
+        let has_earlier_request = {
+            let mut exchanges = lock_mutex(&self.exchanges);
+            let exchange = exchanges.entry(server).or_default();
+            exchange.answers.clear();
+            exchange.first_requested_at.is_some()
+        };
         self.fetch_users(server, search).await?;
-        Ok(self.get_state(server, &normalize_search(search)?) == UserListState::Complete)
+        Ok(!has_earlier_request && self.get_state(server, &normalize_search(search)?) == UserListState::Complete)
     }
 
     /// Queues `message` for [`Self::process_messages`].

@@ -9,6 +9,12 @@ use crate::matrix::add_matrix_user;
 use crate::rooms::start_camps;
 use crate::support::*;
 
+async fn start_with_time_scale(deployment: &Deployment, camp: &str, time_scale: f64) -> thicket_server::Server {
+    let mut config = deployment.load_config(camp);
+    config.testing.time_scale = time_scale;
+    thicket_server::Server::start(config).await.unwrap()
+}
+
 async fn fetch_list(client: &Client, path: &str) -> Value {
     client.call_api(&format!("POST {path}"), json!({})).await;
     client.wait_for_reply(path, |list| list["state"] != "fetching").await
@@ -138,16 +144,32 @@ async fn known_issue_answer_to_a_request_from_before_a_restart_is_complete() {
     relay.stop().await.unwrap();
 
     // The answer has to arrive within its lifetime, also on a stalled machine.
-    let start_server = async |camp| {
-        let mut config = deployment.load_config(camp);
-        config.testing.time_scale = 8.0;
-        thicket_server::Server::start(config).await.unwrap()
-    };
-    let hq = start_server("hq").await;
+    let hq = start_with_time_scale(&deployment, "hq", 8.0).await;
     let amina = Client::new(&hq, &amina.token);
     amina.call_api(&format!("POST {path}"), json!({})).await;
-    let _relay = start_server("relay").await;
+    let _relay = start_with_time_scale(&deployment, "relay", 8.0).await;
     amina.wait_for_reply(path, |list| list["users"][0]["user"] == "jean").await;
     let list = amina.wait_for_reply(path, |list| list["state"] != "fetching").await;
     assert!(list["state"] != "complete", "the answer to an earlier request is complete");
+}
+
+#[tokio::test]
+async fn removal_is_not_refused_on_the_answer_to_an_earlier_request() {
+    let deployment = Deployment::new(&build_chain(""));
+    let (servers, [amina, ..]) = start_camps(&deployment).await;
+    crate::rooms::create_room(&amina, json!({"name": "water", "access": "open"})).await;
+    for server in servers {
+        server.stop().await.unwrap();
+    }
+    // In real time, the answer arrives while the removal waits for it.
+    let hq = start_with_time_scale(&deployment, "hq", 1.0).await;
+    let amina = Client::new(&hq, &amina.token);
+    amina.call_api("POST /v1/servers/relay/users", json!({})).await;
+    let start_relay = async {
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        start_with_time_scale(&deployment, "relay", 1.0).await
+    };
+    let removal = amina.send_request("POST /v1/rooms/water/remove", json!({"user": "nurse@relay"}));
+    let (reply, _relay) = tokio::join!(removal, start_relay);
+    assert_eq!(reply.0, 204, "{}", reply.1);
 }
