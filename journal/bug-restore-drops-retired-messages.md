@@ -13,8 +13,7 @@ neighbour's catch-up. Two more facts come from the replaced database's state:
 - The ranges that its timeline had passed. Otherwise the first sequence number of another room would hold the rest, since only the dead origin can cover it. They exclude unreadable messages, hold only for private rooms and for the open ones
   that the server had been in since the backup, and are taken only if the backup's last cursor is valid in the replaced database. The server vouches to others only for its configured rooms, as after any start.
 
-A tombstone whose withdrawal the restore discards is not queued, since its text is valid everywhere else. Nor is that of an inviter's history which such a withdrawal has erased.
-Any other erased history is stored with the list of its messages, and those are shown from the queue, since a dead inviter sends no second one.
+A tombstone whose withdrawal the restore discards is not queued, since its text is valid everywhere else. Nor is that of an inviter's history, whose other messages the server would never get.
 
 **Failed attempts.** The first version copied only what followed the backup's last message of a log, and so skipped a backlog that an urgent message had overtaken. The second stored the messages of retired camps directly. It
 needed the retirement to precede the restore, and hid a later log that nobody named. A model that retested the third found two silent losses, which the earlier versions did not have:
@@ -27,9 +26,10 @@ and after damage to the state or the rooms. We tried using the ranges for every 
 then passed as whole, without its first messages, so we dropped it. `history_that_the_replaced_database_had_cut_short_is_fetched_whole` shows that, and
 `known_issue_restore_holds_messages_of_a_dead_server_in_an_open_room_that_was_joined_since` the open case.
 
-If a withdrawal that the restore discards has erased an inviter's history, and that inviter is dead, the history's other texts are stored but not shown, and the inviter's later messages wait for it
-(`known_issue_restore_that_discards_a_withdrawal_loses_a_dead_inviters_history`). Storing that tombstone was the second loss above: the text that is valid again is only in the intact history, which a living inviter
-would then never be asked for. Passing the listed messages through the directory again showed none, since it counts only an intact history.
+If a withdrawal has erased an inviter's history and that inviter is dead, the history's other texts are stored but not shown, and the inviter's later messages wait for it
+(`known_issue_restore_loses_a_dead_inviters_history_of_which_one_text_was_withdrawn`). We tried keeping the erased history with the list of its messages, and showing those from the queue. A model that retested it found a silent loss with a
+living inviter: texts that the server had relayed before the backup were in no queue, and the kept tombstone stopped the fetch of the intact history. The old bug needs a dead inviter and
+is reported as `catching_up`, so we undid that change.
 
 **Rejected.** Storing every origin's messages directly. Weeks of them would be shown in one transaction, and a notice of a disk loss would not renew the copies that its origin had held.
 

@@ -149,12 +149,12 @@ fn build_withdrawn_clause(server: ServerId) -> String {
     )
 }
 
-/// Returns the tombstones whose withdrawals the restore discards, and the inviters' histories that those withdrawals have erased.
+/// Returns the tombstones whose withdrawals the restore discards, and the inviters' histories, which have other messages too
+/// unless they are tombstones. An inviter sends those again only if it has the withdrawal.
 pub(crate) fn list_discarded_tombstones(replaced: &Connection, server: ServerId) -> Result<BTreeSet<MessageId>> {
     let mut statement = replaced.prepare(&format!(
         "{} SELECT log, sequence FROM messages WHERE id IN (SELECT id FROM withdrawn GROUP BY id HAVING NOT max(will_return))
-         UNION SELECT log, sequence FROM relations JOIN messages ON id = message WHERE relations.kind = ?
-             AND (target_log, target_sequence) IN (SELECT target_log, target_sequence FROM targets WHERE NOT will_return)",
+         UNION SELECT log, sequence FROM relations JOIN messages ON id = message WHERE relations.kind = ?",
         build_withdrawn_clause(server)
     ))?;
     statement.query_map([encode_kind(MessageKind::ROOM_HISTORY)], decode_id)?.collect()

@@ -5,13 +5,13 @@ use std::ops::RangeInclusive;
 
 use rusqlite::{Connection, Error, OptionalExtension, Result, Row};
 use thicket_core::directory::{Roster, load_room_table};
-use thicket_core::{LogId, Message, MessageId, MessageKind, Relation, ReplacedLogs, RoomId, ServerId, StateSnapshot};
+use thicket_core::{LogId, Message, MessageId, MessageKind, ReplacedLogs, ServerId, StateSnapshot};
 
 use crate::carry_over::list_discarded_tombstones;
 use crate::client::rooms::load_directory_entries;
 use crate::error::{create_damage_error, is_system_error};
 use crate::integrity::digests::is_outdated;
-use crate::rows::{MESSAGE_COLUMNS, decode_id, decode_wire_message, encode_kind, encode_log};
+use crate::rows::{MESSAGE_COLUMNS, decode_id, decode_wire_message, encode_log};
 use crate::storage::{insert_message_row, parse_archive_key};
 use crate::timeline::{get_cursor, get_last_position, is_cursor_valid};
 
@@ -62,27 +62,6 @@ impl MessageCopy<'_> {
         Ok(message.kind.expires() && statement.exists((encode_log(message.id.log), message.id.sequence))?)
     }
 
-    /// Stores `tombstone` with the list of its messages, if it has replaced an inviter's history. Returns whether it has.
-    fn copy_enclosure(&mut self, tombstone: &Message) -> Result<bool> {
-        let list_entries = || -> Result<Vec<(MessageId, i64)>> {
-            let mut statement = self.replaced.prepare_cached(
-                "SELECT target_log, target_sequence, relations.room FROM messages JOIN relations ON message = id
-                 WHERE log = ? AND sequence = ? AND relations.kind = ?",
-            )?;
-            let parameters =
-                (encode_log(tombstone.id.log), tombstone.id.sequence, encode_kind(MessageKind::ROOM_HISTORY));
-            statement.query_map(parameters, |row| Ok((decode_id(row)?, row.get(2)?)))?.collect()
-        };
-        let entries = self.accept_result(list_entries()).unwrap_or_default();
-        for &(id, room) in &entries {
-            insert_message_row(self.restored, "messages", tombstone)?;
-            let relation =
-                Relation { message: tombstone.id, kind: MessageKind::ROOM_HISTORY, room: RoomId(room as u64) };
-            crate::relations::put_relation(self.restored, id, relation)?;
-        }
-        Ok(!entries.is_empty())
-    }
-
     /// `result` is that of reading message `id`.
     fn queue_message(&mut self, id: MessageId, result: Result<Message>) -> Result<()> {
         let message = self.accept_result(result).filter(|message| {
@@ -92,7 +71,6 @@ impl MessageCopy<'_> {
         });
         match message {
             Some(message) if self.has_expired(&message)? => {}
-            Some(message) if message.kind == MessageKind::TOMBSTONE && self.copy_enclosure(&message)? => {}
             Some(message) => _ = insert_message_row(self.restored, QUEUE_TABLE, &message)?,
             None => self.logs.exclude_message(id),
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::Engine;
-use crate::message::{Delivery, LogId, Message, MessageId, MessageKind, ServerId};
+use crate::message::{LogId, MessageId, MessageKind, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
 
@@ -39,31 +39,9 @@ impl Engine {
                     self.apply_stored_message(store, &message);
                 }
             }
-            self.show_enclosed_message(now, store, &message);
         }
         self.logs.save_repaired_logs(store);
         self.restore_at = find_restore_time(now, store);
-    }
-
-    /// Shows the queued `message` if an inviter's history had brought it here, and a withdrawal has erased that history.
-    fn show_enclosed_message(&mut self, now: Instant, store: &mut Store, message: &Arc<Message>) {
-        let relations = store.run_operation(|storage| storage.list_relations(message.id));
-        let erased =
-            relations.into_iter().filter(|relation| relation.kind == MessageKind::ROOM_HISTORY).find(|relation| {
-                store.read_message(relation.message).is_some_and(|enclosure| {
-                    enclosure.kind == MessageKind::TOMBSTONE
-                        && enclosure.addressing.recipients.contains(&self.config.server)
-                })
-            });
-        if let Some(relation) = erased
-            && message.kind.is_chat()
-            && !self.logs.find_log(message.id.log).is_some_and(|log| self.logs.is_held(log, message))
-            && let Some(plaintext) =
-                self.directory.preview_message(message).filter(|plaintext| plaintext.room == relation.room)
-        {
-            self.show_message(now, store, plaintext, Delivery::History);
-            self.write_timeline(now, store);
-        }
     }
 
     /// Tells the store of the own logs that have turned out to be longer than it knew, in the same transaction.

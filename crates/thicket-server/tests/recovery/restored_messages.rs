@@ -257,7 +257,7 @@ fn messages_from_an_absence_from_a_room_of_the_backup_are_fetched() {
 }
 
 /// Returns the texts of a private room after a restore, if a withdrawal had erased the history that the inviter sent.
-fn restore_after_erasure_of_history(is_inviter_dead: bool, is_forwarded: bool) -> Vec<String> {
+fn restore_after_erasure_of_history(is_inviter_dead: bool) -> Vec<String> {
     let (mut network, backup_path) = start_with_backup();
     let (now, description) =
         (network.now, Description { name: "clinic".into(), access: Access::InviteOnly, is_urgent: false });
@@ -273,10 +273,7 @@ fn restore_after_erasure_of_history(is_inviter_dead: bool, is_forwarded: bool) -
     }
     network.is_cut = true;
     let now = network.now;
-    let id =
-        network.get_node(FIELD).send_relation(now, build_draft(room, MessageKind::WITHDRAWAL, ""), ids[0]).unwrap();
-    let sql = "INSERT INTO sent_messages (log, sequence, user, key_scope, request_hash, is_forwarded) VALUES (?, ?, 'amina', '', 1, ?)";
-    network.run_sql(FIELD, |connection| connection.execute(sql, (encode_log(id.log), id.sequence, is_forwarded)));
+    network.get_node(FIELD).send_relation(now, build_draft(room, MessageKind::WITHDRAWAL, ""), ids[0]).unwrap();
     network.run_for(1);
     assert_eq!(network.list_texts(FIELD)[2..], ["[withdrawn]", "report"]);
     restore_field(&mut network, &backup_path);
@@ -288,18 +285,13 @@ fn restore_after_erasure_of_history(is_inviter_dead: bool, is_forwarded: bool) -
 
 #[test]
 fn inviters_history_is_fetched_again_if_the_replaced_database_has_erased_it() {
-    assert_eq!(restore_after_erasure_of_history(false, false), ["order", "report"]);
-}
-
-#[test]
-fn dead_inviters_history_of_which_one_text_was_withdrawn_outlasts_a_restore() {
-    assert_eq!(restore_after_erasure_of_history(true, true), ["[withdrawn]", "report"]);
+    assert_eq!(restore_after_erasure_of_history(false), ["order", "report"]);
 }
 
 #[test]
 #[should_panic(expected = "the history is missing")]
-fn known_issue_restore_that_discards_a_withdrawal_loses_a_dead_inviters_history() {
-    assert!(restore_after_erasure_of_history(true, false).contains(&"report".to_owned()), "the history is missing");
+fn known_issue_restore_loses_a_dead_inviters_history_of_which_one_text_was_withdrawn() {
+    assert!(restore_after_erasure_of_history(true).contains(&"report".to_owned()), "the history is missing");
 }
 
 #[test]
