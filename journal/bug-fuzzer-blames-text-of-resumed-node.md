@@ -9,6 +9,7 @@ room.
 only at a later step. The origin had just resumed, and wrote under version 1, in which the server was a member. Its start record
 named that version too.
 
-**Fix.** The fuzzer notes the seed that the origin's node has at the send. No case changes.
+**Fix.** The fuzzer notes the seed that the origin's node has at the send. Unless the node was paused or stopped at the last offer, that must be the
+offered version; a model that reviewed the change noticed that an origin could otherwise ignore an update. No case changes.
 
 **Test.** `text_of_resumed_node_is_checked_against_roster_that_it_had`.

@@ -41,6 +41,8 @@ struct RosterDriver<'a, 'b> {
     received_indexes: Vec<usize>,
     /// For each node, the indexes that it has stored, each with that time in microseconds.
     stored_indexes: Vec<Vec<(u64, usize)>>,
+    /// Whether each node was paused or stopped when its roster was last offered.
+    is_roster_pending: Vec<bool>,
     checker: RosterChecker,
 }
 
@@ -69,6 +71,7 @@ pub(super) fn run_roster_changes(simulator: &mut Simulator, seed: u64) -> Result
         rosters,
         received_indexes: vec![0; scenario.nodes.len()],
         stored_indexes: vec![Vec::new(); scenario.nodes.len()],
+        is_roster_pending: vec![false; scenario.nodes.len()],
     };
     for (time_s, node, step) in steps {
         driver.simulator.run_until_time(convert_seconds_to_us(time_s))?;
@@ -171,7 +174,8 @@ impl RosterDriver<'_, '_> {
     /// A paused node takes its roster at a later call.
     fn apply_rosters(&mut self) -> Result<(), SimulationError> {
         for (node, &index) in self.received_indexes.iter().enumerate() {
-            if self.simulator.set_roster(node, self.rosters[index].clone())? {
+            self.is_roster_pending[node] = !self.simulator.set_roster(node, self.rosters[index].clone())?;
+            if !self.is_roster_pending[node] {
                 self.stored_indexes[node].push((self.simulator.get_time_us(), index));
             }
         }
@@ -190,6 +194,12 @@ impl RosterDriver<'_, '_> {
             Some((id, room.and_then(|room| room.get_seed().cloned()).expect("the origin has the room")))
         })?;
         if let Some((id, seed)) = sent.flatten() {
+            let expected_version = self.simulator.get_roster(node).rooms.last().map(|seed| seed.version);
+            assert!(
+                self.is_roster_pending[node] || expected_version == Some(seed.version),
+                "node={node} wrote {id} under version={}, but was given {expected_version:?}",
+                seed.version
+            );
             tracing::trace!("t_ms={} sends {id} to {:?}", self.simulator.get_time_us() / 1000, seed.servers);
             self.simulator.record_log_use(id);
             self.checker.record_text(id, &seed);

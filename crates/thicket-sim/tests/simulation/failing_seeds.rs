@@ -21,3 +21,21 @@ fn known_issue_origin_is_restored_before_its_record_of_a_failed_probe_has_left()
 fn known_issue_leaf_is_up_to_date_while_a_long_message_leaves_a_busy_shared_modem() {
     assert_seeds_pass(400_200_800..400_200_801, FuzzMode::Healthy);
 }
+
+#[test]
+#[should_panic(expected = "without correction")]
+fn known_issue_invitee_lacks_a_correction_if_its_inviter_loses_its_disk_during_the_invitation() {
+    assert_seeds_pass(400_302_079..400_302_080, FuzzMode::Rooms);
+}
+
+#[test]
+#[should_panic(expected = "but ServerId(3) has Some(Room")]
+fn known_issue_removed_users_server_does_not_learn_of_the_removal_after_disk_losses_at_both_servers() {
+    assert_seeds_pass(400_301_078..400_301_079, FuzzMode::Rooms);
+}
+
+#[test]
+#[should_panic(expected = "lacks message 0-2bd32763-24")]
+fn known_issue_acknowledgement_is_missing_after_both_servers_of_a_room_lost_their_disks() {
+    assert_seeds_pass(400_305_206..400_305_207, FuzzMode::Rooms);
+}
