@@ -39,3 +39,15 @@ fn known_issue_removed_users_server_does_not_learn_of_the_removal_after_disk_los
 fn known_issue_acknowledgement_is_missing_after_both_servers_of_a_room_lost_their_disks() {
     assert_seeds_pass(400_305_206..400_305_207, FuzzMode::Rooms);
 }
+
+#[test]
+#[should_panic(expected = "can read message")]
+fn known_issue_user_who_had_left_reads_a_later_text_after_two_disk_losses() {
+    assert_seeds_pass(400_316_452..400_316_453, FuzzMode::Rooms);
+}
+
+#[test]
+#[should_panic(expected = "had not shown at the invitation")]
+fn known_issue_invitee_lacks_a_text_from_around_its_invitation_after_disk_losses() {
+    assert_seeds_pass(400_325_740..400_325_741, FuzzMode::Rooms);
+}
