@@ -7,7 +7,7 @@ those fail on the same links and traffic when given every reasonable advantage.
 
 ## Method
 
-`crates/thicket-compare` runs them on the link model; `docs/scenarios.md` defines the systems, the mappings of rooms and
+`crates/thicket-compare` runs them on the link model; `docs/development/scenarios.md` defines the systems, the mappings of rooms and
 the capacity criterion. All figures here are from the simulator.
 
 The scenarios are the acceptance `peak` scenarios, from a generator outside this repository: 300 servers, about 620

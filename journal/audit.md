@@ -52,7 +52,7 @@ memory under overload; `catching_up` before a server's last disk loss or in a lo
 unsynced writes.
 
 Each section below describes the build that it audited. This introduction and its table are those of release 0.1.0. The
-[last section](#the-audit-of-c901d35) is the latest, and [docs/verification.md](../docs/verification.md) has today's commands.
+[last section](#the-audit-of-c901d35) is the latest, and [docs/development/verification.md](../docs/development/verification.md) has today's commands.
 
 ## The first audit
 
@@ -81,7 +81,7 @@ Findings 1 and 2 describe that build. Their [fixes](#fixes-and-the-repeated-audi
 2. **A wiped server's stream omits messages of an invite-only room.** The cause is the same: the user counts as invited
    until the record of the join returns, and the stream's cursor passes the room's messages meanwhile. Pages have them.
 3. **A key newer than the backup gives a second message after a restore**, as does any key after a wipe. Keys do not cross
-   the links. `docs/api.md` states this, so the audit counts these cases and does not fail.
+   the links. `docs/manual/api.md` states this, so the audit counts these cases and does not fail.
 4. The codec pinned its model's hash, and a database fixture pinned three texts, but no test stated that `text_model` 0
    means that hash. `text_model_zero_is_the_first_builtin_model` does.
 
@@ -93,7 +93,7 @@ a test. It cannot see changes made before a test's first commit.
 | Commit | Change | As strict as the promise? |
 |---|---|---|
 | 76ef2ee | The idle check turns random loss off | Yes, as idle traffic is no promise. But it no longer detects endless repair under loss |
-| 59b20b6 | A frame in flight when its sender loses its disk is not counted | Nearly. `docs/guarantees.md` puts it in the old count, but it is in neither, so a duplicate there passes |
+| 59b20b6 | A frame in flight when its sender loses its disk is not counted | Nearly. `docs/manual/guarantees.md` puts it in the old count, but it is in neither, so a duplicate there passes |
 | c854a09 | Idle within 6 hours of the last message, instead of 48 hours in all | Yes. Stricter for traffic, looser for settling, which had 3 hours |
 | 566b6d9 | The healthy-path bound gains half-duplex turnarounds and the peer's frames | Looser, but physical and documented |
 | 2aa98f3 | The 0.5% pacing margin accumulates, and settling counts for each tree | Yes. The margin is in the stated bound |
@@ -200,7 +200,7 @@ Each seed ran once with `--load-seconds 70`, the first eight at the same time. A
 **Seed 203: a frame was 1.03 s early, with a tolerance of 1 s.** A server offered 259 bytes to a 600 bps link, which take 3.45 s,
 and was killed and restarted. The new process waited for the 76 bytes of its handshake and offered it 2.42 s after the old frame.
 An empty bucket covers the new frame, but not the rest of one in progress. The modem then had 153 bytes queued, within the burst
-of two frames in `docs/guarantees.md`. The check allowed no burst, and was changed in 62a1b54.
+of two frames in `docs/manual/guarantees.md`. The check allowed no burst, and was changed in 62a1b54.
 A pacer that first waits for the airtime of a full frame would have passed it. No other frame in the first eight runs was over 0.06 s early.
 
 **`catching_up` did not clear early.** All 27 servers that lost a disk cleared it, 81 to 1,941 s after their last loss. None
@@ -764,14 +764,14 @@ learned of it; and a late invitee sent none, which broke the ring.
 | An idle federation may send control records if any link has an allowance | Looser than needed, since it exempts all records and not only announcements. The limit on frames still applies |
 | The checker accepts `history` in a run-time room after any disk loss of the reader | Slightly looser: a restore need not have forgotten the room |
 | `message_that_origin_never_lost_precedes_later_logs_whose_lineage_record_was_destroyed` is deleted | **No replacement,** and the fuzzer still finds such cases; see [open](#open) |
-| `stream_has_every_private_message_when_recovery_is_interrupted_by_restarts` is deleted, and recovered private messages may be `history` | Yes: promise 4 says so, and pages still have every message. The stream omits closed rooms, which docs/rooms.md states |
+| `stream_has_every_private_message_when_recovery_is_interrupted_by_restarts` is deleted, and recovered private messages may be `history` | Yes: promise 4 says so, and pages still have every message. The stream omits closed rooms, which docs/manual/rooms.md states |
 | A recovered leave now overrides a later join; room changes can be `busy` | Yes: promises 9 and 8 |
 
 The auditor also relaxed six checks, which nobody else has reviewed:
 
 - A server that had left at a send need not get that message if its inviter has lost a disk, since the message was not due there.
 - A private message may be `history` if its origin lost it with a disk, since its key may be delayed.
-- A rollback to an image from before the first catch-up need not revoke tokens. It looks like a new disk, which docs/operations.md now states.
+- A rollback to an image from before the first catch-up need not revoke tokens. It looks like a new disk, which docs/manual/operations.md now states.
 - The room fuzzer accepts a text that nobody can read if its origin has lost a disk, even without a gap.
 - An answer may precede a message that only some servers have moved behind those that its origin had lost. Promise 3 lacks this exception; see [open](#open).
 - The last message of a retired server need only arrive. It had to beat ten others, which tested the deleted detours.
@@ -821,7 +821,7 @@ surviving disk had shown them. Findings 5, 7 and 8 each occurred once in 57 runs
 | 5 | A wiped server lacked 15 old messages of an open room, since a user had joined it before the earlier join returned. The page had `has_earlier` (seed 806) | [Since fixed](rooms.md#a-join-during-a-recovery) |
 | 6 | On an overloaded machine, `check_budgets` sees early frames. In five such runs the largest burst was 2.0 frames on links, which promise 6 permits, and 2.28 on nets. The inferred cause is a stall between reading the clock and sending, plus a station's lead of a third of a frame | **Open,** and now a stated exception |
 | 7 | A message written just after its origin's wipe reached one server as `history`, so its rank was not raised, and it sorted before 16 older ones of that origin (seed 909) | [Since fixed](causal-order.md#send-order-in-fetched-history) |
-| 8 | After a rollback, a recovered leave overrode a join, and a send got 403 (seed 809) | As docs/rooms.md states. `check_refusals` accepts that only across a restart, and is unchanged |
+| 8 | After a rollback, a recovered leave overrode a join, and a send got 403 (seed 809) | As docs/manual/rooms.md states. `check_refusals` accepts that only across a restart, and is unchanged |
 
 ### Cases that were tried once
 
@@ -876,7 +876,7 @@ Promises 5 and 7, retention, allowances and private rooms of over 12 servers wer
 |---|---|---|
 | 1 | **A new member of an open room never got one origin's earlier messages.** A restore carried that origin's join over and destroyed its record. Only restrictions of users were sent again, so no other server listed it or fetched its history. A leave and a room's creation were lost in the same way | Fixed in 2b2a744, with a case and a unit test that fail without it |
 | 2 | `check_budgets` saw one frame 0.10 to 0.12 s early in each of three runs. No burst exceeded two frames, which promise 6 permits. One came as a paused server resumed. For the others, a stall on the loaded machine is inferred | The check is stricter than the promise, and is unchanged |
-| 3 | The auditor's shell ended, and two paused servers died of SIGHUP. One stayed down with the only copies of six of its messages. Three servers that had lost their disks rightly waited for those, but **kept all private rooms closed** for the remaining 30 minutes. They caught up once it was started | **Open.** The rooms wait for the whole catch-up, and not only for the server's own records. docs/rooms.md now says so |
+| 3 | The auditor's shell ended, and two paused servers died of SIGHUP. One stayed down with the only copies of six of its messages. Three servers that had lost their disks rightly waited for those, but **kept all private rooms closed** for the remaining 30 minutes. They caught up once it was started | **Open.** The rooms wait for the whole catch-up, and not only for the server's own records. docs/manual/rooms.md now says so |
 
 ### Changed checks from 0d93f33 to 2b2a744
 

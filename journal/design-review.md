@@ -1,7 +1,7 @@
 # Design review
 
 Two reviews of the structure, each by a model that wrote none of the code. The first covered the path of a message in
-[architecture.md](../docs/architecture.md) and the largest files of the core. The second covered `link`, `tree` and most of
+[architecture.md](../docs/development/architecture.md) and the largest files of the core. The second covered `link`, `tree` and most of
 the source files added since commit `9723eae`. The other code was only searched for repeated lines and public items without
 callers.
 

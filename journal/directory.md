@@ -1,6 +1,6 @@
 # The directory: authority, privacy and cost
 
-It replaces the design in [rooms.md](rooms.md). [docs/rooms.md](../docs/rooms.md) describes the result.
+It replaces the design in [rooms.md](rooms.md). [docs/manual/rooms.md](../docs/manual/rooms.md) describes the result.
 
 ## State
 

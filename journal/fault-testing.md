@@ -37,7 +37,7 @@ move or repair.
 - A frame in flight when its sender lost its disk was counted after the restart of the crossing count. With two nodes,
   no protocol can then return the message (seed 85). Arrivals now carry the time of their offer.
 - The healthy-path check lacked the accumulated pacing margin, the half-duplex margin and the receiver's modem, and took
-  paths with changing rooms or a predecessor in transit as healthy. `docs/guarantees.md` states each term.
+  paths with changing rooms or a predecessor in transit as healthy. `docs/manual/guarantees.md` states each term.
 - A node that restarted during a pause wrote to its disk before the pause ended (seeds 1436, 2668).
 
 ## Found by the first long run

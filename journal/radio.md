@@ -196,7 +196,7 @@ These rules were rejected by argument, and not built:
 | Graft at once, and switch requests after the `Confirm` | The tentative loop already corrupts the interests, which decide whom a node asks |
 | Sequence numbers from the root, as in Babel | Each move to a deeper parent still needs a round trip to the root |
 
-The kept rule gives each node a label that only rises and never exceeds its parent's; `docs/protocol.md` specifies it. A request climbs only to
+The kept rule gives each node a label that only rises and never exceeds its parent's; `docs/protocol/transport.md` specifies it. A request climbs only to
 the first ancestor with a sufficient label, and the answer stays true. So a node keeps no plan, asks up to 30 s before its hold ends, and decides with
 current estimates. A `Confirm` had to be used at once, and a move in one tree cancelled the plans in the others. We did not measure which of
 these differences matters most. A `radio` run has about 3,400 requests to a candidate and 2,000 to a parent, for 1,800 moves.

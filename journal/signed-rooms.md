@@ -1,6 +1,6 @@
 # Signed rooms
 
-A stolen server could write in any camp's name. [docs/rooms.md](../docs/rooms.md#signed-rooms) describes the result. Only the chosen option of each table was built.
+A stolen server could write in any camp's name. [docs/manual/rooms.md](../docs/manual/rooms.md#signed-rooms) describes the result. Only the chosen option of each table was built.
 
 ## The signature
 

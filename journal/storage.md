@@ -25,7 +25,7 @@ number of logs, one for each start of each server, which never expire. With dail
 logs should eventually be dropped from memory; `scale.md` says why that was not built.
 
 Admission control later limited an origin's unsent backlog, so the benchmark's backlog fell to 18,000. One round of that
-version is in `docs/operations.md`.
+version is in `docs/manual/operations.md`.
 
 With 30 processes at 4.6 messages/s (`scenario generate demo --nodes 30 --rate 5 --duration-s 240`, in which a server
 shows three quarters of all messages), private memory was at most 4.8 MB. CPU in the busiest minute was 0.95% of a core

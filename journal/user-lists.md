@@ -1,7 +1,7 @@
 # Lists of users
 
 12,000 accounts are about 300 kB, or seven hours on a 100 bps link, so they cannot be sent to every server.
-[docs/rooms.md](../docs/rooms.md#finding-a-person) describes the result. Only the chosen option was built.
+[docs/manual/rooms.md](../docs/manual/rooms.md#finding-a-person) describes the result. Only the chosen option was built.
 
 | Option | Verdict |
 |---|---|

@@ -6,7 +6,7 @@ from analysis import RecordAnalysis
 from federation import CONFIGURED_ROOMS
 from removals import OUTSIDER, STAFF_ROOM_MEMBERS, SUCCESSOR
 
-STORAGE_RECOVERY_TIMEOUT_S = 10  # On the protocol's clock; docs/operations.md states "within seconds".
+STORAGE_RECOVERY_TIMEOUT_S = 10  # On the protocol's clock; docs/manual/operations.md states "within seconds".
 RECOVERY_LAG_S = 2  # Real time from the end of catching up to the deletion of the discarded messages' keys.
 # How often a disk loss may invalidate every token. A rollback first loses the newer ones, and later revokes the others.
 RENEWAL_COUNTS = {"wipe": 0, "restore_without_database": 1, "rollback": 2}

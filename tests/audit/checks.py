@@ -25,7 +25,7 @@ class Audit(AccessChecks, CreationChecks, RevisionChecks):
                     yield f"server {server} lacks {message_id} of room {room}"
 
     def check_idempotency(self):
-        """A key may give one more message for each disk loss that destroyed it, as docs/api.md states."""
+        """A key may give one more message for each disk loss that destroyed it, as docs/manual/api.md states."""
         for body, ids in self.find_duplicated_bodies().items():
             attempts = [attempt for attempt in self.attempts_by_body[body] if attempt["status"] in (0, 201, 503)]
             replies = [attempt for attempt in attempts if attempt["status"] == 201]

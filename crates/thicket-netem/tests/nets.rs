@@ -1,4 +1,4 @@
-//! Each rule for nets in `docs/scenarios.md`.
+//! Each rule for nets in `docs/development/scenarios.md`.
 
 use thicket_netem::link_model::{Arrival, ChannelAccess, DropReason, LinkModel, Output, Transmission};
 use thicket_netem::scenario::{

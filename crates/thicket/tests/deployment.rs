@@ -1,4 +1,4 @@
-//! Runs the commands of `docs/deployment.md` while users chat: three camps take a fourth and retire one.
+//! Runs the commands of `docs/manual/deployment.md` while users chat: three camps take a fourth and retire one.
 #![cfg(target_os = "linux")]
 
 use std::io::{BufRead, BufReader, Write};
@@ -12,7 +12,7 @@ use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
 
-const GUIDE: &str = include_str!("../../../docs/deployment.md");
+const GUIDE: &str = include_str!("../../../docs/manual/deployment.md");
 const END_MARKER: &str = "end of script";
 
 /// One `bash` process in a temporary directory. Dropping it kills the servers that it started.

@@ -1,4 +1,4 @@
-//! Runs a scenario with one process for each node, behind the link emulator. `docs/cluster.md` is its manual.
+//! Runs a scenario with one process for each node, behind the link emulator. `docs/development/cluster.md` is its manual.
 
 pub(crate) mod client;
 pub(crate) mod config;

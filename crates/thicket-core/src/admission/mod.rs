@@ -1,4 +1,4 @@
-//! Decides whether a send is accepted or answered with `busy`. `docs/protocol-admission.md` describes the policy.
+//! Decides whether a send is accepted or answered with `busy`. `docs/protocol/admission.md` describes the policy.
 
 mod backlog;
 mod general_price;

@@ -1,4 +1,4 @@
-//! The tuning constants of admission. `docs/protocol-admission.md` explains how they work together.
+//! The tuning constants of admission. `docs/protocol/admission.md` explains how they work together.
 
 use std::ops::Range;
 

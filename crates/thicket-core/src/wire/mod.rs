@@ -1,4 +1,4 @@
-//! The syntax of everything that crosses a link. `docs/protocol.md` is its specification.
+//! The syntax of everything that crosses a link. `docs/protocol/transport.md` is its specification.
 
 pub mod batch;
 pub mod bits;

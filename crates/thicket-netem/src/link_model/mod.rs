@@ -1,4 +1,4 @@
-//! The emulated link layer, without I/O, clocks or unseeded randomness. `docs/scenarios.md` defines its behavior.
+//! The emulated link layer, without I/O, clocks or unseeded randomness. `docs/development/scenarios.md` defines its behavior.
 //!
 //! A driver calls [`LinkModel::offer_frame`] for each datagram that a node sends, and [`LinkModel::poll_output`] at
 //! the time that [`LinkModel::poll_timeout`] returns. Times are in microseconds and must not decrease between calls.

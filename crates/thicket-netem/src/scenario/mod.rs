@@ -1,4 +1,4 @@
-//! A scenario: topology, rooms, faults and workload. `docs/scenarios.md` defines the file formats.
+//! A scenario: topology, rooms, faults and workload. `docs/development/scenarios.md` defines the file formats.
 //!
 //! Files refer to nodes, links and rooms by name. In memory, a reference is an index into [`Scenario::nodes`],
 //! [`Scenario::links`] or [`Scenario::rooms`].

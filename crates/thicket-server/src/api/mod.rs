@@ -1,4 +1,4 @@
-//! The native HTTP API. `docs/api.md` describes it, and `/v1/openapi.json` specifies it.
+//! The native HTTP API. `docs/manual/api.md` describes it, and `/v1/openapi.json` specifies it.
 
 mod account;
 mod events;

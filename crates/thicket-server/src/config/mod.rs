@@ -1,4 +1,4 @@
-//! One server's configuration file. `docs/configuration.md` describes every field.
+//! One server's configuration file. `docs/manual/configuration.md` describes every field.
 
 mod certificate;
 mod client;

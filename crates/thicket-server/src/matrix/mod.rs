@@ -1,4 +1,4 @@
-//! The part of the Matrix Client-Server API that text chat needs. `docs/matrix.md` lists it.
+//! The part of the Matrix Client-Server API that text chat needs. `docs/manual/matrix.md` lists it.
 
 mod account;
 mod devices;

@@ -49,7 +49,7 @@ impl AlertTracker {
         alerts.extend(report.list_nets().filter_map(|(name, net)| find_net_alert(&report, name, net)));
         alerts.extend(report.warnings.iter().map(|warning| {
             let id = warning.replace(|character: char| character.is_ascii_digit(), "");
-            Alert::new(id, warning.clone(), "See \"Failures\" in docs/operations.md.")
+            Alert::new(id, warning.clone(), "See \"Failures\" in docs/manual/operations.md.")
         }));
         let previous_starts_s = std::mem::take(&mut self.starts_s);
         for alert in &mut alerts {

@@ -1,5 +1,5 @@
 //! `thicket plan`: whether a federation file works, what to upgrade, and what its links will carry.
-//! `docs/planning.md` is its manual.
+//! `docs/manual/planning.md` is its manual.
 
 mod federation;
 mod files;

@@ -1,4 +1,4 @@
-//! Checks deliveries against the healthy-path bound of `docs/latency-bound.md`.
+//! Checks deliveries against the healthy-path bound of `docs/protocol/latency-bound.md`.
 //!
 //! A hop is allowed its maximum latency, the airtime of the message's own frames, and the airtime of the frames queued
 //! ahead of them. So it is allowed no time in which the transmitter was idle while the sender had the message.
