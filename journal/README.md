@@ -1,8 +1,7 @@
 # Journal
 
 One file for each design decision: the problem, what was tried with its numbers, and what failed. Current figures are in
-[docs/performance.md](../docs/performance.md). Each file named `bug-*.md` has one bug: who found it, its cause, its fix, the
-attempts that failed, and its test.
+[docs/performance.md](../docs/performance.md). [bugs/](bugs/README.md) has one file for each bug.
 
 ## Trees and catch-up
 
@@ -26,6 +25,7 @@ attempts that failed, and its test.
 
 | Entry | Subject |
 |---|---|
+| [wire-8.md](wire-8.md) | The type numbers of wire version 8, and the keys of stored state |
 | [loss-recovery.md](loss-recovery.md) | Parity, failure detection and rate estimation |
 | [item-coding.md](item-coding.md) | Every bit of a full link, and the adaptive code for item headers |
 | [link-conditions.md](link-conditions.md) | Fades, bit errors, wrong rates, collisions, overlapping rate controls and allowances |

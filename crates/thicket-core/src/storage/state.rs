@@ -11,7 +11,7 @@ use super::{StateEntry, StorageError, Store};
 use crate::message::{LogId, MessageId, ServerId};
 
 /// A build reads the state of earlier versions, and refuses that of later ones.
-const STATE_VERSION: u32 = 5;
+const STATE_VERSION: u32 = 6;
 
 /// A key starts with the index of its variant, so new variants go at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -147,4 +147,25 @@ impl Store {
 
 pub(crate) fn describe_damage(error: impl Display) -> StorageError {
     StorageError::Damaged(format!("the stored protocol state is damaged: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn released_keys_keep_their_indexes() {
+        let log = LogId { origin: ServerId(0), incarnation: 0 };
+        let indexed_keys = [
+            (2, StateKey::Log(log)),
+            (12, StateKey::LogExtension(log)),
+            (17, StateKey::LedgerNames),
+            (23, StateKey::UndeclaredGaps(log)),
+            (30, StateKey::ReplacedLogs),
+            (31, StateKey::DormantCopies(log.origin, log, 0)),
+        ];
+        for (index, key) in indexed_keys {
+            assert_eq!(key.encode()[0], index, "{key:?}");
+        }
+    }
 }

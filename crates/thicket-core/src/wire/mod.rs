@@ -38,4 +38,4 @@ pub mod window_code;
 /// are the same in all versions, so that a mismatch can be reported.
 ///
 /// A new optional record, message kind or hint kind needs no new version, since a server skips or relays those.
-pub const WIRE_VERSION: u32 = 7;
+pub const WIRE_VERSION: u32 = 8;

@@ -11,7 +11,7 @@ use crate::integrity::{Page, digests};
 pub const FIRST_SCHEMA_VERSION: u32 = 2;
 
 /// The scripts of each version from [`FIRST_SCHEMA_VERSION`] on, in order. A released version never changes.
-const MIGRATIONS: [&[&str]; 3] = [
+const MIGRATIONS: [&[&str]; 4] = [
     &[
         include_str!("version_2/transport.sql"),
         include_str!("version_2/client.sql"),
@@ -40,6 +40,7 @@ const MIGRATIONS: [&[&str]; 3] = [
         include_str!("version_4/repair.sql"),
         include_str!("version_4/restore.sql"),
     ],
+    &[],
 ];
 
 /// Stored in SQLite's `user_version`.
