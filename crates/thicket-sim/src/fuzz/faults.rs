@@ -1,5 +1,7 @@
 //! Draws the overlapping faults of a fuzz scenario.
 
+use std::ops::Range;
+
 use rand::RngExt;
 
 use super::FuzzMode;
@@ -61,16 +63,24 @@ const ROOM_PATTERN_PROBABILITIES: [(Pattern, f64); 7] = [
 struct FaultGenerator<'a> {
     rng: &'a mut FuzzRng,
     scenario: &'a Scenario,
+    /// The candidates for the fault of a single node.
+    faulty_nodes: Range<usize>,
     faults: Vec<Fault>,
 }
 
 /// Returns faults in order of their start. The first fault of each pattern starts before `period_s`.
-pub(super) fn draw_faults(rng: &mut FuzzRng, scenario: &Scenario, period_s: f64, mode: FuzzMode) -> Vec<Fault> {
+pub(super) fn draw_faults(
+    rng: &mut FuzzRng,
+    scenario: &Scenario,
+    faulty_nodes: Range<usize>,
+    period_s: f64,
+    mode: FuzzMode,
+) -> Vec<Fault> {
     let probabilities = if mode == FuzzMode::Rooms { &ROOM_PATTERN_PROBABILITIES[..] } else { &PATTERN_PROBABILITIES };
     let enabled_patterns = probabilities.iter().filter(|(_, probability)| rng.random_bool(*probability));
     let enabled_patterns: Vec<_> = enabled_patterns.map(|&(pattern, _)| pattern).collect();
     let pattern_count = if enabled_patterns.is_empty() { 0 } else { draw_log_uniform(rng, 1.0, 20.0) as usize };
-    let mut generator = FaultGenerator { rng, scenario, faults: Vec::new() };
+    let mut generator = FaultGenerator { rng, scenario, faulty_nodes, faults: Vec::new() };
     for _ in 0..pattern_count {
         let pattern = choose_value(generator.rng, &enabled_patterns);
         let at_s = (generator.rng.random_range(0.0..period_s) * 4.0).round() / 4.0;
@@ -83,7 +93,7 @@ pub(super) fn draw_faults(rng: &mut FuzzRng, scenario: &Scenario, period_s: f64,
 
 impl FaultGenerator<'_> {
     fn add_pattern(&mut self, pattern: Pattern, mut at_s: f64) {
-        let node = self.rng.random_range(0..self.scenario.nodes.len());
+        let node = self.rng.random_range(self.faulty_nodes.clone());
         let link = self.rng.random_range(0..self.scenario.links.len());
         let ends = self.scenario.links[link].get_ends();
         let one_way_cut = FaultKind::CutLink { link, from: Some(choose_value(self.rng, &ends)) };

@@ -2,6 +2,7 @@
 //! converge after the faults, and return to idle traffic.
 
 mod campaign;
+mod case_id;
 mod conditions;
 mod convergence;
 mod copies;
@@ -17,6 +18,7 @@ mod shrink;
 mod topology;
 mod workload;
 
+use std::ops::{Range, RangeInclusive};
 use std::panic::{self, AssertUnwindSafe};
 use std::path::Path;
 
@@ -26,15 +28,19 @@ use thicket_core::DEFAULT_TREE_COUNT;
 use crate::checker::Violation;
 use crate::scenario::{Link, MICROSECONDS_PER_SECOND, Scenario, convert_us_to_seconds};
 use crate::simulator::{SimulationError, Simulator, SimulatorOptions};
-pub use campaign::{Hang, run_seeds};
+pub use campaign::{Hang, run_cases};
+pub use case_id::{CaseId, FuzzMode, GeneratorVersion};
 pub use convergence::run_to_convergence;
 use random::{FuzzRng, choose_value};
 
 const MAX_NODE_COUNT: usize = 60;
 /// In [`FuzzMode::Rooms`], few enough nodes that most faults affect one that changes rooms.
 const MAX_ROOM_MODE_NODE_COUNT: usize = 4;
-/// One in this many seeds also changes rooms at run time.
-const ROOM_CHANGE_PERIOD: u64 = 4;
+/// The same mode's larger federations, in which a room can exceed the 12 servers of a small room.
+const LARGE_ROOM_MODE_NODE_COUNTS: RangeInclusive<usize> = 14..=18;
+/// In those, only these nodes change rooms and have faults. Some of them are in a new large room, and some are not.
+const LARGE_ROOM_MODE_ACTORS: Range<usize> = 10..14;
+const SHORT_HISTORY_LIMIT: usize = 3;
 /// In [`FuzzMode::Healthy`] the workload starts this late, since no path is healthy before its trees have settled.
 const HEALTHY_START_US: u64 = 400 * MICROSECONDS_PER_SECOND;
 /// The time allowed for convergence. A 100 bps modem with a 20% budget may have to send 40 kB to each of 59 peers.
@@ -61,56 +67,30 @@ pub enum FuzzFailure {
     Simulation(#[from] SimulationError),
 }
 
-/// Seeds from this one also draw short contacts and urgent texts in room changes. Lower seeds keep their cases, which tests name.
-pub const FIRST_EXTENDED_SEED: u64 = 100_000_000;
-/// One extended seed in this many combines restarts, long messages and allowances at one node.
-const SHORT_CONTACT_PERIOD: u64 = 16;
-const SHORT_CONTACT_REMAINDER: u64 = 5;
-/// From this seed on, one in `ROSTER_CHANGE_PERIOD` changes the roster, unless it changes rooms or has no faults.
-pub const FIRST_ROSTER_SEED: u64 = 200_000_000;
-const ROSTER_CHANGE_PERIOD: u64 = 4;
-/// From that seed on, one in this many has messages for a dead server, and then loses the neighbours that hold them.
-const DEAD_RECIPIENT_PERIOD: u64 = 8;
-const DEAD_RECIPIENT_REMAINDER: u64 = 2;
-
-/// From this seed on, every other case of [`FuzzMode::Rooms`] has a history limit that its rooms exceed.
-const FIRST_SHORT_HISTORY_SEED: u64 = 300_000_000;
-const SHORT_HISTORY_LIMIT: usize = 3;
-
-fn has_roster_changes(seed: u64, mode: FuzzMode) -> bool {
-    seed >= FIRST_ROSTER_SEED
-        && seed.is_multiple_of(ROSTER_CHANGE_PERIOD)
-        && matches!(mode, FuzzMode::Faults | FuzzMode::Nets)
-}
-
-/// What the seeds of a campaign test.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FuzzMode {
-    Faults,
-    /// The same topology and workload without faults, loss or budgets, and without the idle phase. Many more deliveries
-    /// are then subject to the healthy-path bound.
-    Healthy,
-    /// Room changes on every seed, among a few nodes that restart, lose disks and are cut off.
-    Rooms,
-    /// Like [`Self::Faults`], on radio nets with hidden stations.
-    Nets,
-}
-
 #[derive(Clone, Debug, PartialEq)]
 pub struct FuzzCase {
-    pub mode: FuzzMode,
+    pub id: CaseId,
     pub scenario: Scenario,
     pub options: SimulatorOptions,
 }
 
 impl FuzzCase {
     pub fn from_seed(seed: u64, mode: FuzzMode) -> Self {
+        Self::from_id(CaseId::new(seed, mode))
+    }
+
+    pub fn from_id(id: CaseId) -> Self {
+        let CaseId { seed, mode, .. } = id;
         let rng = &mut FuzzRng::seed_from_u64(seed);
-        let max_node_count = if mode == FuzzMode::Rooms { MAX_ROOM_MODE_NODE_COUNT } else { MAX_NODE_COUNT };
+        let node_counts = match mode {
+            _ if id.has_large_rooms() => LARGE_ROOM_MODE_NODE_COUNTS,
+            FuzzMode::Rooms => 2..=MAX_ROOM_MODE_NODE_COUNT,
+            _ => 2..=MAX_NODE_COUNT,
+        };
         let topology = match mode {
             FuzzMode::Nets => topology::draw_net_topology(rng),
             _ => {
-                let (nodes, links) = topology::draw_topology(rng, max_node_count);
+                let (nodes, links) = topology::draw_topology(rng, node_counts);
                 Scenario { nodes, links, ..Scenario::default() }
             }
         };
@@ -118,7 +98,8 @@ impl FuzzCase {
         let name = format!("fuzz-{seed}");
         let mut scenario = Scenario { name, drain_s: DRAIN_S, rooms, ..topology };
         let period_s = choose_value(rng, &[200.0, 600.0, 1500.0, 4000.0]);
-        scenario.faults = faults::draw_faults(rng, &scenario, period_s, mode);
+        let faulty_nodes = if id.has_large_rooms() { LARGE_ROOM_MODE_ACTORS } else { 0..scenario.nodes.len() };
+        scenario.faults = faults::draw_faults(rng, &scenario, faulty_nodes, period_s, mode);
         scenario.workload = workload::draw_workload(rng, &scenario, period_s);
         if mode == FuzzMode::Healthy {
             remove_impairments(&mut scenario);
@@ -131,21 +112,18 @@ impl FuzzCase {
         let raw_text = scenario.workload.len() > 40 || rng.random_bool(0.8);
         if mode == FuzzMode::Faults {
             conditions::add_link_conditions(rng, &mut scenario);
-            if seed >= FIRST_EXTENDED_SEED && seed % SHORT_CONTACT_PERIOD == SHORT_CONTACT_REMAINDER {
+            if id.has_short_contacts() {
                 conditions::add_short_contacts(rng, &mut scenario);
             }
         }
-        if seed >= FIRST_ROSTER_SEED
-            && seed % DEAD_RECIPIENT_PERIOD == DEAD_RECIPIENT_REMAINDER
-            && matches!(mode, FuzzMode::Faults | FuzzMode::Nets)
-        {
+        if id.has_dead_recipient() {
             copies::add_dead_recipient(rng, &mut scenario);
         }
-        if has_roster_changes(seed, mode) {
+        if id.has_roster_changes() {
             roster::add_death(rng, &mut scenario);
         }
         Self {
-            mode,
+            id,
             scenario,
             options: SimulatorOptions { seed, tree_count, redundancy, raw_text, ..SimulatorOptions::default() },
         }
@@ -154,25 +132,20 @@ impl FuzzCase {
     /// Runs the case and returns its first failure. Writes the history and the frames to `output_directory`, if given.
     pub fn run_case(&self, output_directory: Option<&Path>) -> Result<(), FuzzFailure> {
         let run_simulator = || {
-            let seed = self.options.seed;
-            let has_short_history =
-                self.mode == FuzzMode::Rooms && seed >= FIRST_SHORT_HISTORY_SEED && seed.is_multiple_of(2);
             let mut simulator = Simulator::with_config_override(&self.scenario, self.options, |config| {
-                config.history_limit = has_short_history.then_some(SHORT_HISTORY_LIMIT)
+                config.history_limit = self.id.has_short_history().then_some(SHORT_HISTORY_LIMIT)
             })?;
-            if self.options.seed >= FIRST_ROSTER_SEED {
-                simulator.enable_status_checks();
-            }
+            simulator.enable_status_checks();
             if let Some(directory) = output_directory {
                 simulator.create_files(directory, true).map_err(SimulationError::from)?;
             }
-            if self.mode == FuzzMode::Rooms || self.options.seed % ROOM_CHANGE_PERIOD == ROOM_CHANGE_PERIOD - 1 {
-                rooms::run_room_changes(&mut simulator, self.options.seed)?;
+            if self.id.has_room_changes() {
+                rooms::run_room_changes(&mut simulator, self.id)?;
             }
-            if has_roster_changes(self.options.seed, self.mode) {
+            if self.id.has_roster_changes() {
                 roster::run_roster_changes(&mut simulator, self.options.seed)?;
             }
-            match self.mode {
+            match self.id.mode {
                 FuzzMode::Faults | FuzzMode::Rooms | FuzzMode::Nets => run_to_convergence(simulator).map(drop),
                 FuzzMode::Healthy => convergence::run_to_delivery(simulator).map(drop),
             }

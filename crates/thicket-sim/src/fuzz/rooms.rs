@@ -10,11 +10,11 @@ use thicket_core::{
     Storage,
 };
 
-use super::FuzzFailure;
 use super::convergence::{POLL_INTERVAL_US, PROGRESS_TIMEOUT_US, has_permanent_outage};
 use super::random::{FuzzRng, choose_value};
 use super::relation_checks::{RelationChecker, check_enclosures};
 use super::room_checks::{PRIVATE_TEXT_BYTE, RoomChecker};
+use super::{CaseId, FuzzFailure, LARGE_ROOM_MODE_ACTORS};
 use crate::scenario::{Fault, FaultKind, MICROSECONDS_PER_SECOND, NodeFault};
 use crate::simulator::{Disk, SimulationError, Simulator};
 
@@ -41,17 +41,21 @@ pub(super) struct RoomDriver<'a, 'b> {
     /// Each message that had text, with its room and its author, oldest first.
     pub sent_texts: Vec<(Order, UserId)>,
     pub relations: RelationChecker,
-    has_urgent_texts: bool,
+    case: CaseId,
 }
 
 pub(super) fn build_text(room: &Room, rng: &mut FuzzRng) -> Payload {
     vec![if room.is_private() { PRIVATE_TEXT_BYTE } else { b'x' }; rng.random_range(8..80)].into()
 }
 
-/// Runs `simulator` until the room changes drawn from `seed` have converged.
-pub(super) fn run_room_changes(simulator: &mut Simulator, seed: u64) -> Result<(), FuzzFailure> {
+/// Runs `simulator` until the room changes drawn for `case` have converged.
+pub(super) fn run_room_changes(simulator: &mut Simulator, case: CaseId) -> Result<(), FuzzFailure> {
+    let seed = case.seed;
     let (scenario, mut rng) = (simulator.get_scenario(), FuzzRng::seed_from_u64(!seed));
-    let actors = [(); ACTOR_COUNT].map(|()| rng.random_range(0..scenario.nodes.len()));
+    // Shrinking may have removed nodes.
+    let has_large_rooms = case.has_large_rooms() && scenario.nodes.len() >= LARGE_ROOM_MODE_ACTORS.end;
+    let candidates = if has_large_rooms { LARGE_ROOM_MODE_ACTORS } else { 0..scenario.nodes.len() };
+    let actors = [(); ACTOR_COUNT].map(|()| rng.random_range(candidates.clone()));
     let mut driver = RoomDriver {
         simulator,
         rng,
@@ -61,7 +65,7 @@ pub(super) fn run_room_changes(simulator: &mut Simulator, seed: u64) -> Result<(
         relation_rng: FuzzRng::seed_from_u64(!seed.rotate_left(32)),
         sent_texts: Vec::new(),
         relations: RelationChecker::default(),
-        has_urgent_texts: seed >= super::FIRST_EXTENDED_SEED,
+        case,
     };
     for _ in 0..ACTION_COUNT {
         driver.advance_time(MIN_ACTION_INTERVAL_US.max(scenario.get_duration_us() / ACTION_COUNT))?;
@@ -202,8 +206,13 @@ impl RoomDriver<'_, '_> {
         }
         let access =
             choose_value(&mut self.rng, &[Access::Open, Access::InviteOnly, Access::InviteOnly, Access::Direct]);
-        let other_count =
-            if access != Access::Direct && self.rng.random_bool(0.3) { LARGE_ROOM_SERVER_COUNT } else { 0 };
+        let other_count = match access {
+            Access::Direct => 0,
+            // Changes take a room of 11 or 12 servers across the limit of small rooms.
+            _ if self.case.has_large_rooms() => choose_value(&mut self.rng, &[11, 12, 13, LARGE_ROOM_SERVER_COUNT]),
+            _ if self.rng.random_bool(0.3) => LARGE_ROOM_SERVER_COUNT,
+            _ => 0,
+        };
         let others = (0..self.simulator.get_scenario().nodes.len()).take(other_count);
         let users = others.map(|node| UserId { server: ServerId(node as u16), name: USER_NAMES[0].into() });
         let users: Vec<_> = users.chain([target]).collect();
@@ -236,7 +245,7 @@ impl RoomDriver<'_, '_> {
 
     fn send_text(&mut self, room: &Room, author: UserId) -> Result<(), SimulationError> {
         let payload = build_text(room, &mut self.rng);
-        let is_urgent = self.has_urgent_texts && payload.bytes.len().is_multiple_of(4);
+        let is_urgent = self.case.has_urgent_room_texts() && payload.bytes.len().is_multiple_of(4);
         let priority = if is_urgent { Priority::Urgent } else { Priority::Normal };
         let draft =
             Draft { room: room.get_id(), kind: MessageKind::Text, priority, user: author.name.clone(), payload };

@@ -1,5 +1,7 @@
 //! Draws the nodes and links of a fuzz scenario.
 
+use std::ops::RangeInclusive;
+
 use rand::RngExt;
 
 use super::random::{FuzzRng, choose_value, draw_log_uniform};
@@ -10,9 +12,9 @@ const MAX_BACKBONE_NODE_COUNT: usize = 8;
 const MAX_NEW_STATION_COUNT: f64 = 12.0;
 const RATES_BPS: [u32; 6] = [100, 200, 300, 600, 1200, 2000];
 
-/// Returns a connected graph of 2 to `max_node_count` nodes.
-pub(super) fn draw_topology(rng: &mut FuzzRng, max_node_count: usize) -> (Vec<Node>, Vec<Link>) {
-    let node_count = draw_log_uniform(rng, 2.0, max_node_count as f64 + 1.0) as usize;
+/// Returns a connected graph with one of `node_counts`.
+pub(super) fn draw_topology(rng: &mut FuzzRng, node_counts: RangeInclusive<usize>) -> (Vec<Node>, Vec<Link>) {
+    let node_count = draw_log_uniform(rng, *node_counts.start() as f64, *node_counts.end() as f64 + 1.0) as usize;
     let mut nodes: Vec<_> = (0..node_count).map(|index| Node::new(format!("n{index}"))).collect();
     let profile = LinkProfile::draw_profile(rng);
     for node in &mut nodes {
@@ -36,7 +38,7 @@ pub(super) fn draw_topology(rng: &mut FuzzRng, max_node_count: usize) -> (Vec<No
 /// Returns one to four nets. Each adds new stations to some that exist already: one node, or a graph of links at first.
 pub(super) fn draw_net_topology(rng: &mut FuzzRng) -> Scenario {
     let (nodes, links) = if rng.random_bool(0.7) {
-        draw_topology(rng, MAX_BACKBONE_NODE_COUNT)
+        draw_topology(rng, 2..=MAX_BACKBONE_NODE_COUNT)
     } else {
         (vec![Node::new("n0")], Vec::new())
     };

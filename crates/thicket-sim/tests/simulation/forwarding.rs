@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use thicket_core::directory::{Access, Description, RoomSeed, UserId};
 use thicket_core::{Draft, Event, Message, MessageId, MessageKind, RoomId, ServerId, Storage, TimelineEntry};
-use thicket_sim::fuzz::{FIRST_ROSTER_SEED, FuzzMode};
+use thicket_sim::fuzz::FuzzMode;
 use thicket_sim::node_config::build_room_seed;
 use thicket_sim::scenario::{Budget, FaultKind, NodeFault, Priority, Room, Scenario};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
@@ -495,7 +495,7 @@ fn known_issue_cut_off_origin_does_not_count_message_whose_only_neighbor_is_dest
 
 #[test]
 fn rollback_of_holder_is_noticed_although_recipient_seemed_reachable() {
-    assert_seeds_pass(100_770_027..100_770_028, FuzzMode::Faults);
+    assert_recorded_seeds_pass(100_770_027..100_770_028, FuzzMode::Faults);
     // Node 1 stores the order for node 2, which has died unnoticed, and returns on an older disk while node 0 restarts.
     let mut scenario = build_network(1200, [(0, 1), (1, 2), (0, 3), (0, 4), (0, 5)]);
     scenario.rooms.push(Room::new("pair".to_owned(), vec![0, 2]));
@@ -637,7 +637,7 @@ fn urgent_message_is_unsent_until_creation_of_its_room_is_forwarded() {
 
 #[test]
 fn fixed_fuzz_seeds_with_dead_recipient_pass() {
-    for seed in (FIRST_ROSTER_SEED + 2..).step_by(8).take(5) {
-        assert_seeds_pass(seed..seed + 1, FuzzMode::Faults);
+    for seed in (200_000_002..).step_by(8).take(5) {
+        assert_recorded_seeds_pass(seed..seed + 1, FuzzMode::Faults);
     }
 }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::fs;
 
-use thicket_sim::fuzz::{FIRST_EXTENDED_SEED, FuzzMode};
+use thicket_sim::fuzz::FuzzMode;
 use thicket_sim::generator::{GeneratorOptions, Preset, generate_scenario};
 use thicket_sim::report::Report;
 use thicket_sim::scenario::{Priority, Scenario, convert_seconds_to_us};
@@ -108,17 +108,17 @@ fn tail_delay_is_attributed_to_lossy_link() {
 
 #[test]
 fn fixed_fuzz_seeds_pass() {
-    assert_seeds_pass(0..300, FuzzMode::Faults);
+    assert_recorded_seeds_pass(0..300, FuzzMode::Faults);
 }
 
 #[test]
 fn fixed_fuzz_seeds_with_short_contacts_pass() {
-    for seed in (FIRST_EXTENDED_SEED + 5..).step_by(16).take(19) {
-        assert_seeds_pass(seed..seed + 1, FuzzMode::Faults);
+    for seed in (100_000_005..).step_by(16).take(19) {
+        assert_recorded_seeds_pass(seed..seed + 1, FuzzMode::Faults);
     }
 }
 
 #[test]
 fn loop_through_detached_child_is_broken() {
-    assert_seeds_pass(50_016_060..50_016_061, FuzzMode::Faults);
+    assert_recorded_seeds_pass(50_016_060..50_016_061, FuzzMode::Faults);
 }

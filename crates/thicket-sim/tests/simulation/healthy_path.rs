@@ -204,7 +204,8 @@ fn count_nodes_in_loops(simulator: &Simulator) -> usize {
 
 /// Checks the healthy fuzz case of `seed` for loops after its cold start, and returns the number of voluntary moves.
 fn run_without_loops(seed: u64) -> u64 {
-    let FuzzCase { scenario, options, .. } = FuzzCase::from_seed(seed, FuzzMode::Healthy);
+    let FuzzCase { scenario, options, .. } =
+        FuzzCase::from_id(crate::support::get_recorded_case(seed, FuzzMode::Healthy));
     let mut simulator = Simulator::new(&scenario, options).unwrap();
     for time_s in 400..2100 {
         run_until_second(&mut simulator, time_s.into());
@@ -235,12 +236,12 @@ fn moves_onto_half_duplex_links_form_no_loop() {
 
 #[test]
 fn fixed_healthy_fuzz_seeds_pass() {
-    assert_seeds_pass(0..100, FuzzMode::Healthy);
+    assert_recorded_seeds_pass(0..100, FuzzMode::Healthy);
     // Headers of late names counted as the backlog of an outage.
-    assert_seeds_pass(6_101_637..6_101_638, FuzzMode::Healthy);
+    assert_recorded_seeds_pass(6_101_637..6_101_638, FuzzMode::Healthy);
 }
 
 #[test]
 fn fuzz_seed_with_crossing_dials_after_key_replacement_passes() {
-    assert_seeds_pass(300_000_375..300_000_376, FuzzMode::Rooms);
+    assert_recorded_seeds_pass(300_000_375..300_000_376, FuzzMode::Rooms);
 }

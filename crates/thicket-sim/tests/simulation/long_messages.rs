@@ -83,6 +83,6 @@ fn order_that_follows_long_order_overtakes_normal_queue_of_its_origin() {
 
 #[test]
 fn parallel_links_each_resume_their_own_fragments_after_restart() {
-    assert_seeds_pass(574..575, FuzzMode::Faults);
-    assert_seeds_pass(100_000_657..100_000_658, FuzzMode::Rooms);
+    assert_recorded_seeds_pass(574..575, FuzzMode::Faults);
+    assert_recorded_seeds_pass(100_000_657..100_000_658, FuzzMode::Rooms);
 }

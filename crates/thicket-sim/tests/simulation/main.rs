@@ -8,6 +8,7 @@ mod disk_loss;
 mod failing_seeds;
 mod faults;
 mod forwarding;
+mod fuzz_defaults;
 mod gaps;
 mod healthy_network;
 mod healthy_path;

@@ -223,19 +223,19 @@ fn station_that_hears_most_others_coordinates_and_is_succeeded_once() {
 
 #[test]
 fn fixed_fuzz_seeds_pass() {
-    assert_seeds_pass(0..24, FuzzMode::Nets);
+    assert_recorded_seeds_pass(0..24, FuzzMode::Nets);
     // Each of these left messages undelivered or not restored. In the last, a station that nobody heard filled its net.
     for seed in [
         4150, 8_007_078, 8_009_217, 8_010_134, 8_004_229, 8_006_591, 8_011_208, 8_010_436, 23_014_207, 24_633_830,
         8_000_734,
     ] {
-        assert_seeds_pass(seed..seed + 1, FuzzMode::Nets);
+        assert_recorded_seeds_pass(seed..seed + 1, FuzzMode::Nets);
     }
 }
 
 #[test]
 fn holder_on_net_is_not_absent_while_its_link_is_cut() {
-    [100_001_563, 100_002_167].into_iter().for_each(|seed| assert_seeds_pass(seed..seed + 1, FuzzMode::Nets));
+    [100_001_563, 100_002_167].into_iter().for_each(|seed| assert_recorded_seeds_pass(seed..seed + 1, FuzzMode::Nets));
 }
 
 #[test]
@@ -271,11 +271,11 @@ fn delivery_query_reaches_stations_in_both_directions_and_ends_without_a_dead_on
 #[test]
 fn seeds_that_never_became_idle_pass() {
     for seed in [24_153_485, 53_005_246, 53_008_707, 53_014_146] {
-        assert_seeds_pass(seed..seed + 1, FuzzMode::Nets);
+        assert_recorded_seeds_pass(seed..seed + 1, FuzzMode::Nets);
     }
 }
 
 #[test]
 fn text_of_resumed_node_is_checked_against_roster_that_it_had() {
-    assert_seeds_pass(400_100_632..400_100_633, FuzzMode::Nets);
+    assert_recorded_seeds_pass(400_100_632..400_100_633, FuzzMode::Nets);
 }

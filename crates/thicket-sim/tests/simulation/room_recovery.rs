@@ -4,7 +4,7 @@ use thicket_core::directory::{Access, Change, Description, Role, UserId};
 use thicket_core::{
     Delivery, Draft, Gap, MessageId, MessageKind, Priority, RoomId, SendError, ServerId, TimelineEntry,
 };
-use thicket_sim::fuzz::{FIRST_EXTENDED_SEED, FuzzMode};
+use thicket_sim::fuzz::FuzzMode;
 use thicket_sim::scenario::{self, NodeFault, Room};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
@@ -212,18 +212,18 @@ fn server_that_leaves_large_room_while_another_user_is_invited_misses_nothing() 
 
 #[test]
 fn fixed_room_fuzz_seeds_pass() {
-    assert_seeds_pass(0..100, FuzzMode::Rooms);
+    assert_recorded_seeds_pass(0..100, FuzzMode::Rooms);
 }
 
 #[test]
 fn fixed_room_fuzz_seeds_with_urgent_texts_pass() {
-    assert_seeds_pass(FIRST_EXTENDED_SEED..FIRST_EXTENDED_SEED + 100, FuzzMode::Rooms);
+    assert_recorded_seeds_pass(100_000_000..100_000_100, FuzzMode::Rooms);
 }
 
 #[test]
 fn leave_stays_in_force_when_restore_destroys_its_lineage_record() {
     for seed in [44_031, 89_911] {
-        assert_seeds_pass(seed..seed + 1, FuzzMode::Faults);
+        assert_recorded_seeds_pass(seed..seed + 1, FuzzMode::Faults);
     }
 }
 
@@ -268,29 +268,29 @@ fn assert_recovery_after_disk_loss_with_neighbor(fault: NodeFault, cut_duration_
 
 #[test]
 fn last_invited_server_takes_part_in_the_comparison() {
-    assert_seeds_pass(5283..5284, FuzzMode::Nets);
+    assert_recorded_seeds_pass(5283..5284, FuzzMode::Nets);
 }
 
 #[test]
 fn exit_stays_in_force_when_disk_and_server_key_are_lost_together() {
     for seed in [159, 1152, 1271, 1487, 2411, 3090, 3660] {
-        assert_seeds_pass(seed..seed + 1, FuzzMode::Rooms);
+        assert_recorded_seeds_pass(seed..seed + 1, FuzzMode::Rooms);
     }
 }
 
 #[test]
 fn withdrawal_by_acting_administrator_of_signed_room_survives_lost_disk() {
-    assert_seeds_pass(12_209..12_210, FuzzMode::Rooms);
+    assert_recorded_seeds_pass(12_209..12_210, FuzzMode::Rooms);
 }
 
 #[test]
 fn origin_asks_neighbor_outside_its_tree_before_declaring_gap() {
     for seed in [7_020_231, 7_020_849] {
-        assert_seeds_pass(seed..seed + 1, FuzzMode::Rooms);
+        assert_recorded_seeds_pass(seed..seed + 1, FuzzMode::Rooms);
     }
 }
 
 #[test]
 fn relay_requests_gap_for_absent_server_only_once() {
-    assert_seeds_pass(7_103_217..7_103_218, FuzzMode::Rooms);
+    assert_recorded_seeds_pass(7_103_217..7_103_218, FuzzMode::Rooms);
 }

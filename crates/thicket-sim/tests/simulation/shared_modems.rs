@@ -99,5 +99,7 @@ fn dead_leaf_of_idle_hub_with_slow_modem_is_reported_within_an_hour() {
 
 #[test]
 fn fuzz_seeds_with_idle_links_on_slow_modems_pass() {
-    [200_040_026, 200_110_978].into_iter().for_each(|seed| assert_seeds_pass(seed..seed + 1, FuzzMode::Faults));
+    [200_040_026, 200_110_978]
+        .into_iter()
+        .for_each(|seed| assert_recorded_seeds_pass(seed..seed + 1, FuzzMode::Faults));
 }

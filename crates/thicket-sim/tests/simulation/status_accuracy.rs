@@ -2,7 +2,7 @@
 
 use thicket_core::{ServerId, Status, TimelineEntry};
 use thicket_sim::checker::ViolationKind;
-use thicket_sim::fuzz::{FIRST_ROSTER_SEED, FuzzMode};
+use thicket_sim::fuzz::FuzzMode;
 use thicket_sim::scenario::{Budget, FaultKind, NodeFault, Priority, Scenario};
 use thicket_sim::simulator::Simulator;
 
@@ -260,8 +260,8 @@ fn status_check_reports_a_cut_that_the_scenario_does_not_have() {
 
 #[test]
 fn fixed_fuzz_seeds_with_roster_changes_pass() {
-    for seed in (FIRST_ROSTER_SEED..).step_by(4).take(16) {
-        assert_seeds_pass(seed..seed + 1, FuzzMode::Faults);
+    for seed in (200_000_000..).step_by(4).take(16) {
+        assert_recorded_seeds_pass(seed..seed + 1, FuzzMode::Faults);
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use thicket_core::{Event, Gap, LinkStatus, MessageId, TimelineEntry};
 use thicket_sim::checker::CheckResult;
-use thicket_sim::fuzz::{FuzzMode, run_seeds, run_to_convergence};
+use thicket_sim::fuzz::{CaseId, FuzzMode, GeneratorVersion, run_cases, run_to_convergence};
 use thicket_sim::scenario::{
     Action, ActionKind, Fault, FaultKind, Link, Node, NodeFault, NodeSelector, Priority, Room, Scenario,
     convert_seconds_to_us, convert_us_to_seconds,
@@ -202,12 +202,33 @@ impl EventLog {
     }
 }
 
+/// Runs the cases that `thicket sim fuzz` runs for `seeds`.
 pub fn assert_seeds_pass(seeds: Range<u64>, mode: FuzzMode) {
+    assert_cases_pass(seeds.map(move |seed| CaseId::new(seed, mode)));
+}
+
+/// Returns the case that `seed` had in release 0.3.0, where the seed's range selected the version of the generator.
+pub fn get_recorded_case(seed: u64, mode: FuzzMode) -> CaseId {
+    let version = match seed / 100_000_000 {
+        0 => GeneratorVersion::Basic,
+        1 => GeneratorVersion::ShortContacts,
+        2 => GeneratorVersion::RosterChanges,
+        _ => GeneratorVersion::ShortHistories,
+    };
+    CaseId { seed, mode, version }
+}
+
+/// Like [`assert_seeds_pass`], for the cases of [`get_recorded_case`].
+pub fn assert_recorded_seeds_pass(seeds: Range<u64>, mode: FuzzMode) {
+    assert_cases_pass(seeds.map(move |seed| get_recorded_case(seed, mode)));
+}
+
+fn assert_cases_pass(cases: impl Iterator<Item = CaseId> + Send + 'static) {
     let mut failures = Vec::new();
     let record_result =
-        |seed, result: Result<(), _>| failures.extend(result.err().map(|error| format!("seed {seed}: {error}")));
+        |case, result: Result<(), _>| failures.extend(result.err().map(|error| format!("{case:?}: {error}")));
     let thread_count = (std::thread::available_parallelism().unwrap().get() / 4).max(2);
-    run_seeds(seeds, mode, thread_count, Duration::MAX, record_result).unwrap();
+    run_cases(cases, thread_count, Duration::MAX, record_result).unwrap();
     assert!(failures.is_empty(), "{failures:#?}");
 }
 

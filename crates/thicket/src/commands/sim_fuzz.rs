@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use thicket_sim::fuzz::{FuzzCase, FuzzMode, run_seeds};
+use thicket_sim::fuzz::{CaseId, FuzzCase, FuzzMode, run_cases};
 use thicket_sim::progress::create_progress_bar;
 use thicket_sim::simulator::SimulatorOptions;
 use tracing::Level;
@@ -25,12 +25,15 @@ pub struct FuzzArguments {
     /// Remove faults, loss and budgets from each scenario, to check the healthy-path bound on more deliveries
     #[arg(long)]
     healthy: bool,
-    /// Change rooms in each scenario, among at most 4 nodes that restart, lose disks and are cut off
+    /// Change rooms in each scenario, among up to 4 nodes that restart, lose disks and are cut off
     #[arg(long, conflicts_with = "healthy")]
     rooms: bool,
     /// Put each scenario on radio nets, with hidden stations
     #[arg(long, conflicts_with_all = ["healthy", "rooms"])]
     nets: bool,
+    /// Run each seed in all four modes
+    #[arg(long, conflicts_with_all = ["healthy", "rooms", "nets", "output_directory"])]
+    all_modes: bool,
     /// The number of threads [default: the number of cores]
     #[arg(long = "jobs", value_name = "N")]
     thread_count: Option<NonZero<usize>>,
@@ -53,13 +56,12 @@ impl FuzzArguments {
         }
     }
 
-    /// Returns the mode, and the text that selects it in a command line.
-    fn get_mode(&self) -> (FuzzMode, &'static str) {
-        match (self.healthy, self.rooms) {
-            (true, _) => (FuzzMode::Healthy, " --healthy"),
-            (_, true) => (FuzzMode::Rooms, " --rooms"),
-            _ if self.nets => (FuzzMode::Nets, " --nets"),
-            _ => (FuzzMode::Faults, ""),
+    fn get_mode(&self) -> FuzzMode {
+        match (self.healthy, self.rooms, self.nets) {
+            (true, ..) => FuzzMode::Healthy,
+            (_, true, _) => FuzzMode::Rooms,
+            (.., true) => FuzzMode::Nets,
+            _ => FuzzMode::Faults,
         }
     }
 
@@ -69,21 +71,23 @@ impl FuzzArguments {
         let end_seed =
             end_seed.with_context(|| format!("--seed {first_seed} plus --count {seed_count} exceeds 64 bits"))?;
         let thread_count = self.thread_count.map_or_else(std::thread::available_parallelism, Ok)?;
+        let modes = if self.all_modes { FuzzMode::ALL.to_vec() } else { vec![self.get_mode()] };
+        let seed_count = seed_count.saturating_mul(modes.len() as u64);
         let progress = create_progress_bar(seed_count, "seeds");
         let mut failure_count = 0;
-        let (mode, mode_option) = self.get_mode();
-        run_seeds(
-            first_seed..end_seed,
-            mode,
+        run_cases(
+            (first_seed..end_seed)
+                .flat_map(move |seed| modes.clone().into_iter().map(move |mode| CaseId::new(seed, mode))),
             thread_count.get(),
             Duration::from_secs(self.timeout_s),
-            |seed, result| {
+            |CaseId { seed, mode, .. }, result| {
                 progress.inc(1);
                 if let Err(failure) = result {
                     failure_count += 1;
-                    let replay_command = format!("thicket sim fuzz{mode_option} --seed {seed} --out fuzz-{seed}");
+                    let replay_command =
+                        format!("thicket sim fuzz{} --seed {seed} --out fuzz-{seed}", get_mode_option(mode));
                     progress.suspend(|| {
-                        // This callback cannot stop `run_seeds`.
+                        // This callback cannot stop `run_cases`.
                         if let Err(error) = print_line!("seed {seed}: {failure}\n  replay: {replay_command}") {
                             exit_with_error(&error);
                         }
@@ -98,7 +102,7 @@ impl FuzzArguments {
     }
 
     fn replay_seed(&self, output_directory: &Path) -> anyhow::Result<()> {
-        let mut case = FuzzCase::from_seed(self.first_seed, self.get_mode().0);
+        let mut case = FuzzCase::from_seed(self.first_seed, self.get_mode());
         if self.shrink
             && let Err(failure) = case.run_case(None)
         {
@@ -120,5 +124,15 @@ impl FuzzArguments {
             .with_context(|| format!("seed {seed}"))?;
         print_line!("seed {seed} passed")?;
         Ok(())
+    }
+}
+
+/// Returns the text that selects `mode` in a command line.
+fn get_mode_option(mode: FuzzMode) -> &'static str {
+    match mode {
+        FuzzMode::Faults => "",
+        FuzzMode::Healthy => " --healthy",
+        FuzzMode::Rooms => " --rooms",
+        FuzzMode::Nets => " --nets",
     }
 }

@@ -334,17 +334,17 @@ fn previewed_text_does_not_end_a_later_leave_but_an_unseen_one_does() {
 
 #[test]
 fn seed_in_which_a_restored_origin_invites_a_removed_server_again_passes() {
-    assert_seeds_pass(200_020_495..200_020_496, thicket_sim::fuzz::FuzzMode::Rooms);
+    assert_recorded_seeds_pass(200_020_495..200_020_496, thicket_sim::fuzz::FuzzMode::Rooms);
 }
 
 #[test]
 fn seed_in_which_lost_disks_destroy_a_new_room_passes() {
-    assert_seeds_pass(269..270, thicket_sim::fuzz::FuzzMode::Rooms);
+    assert_recorded_seeds_pass(269..270, thicket_sim::fuzz::FuzzMode::Rooms);
 }
 
 #[test]
 fn seed_in_which_a_recovering_inviter_gets_a_cut_off_origins_text_passes() {
-    assert_seeds_pass(300_010_342..300_010_343, thicket_sim::fuzz::FuzzMode::Rooms);
+    assert_recorded_seeds_pass(300_010_342..300_010_343, thicket_sim::fuzz::FuzzMode::Rooms);
 }
 
 #[test]

@@ -1,0 +1,82 @@
+//! Identifies a fuzz case, and determines which of the optional features it has.
+
+/// What the seeds of a campaign test.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FuzzMode {
+    Faults,
+    /// The same topology and workload without faults, loss or budgets, and without the idle phase. Many more deliveries
+    /// are then subject to the healthy-path bound.
+    Healthy,
+    /// Room changes on every seed, among a few nodes that restart, lose disks and are cut off.
+    Rooms,
+    /// Like [`Self::Faults`], on radio nets with hidden stations.
+    Nets,
+}
+
+impl FuzzMode {
+    pub const ALL: [Self; 4] = [Self::Faults, Self::Healthy, Self::Rooms, Self::Nets];
+}
+
+/// A new feature of the generator changes the case of a seed, so a regression test names its version too. Each variant
+/// has the features of the earlier ones. All checks apply to every version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum GeneratorVersion {
+    Basic,
+    /// Adds short contacts, and urgent texts in room changes.
+    ShortContacts,
+    /// Adds roster changes and dead recipients.
+    RosterChanges,
+    /// Adds a history limit that rooms exceed.
+    ShortHistories,
+    /// Adds federations with large rooms to [`FuzzMode::Rooms`].
+    LargeRooms,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CaseId {
+    pub seed: u64,
+    pub mode: FuzzMode,
+    pub version: GeneratorVersion,
+}
+
+impl CaseId {
+    /// Uses the latest version of the generator.
+    pub fn new(seed: u64, mode: FuzzMode) -> Self {
+        Self { seed, mode, version: GeneratorVersion::LargeRooms }
+    }
+
+    pub(super) fn has_room_changes(self) -> bool {
+        self.mode == FuzzMode::Rooms || self.seed % 4 == 3
+    }
+
+    pub(super) fn has_urgent_room_texts(self) -> bool {
+        self.version >= GeneratorVersion::ShortContacts
+    }
+
+    /// Restarts, long messages and allowances at one node.
+    pub(super) fn has_short_contacts(self) -> bool {
+        self.version >= GeneratorVersion::ShortContacts && self.mode == FuzzMode::Faults && self.seed % 16 == 5
+    }
+
+    pub(super) fn has_roster_changes(self) -> bool {
+        self.has_roster_features() && self.seed.is_multiple_of(4)
+    }
+
+    /// Messages for a dead server, and then the loss of the neighbours that hold them.
+    pub(super) fn has_dead_recipient(self) -> bool {
+        self.has_roster_features() && self.seed % 8 == 2
+    }
+
+    fn has_roster_features(self) -> bool {
+        self.version >= GeneratorVersion::RosterChanges && matches!(self.mode, FuzzMode::Faults | FuzzMode::Nets)
+    }
+
+    pub(super) fn has_short_history(self) -> bool {
+        self.version >= GeneratorVersion::ShortHistories && self.mode == FuzzMode::Rooms && self.seed.is_multiple_of(2)
+    }
+
+    /// The period is odd, so that half of these cases have a short history.
+    pub(super) fn has_large_rooms(self) -> bool {
+        self.version >= GeneratorVersion::LargeRooms && self.mode == FuzzMode::Rooms && self.seed % 5 == 4
+    }
+}
