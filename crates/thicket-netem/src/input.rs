@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
-use thicket_server::files::decode_text;
+use thicket_config::decode_text;
 
 /// A file that cannot be accessed, or whose content is invalid.
 #[derive(Debug, thiserror::Error)]

@@ -1,7 +1,7 @@
 //! Reads and writes the text files that operators handle.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -9,19 +9,10 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::{NamedTempFile, PersistError};
+pub use thicket_config::decode_text;
 use thicket_store::get_parent_directory;
 
 use crate::keys::is_private_key;
-
-const ENCODING_ERROR: &str = "the text is not UTF-8, but perhaps UTF-16 or a Windows code page; \
-    save the file again with the encoding UTF-8 (in a spreadsheet, as \"CSV UTF-8\")";
-
-/// Returns `bytes` as text without its byte order mark.
-pub fn decode_text(bytes: &[u8]) -> io::Result<&str> {
-    // UTF-16 without a byte order mark can be valid UTF-8, with a NUL in its first character.
-    let text = str::from_utf8(bytes).ok().filter(|text| !text.starts_with('\0') && text.get(1..2) != Some("\0"));
-    Ok(text.ok_or_else(|| io::Error::new(ErrorKind::InvalidData, ENCODING_ERROR))?.trim_start_matches('\u{feff}'))
-}
 
 /// Returns the UTF-8 content of `path` without its byte order mark.
 pub fn read_text(path: &Path) -> Result<String> {

@@ -9,7 +9,6 @@ pub mod history;
 pub mod lag;
 pub mod latency;
 pub mod node_config;
-pub mod plan;
 pub mod progress;
 pub mod recorder;
 pub mod report;

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
+use thicket_config::{LinkConfig, ModemConfig, NetConfig};
 use thicket_core::directory::{Access, Description, RoomSeed, Roster, RosterServer};
 use thicket_core::{Config, ConfigError, Federation, Key, RoomId, ServerId, Station, derive_public_key, plan_layout};
-use thicket_server::config::{LinkConfig, ModemConfig, NetConfig};
 
 use crate::scenario::{Link, Media, Medium, Priority, Room, Scenario};
 

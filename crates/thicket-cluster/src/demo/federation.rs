@@ -4,11 +4,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use itertools::Itertools;
+use thicket_plan::{DEFAULT_ROOM_NAME, build_topology};
 use thicket_server::config::ServerConfig;
 use thicket_server::keys::ServerKey;
 use thicket_server::provision::{FederationFile, Room, build_founding_roster};
 use thicket_server::roster::Roster;
-use thicket_sim::plan::{DEFAULT_ROOM_NAME, build_topology};
 use thicket_sim::scenario::Scenario;
 
 use super::topology::build_scenario;

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use super::Priority;
 use serde::{Deserialize, Serialize};
-pub use thicket_server::config::{BudgetConfig as Budget, HalfDuplexConfig as HalfDuplex, ModemConfig as Modem};
-use thicket_server::config::{DEFAULT_FRAME_OVERHEAD_BYTES, DEFAULT_MTU_BYTES};
+pub use thicket_config::{BudgetConfig as Budget, HalfDuplexConfig as HalfDuplex, ModemConfig as Modem};
+use thicket_config::{DEFAULT_FRAME_OVERHEAD_BYTES, DEFAULT_MTU_BYTES};
 
 const DEFAULT_BLOCK_BYTES: u32 = 1;
 const DEFAULT_BUFFER_BYTES: u32 = 1024;

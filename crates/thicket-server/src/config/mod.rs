@@ -2,12 +2,9 @@
 
 mod certificate;
 mod client;
-mod link;
 mod loaded;
-mod net;
-mod rate;
 mod resolve;
-mod udp;
+mod udp_validation;
 mod validation;
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -15,12 +12,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 pub use client::*;
-pub use link::*;
 pub use loaded::LoadedFiles;
-pub use net::{ModemProfile, NetConfig, NetProperties};
 pub(crate) use resolve::ResolvedConfig;
 use serde::{Deserialize, Serialize};
-pub use udp::{RemoteAddress, UdpConfig};
+pub use thicket_config::*;
 
 use crate::files::{read_toml, write_toml};
 pub use crate::testing::TestingConfig;
@@ -170,8 +165,4 @@ fn get_default_data_directory() -> PathBuf {
 
 fn get_default_listen() -> SocketAddr {
     (Ipv4Addr::LOCALHOST, DEFAULT_HTTP_PORT).into()
-}
-
-pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
-    *value == T::default()
 }

@@ -1,6 +1,7 @@
 //! The checks that need only the configuration file.
 
 use super::resolve::{validate_link, validate_net};
+use super::udp_validation::check_udp_values;
 use super::{LinkConfig, NetConfig, ServerConfig};
 use crate::links::kiss::Route;
 use crate::problems::Problems;
@@ -92,7 +93,7 @@ impl ServerConfig {
         match (&net.udp, net.resolve_kiss()) {
             (Some(udp), None) => {
                 let others = self.links.iter().map(|link| &link.udp).chain(earlier_nets.iter().map(|net| &net.udp));
-                udp.check_values(others.flatten(), problems);
+                check_udp_values(udp, others.flatten(), problems);
                 problems.check_value(udp.remote.is_some(), "udp.remote", &udp.remote, "set for a net");
             }
             (None, Some(kiss)) => {
@@ -135,7 +136,7 @@ fn check_frame_sizes(sizes: [u32; 3], problems: &mut Problems) {
 /// Checks that `link` has one adapter, and that its datagrams can be told from those of `earlier_links`.
 fn check_adapter(link: &LinkConfig, earlier_links: &[LinkConfig], problems: &mut Problems) {
     match (&link.udp, &link.kiss) {
-        (Some(udp), None) => udp.check_values(earlier_links.iter().flat_map(|other| &other.udp), problems),
+        (Some(udp), None) => check_udp_values(udp, earlier_links.iter().flat_map(|other| &other.udp), problems),
         (None, Some(kiss)) => {
             let Some(route) = problems.record_error("kiss", Route::new(kiss)) else { return };
             let (overhead_bytes, header_bytes) = (link.frame_overhead_bytes as usize, route.get_header_bytes());

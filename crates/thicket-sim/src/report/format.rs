@@ -8,16 +8,16 @@ use crate::scenario::MICROSECONDS_PER_SECOND;
 const MAX_LISTED_NAMES: usize = 6;
 
 /// Groups the digits of `count` by thousands.
-pub(crate) fn format_count(count: u64) -> String {
+pub fn format_count(count: u64) -> String {
     if count < 1000 { count.to_string() } else { format!("{},{:03}", format_count(count / 1000), count % 1000) }
 }
 
-pub(crate) fn format_percent(fraction: f64) -> String {
+pub fn format_percent(fraction: f64) -> String {
     format!("{:.0}%", 100.0 * fraction)
 }
 
 /// Describes how full a link is, by its airtime and by the largest part of its budget that one window held.
-pub(crate) fn format_load(utilization: f64, budget_share: f64) -> String {
+pub fn format_load(utilization: f64, budget_share: f64) -> String {
     let airtime = format!("{} busy", format_percent(utilization));
     if budget_share > 0.0 {
         format!("{airtime}, {} of its budget spent", format_percent(budget_share))
@@ -35,7 +35,7 @@ pub(super) fn describe_undelivered(report: &Report) -> Option<String> {
 }
 
 /// Formats one percentile of a distribution with `sample_count` samples.
-pub(crate) fn format_latency(latency_s: Option<f64>, sample_count: u64) -> String {
+pub fn format_latency(latency_s: Option<f64>, sample_count: u64) -> String {
     match latency_s {
         Some(seconds) => format!("{seconds:.1} s"),
         None if sample_count == 0 => "none".to_owned(),
@@ -44,11 +44,11 @@ pub(crate) fn format_latency(latency_s: Option<f64>, sample_count: u64) -> Strin
 }
 
 /// Returns p50, p95, p99 and the maximum.
-pub(crate) fn format_percentiles(summary: &LatencySummary) -> [String; 4] {
+pub fn format_percentiles(summary: &LatencySummary) -> [String; 4] {
     [summary.p50, summary.p95, summary.p99, summary.max].map(|latency_s| format_latency(latency_s, summary.count))
 }
 
-pub(crate) fn format_names(names: &[String]) -> String {
+pub fn format_names(names: &[String]) -> String {
     match names.split_at_checked(MAX_LISTED_NAMES) {
         Some((listed, omitted @ [_, ..])) => format!("{} and {} more", listed.join(", "), omitted.len()),
         _ => names.join(", "),

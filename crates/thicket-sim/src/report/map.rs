@@ -38,7 +38,7 @@ pub(super) fn render_map(report: &Report) -> Markup {
 }
 
 /// Marks the servers in `failing_names`. They are labelled first, and then all others whose label has room.
-pub(crate) fn render_marked_map(report: &Report, failing_names: &[&str]) -> Markup {
+pub fn render_marked_map(report: &Report, failing_names: &[&str]) -> Markup {
     let scenario = report.scenario;
     let links = select_links(report);
     let edges: Vec<_> = links.iter().map(|link| scenario.links[link.index].get_ends()).collect();

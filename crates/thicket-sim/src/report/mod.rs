@@ -5,7 +5,7 @@
 mod activity;
 mod chart;
 mod cluster_figures;
-pub(crate) mod format;
+pub mod format;
 mod layout;
 mod map;
 mod page;
@@ -31,7 +31,7 @@ pub(crate) use activity::{get_actual_link, get_budget_share};
 use activity::{rank_links, rank_resources, sum_counters};
 pub use cluster_figures::{ClusterFigures, NodeUsage};
 pub(crate) use format::format_load;
-pub(crate) use map::render_marked_map;
+pub use map::render_marked_map;
 
 pub const JSON_FILE_NAME: &str = "report.json";
 pub const HTML_FILE_NAME: &str = "report.html";
@@ -170,7 +170,7 @@ impl<'a> Report<'a> {
     }
 
     /// The page starts with `lead`, which then has the map.
-    pub(crate) fn write_files_with_lead(&self, output_directory: &Path, lead: Option<Markup>) -> Result<(), FileError> {
+    pub fn write_files_with_lead(&self, output_directory: &Path, lead: Option<Markup>) -> Result<(), FileError> {
         let json = serde_json::to_string_pretty(self).expect("every map key in a report is a string") + "\n";
         for (file_name, content) in
             [(JSON_FILE_NAME, json), (HTML_FILE_NAME, page::render_page(self, lead).into_string())]

@@ -3,8 +3,8 @@
 use std::mem;
 use std::time::Duration;
 
+use thicket_config::LinkConfig;
 use thicket_core::{Config, LinkId, MIN_MTU_BYTES, MessageId, ModemConfig, NetId, NetTransmit, Transmit};
-use thicket_server::config::LinkConfig;
 
 use super::observations::Observation;
 use super::{Host, Simulator};

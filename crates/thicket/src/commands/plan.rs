@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use thicket_plan::{PlanOptions, Planner};
 use thicket_sim::generator::read_corpus;
-use thicket_sim::plan::{PlanOptions, Planner};
 use thicket_sim::report::HTML_FILE_NAME;
 
 use crate::output::print_line;

@@ -16,7 +16,7 @@ use std::time::Duration;
 use anyhow::Result;
 use framing::{FrameDecoder, encode_frame, encode_immediate_access};
 use route::Endpoint;
-pub(crate) use route::{AX25_HEADER_BYTES, Route};
+pub(crate) use route::Route;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;

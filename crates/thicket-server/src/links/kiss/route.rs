@@ -6,12 +6,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 
+use thicket_config::{AX25_ADDRESS_BYTES, AX25_HEADER_BYTES};
+
 use super::framing::DataFrame;
 use crate::config::KissConfig;
 
 const DEFAULT_BAUD: u32 = 9600;
-const AX25_ADDRESS_BYTES: usize = 7;
-pub(crate) const AX25_HEADER_BYTES: usize = 2 * AX25_ADDRESS_BYTES + 2;
 // Flags in the last byte of an AX.25 address.
 const AX25_COMMAND_BIT: u8 = 0x80;
 const AX25_RESERVED_BITS: u8 = 0x60;

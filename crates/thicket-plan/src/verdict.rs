@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use crate::checker::{ServerFigures, Violation, ViolationKind};
-use crate::latency::LatencySummary;
-use crate::report::{Report, ResourceActivity};
+use thicket_sim::checker::{ServerFigures, Violation, ViolationKind};
+use thicket_sim::latency::LatencySummary;
+use thicket_sim::report::{Report, ResourceActivity};
 
 /// A total wait is negligible if the longest is this many times as long.
 const NEGLIGIBLE_DELAY_RATIO: u64 = 10;

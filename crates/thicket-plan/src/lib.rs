@@ -17,13 +17,13 @@ use rayon::prelude::*;
 use serde::Serialize;
 use thicket_server::provision::FederationFile;
 
-use crate::baseline::{FullMesh, Measurement, Network, TextEncoding, Workload};
-use crate::progress::create_progress_bar;
-use crate::report::Report;
-use crate::scenario::{ActionKind, MICROSECONDS_PER_SECOND, Scenario, convert_seconds_to_us};
-use crate::simulator::{Simulator, SimulatorOptions};
 use federation::FederationModel;
 pub use federation::{DEFAULT_ROOM_NAME, build_topology};
+use thicket_sim::baseline::{FullMesh, Measurement, Network, TextEncoding, Workload};
+use thicket_sim::progress::create_progress_bar;
+use thicket_sim::report::Report;
+use thicket_sim::scenario::{ActionKind, MICROSECONDS_PER_SECOND, Scenario, convert_seconds_to_us};
+use thicket_sim::simulator::{Simulator, SimulatorOptions};
 pub use upgrades::{Recommendations, Upgrade};
 pub use usage::SenderUsage;
 pub use verdict::{CampVerdict, Verdict};

@@ -9,9 +9,9 @@ use serde::Serialize;
 
 use super::verdict::{Verdict, rank_late_resources};
 use super::{Plan, create_simulation_progress};
-use crate::report::format::{format_count, format_percent};
-use crate::report::{Report, Resource, ResourceActivity};
-use crate::scenario::{Link, Media, Medium, Scenario};
+use thicket_sim::report::format::{format_count, format_percent};
+use thicket_sim::report::{Report, Resource, ResourceActivity};
+use thicket_sim::scenario::{Link, Media, Medium, Scenario};
 
 /// Common modem rates. Higher ones double the last.
 const RATES_BPS: [u32; 4] = [300, 600, 1200, 2400];

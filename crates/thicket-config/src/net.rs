@@ -9,7 +9,9 @@ use thicket_core::{Budget, Station};
 
 use super::rate::deserialize_optional_bps;
 use super::{BudgetConfig, DEFAULT_FRAME_OVERHEAD_BYTES, DEFAULT_MTU_BYTES, KissConfig, UdpConfig};
-use crate::links::kiss::AX25_HEADER_BYTES;
+
+pub const AX25_ADDRESS_BYTES: usize = 7;
+pub const AX25_HEADER_BYTES: usize = 2 * AX25_ADDRESS_BYTES + 2;
 
 /// A software modem and its mode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

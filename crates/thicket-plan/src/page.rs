@@ -4,7 +4,7 @@ use maud::{Markup, html};
 
 use super::Plan;
 use super::summary::Section;
-use crate::report::render_marked_map;
+use thicket_sim::report::render_marked_map;
 
 pub(super) fn render_plan(plan: &Plan) -> Markup {
     let failing_names = Vec::from_iter(plan.verdict.list_failing_camps().iter().map(|camp| camp.name.as_str()));

@@ -6,8 +6,8 @@ use anyhow::Result;
 use serde::Serialize;
 
 use super::{Plan, create_simulation_progress};
-use crate::report::{Report, Resource};
-use crate::scenario::{Budget, Media, Medium, Scenario, convert_us_to_seconds};
+use thicket_sim::report::{Report, Resource};
+use thicket_sim::scenario::{Budget, Media, Medium, Scenario, convert_us_to_seconds};
 
 const HOUR_S: f64 = 3600.0;
 const HOURS_PER_DAY: f64 = 24.0;

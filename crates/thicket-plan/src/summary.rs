@@ -1,9 +1,9 @@
 //! The sentences and tables of a plan, which the terminal and the page share.
 
 use super::{CampVerdict, Plan, SenderUsage, Upgrade, Verdict};
-use crate::baseline::{Measurement, TIMELY_LIMIT_S};
-use crate::report::format::{format_count, format_latency, format_names};
-use crate::table::format_rows;
+use thicket_sim::baseline::{Measurement, TIMELY_LIMIT_S};
+use thicket_sim::report::format::{format_count, format_latency, format_names};
+use thicket_sim::table::format_rows;
 
 /// The terminal shows at most this many rows of a table. The page and the CSV files have all.
 const MAX_PRINTED_ROWS: usize = 12;
@@ -92,7 +92,7 @@ impl Plan<'_> {
             "The limit: each camp's urgent p99 within {} s while it has a path, and nothing refused or undelivered.\n\
              Simulated for {:.1} h at {rate:.2} messages/s, on seeds {seeds}. Latencies are the worst seed's; counts are sums.",
             self.verdict.urgent_limit_s,
-            (scenario.duration_s - crate::generator::WARMUP_S) / 3600.0,
+            (scenario.duration_s - thicket_sim::generator::WARMUP_S) / 3600.0,
         )
     }
 

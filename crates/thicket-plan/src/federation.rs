@@ -9,11 +9,11 @@ use thicket_server::provision::planning::{Hours, LinkPlanning, SECONDS_PER_DAY};
 use thicket_server::provision::{self, FederationFile};
 
 use super::PlanOptions;
-use crate::generator::{
+use thicket_sim::generator::{
     GeneratorOptions, RoomTraffic, TrafficPlan, WARMUP_S, generate_corpus, generate_planned_traffic,
 };
-use crate::input::parse_json;
-use crate::scenario::{
+use thicket_sim::input::parse_json;
+use thicket_sim::scenario::{
     Budget, Fade, Fault, FaultKind, Link, NameIndex, Net, Node, NodeFault, NodeSelector, Position, Room, Scenario,
     ScenarioNames, convert_us_to_seconds,
 };

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use tempfile::TempDir;
-use thicket_sim::plan::{PlanOptions, Planner, Recommendations};
+use thicket_plan::{PlanOptions, Planner, Recommendations};
 use thicket_sim::scenario::{ActionKind, Priority, Scenario};
 
 const CAMPS: &str = "camps = [{ name = 'hq' }, { name = 'hub' }, { name = 'port' }, { name = 'clinic' }]\n";
