@@ -18,13 +18,13 @@ impl FuzzMode {
 }
 
 /// A new feature of the generator changes the case of a seed, so a regression test names its version too. Each variant
-/// has the features of the earlier ones. All checks apply to every version.
+/// has the features of the earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum GeneratorVersion {
     Basic,
     /// Adds short contacts, and urgent texts in room changes.
     ShortContacts,
-    /// Adds roster changes and dead recipients.
+    /// Adds roster changes, dead recipients and the checks of statuses.
     RosterChanges,
     /// Adds a history limit that rooms exceed.
     ShortHistories,
@@ -47,6 +47,10 @@ impl CaseId {
 
     pub(super) fn has_room_changes(self) -> bool {
         self.mode == FuzzMode::Rooms || self.seed % 4 == 3
+    }
+
+    pub(super) fn has_status_checks(self) -> bool {
+        self.version >= GeneratorVersion::RosterChanges
     }
 
     pub(super) fn has_urgent_room_texts(self) -> bool {

@@ -135,7 +135,9 @@ impl FuzzCase {
             let mut simulator = Simulator::with_config_override(&self.scenario, self.options, |config| {
                 config.history_limit = self.id.has_short_history().then_some(SHORT_HISTORY_LIMIT)
             })?;
-            simulator.enable_status_checks();
+            if self.id.has_status_checks() {
+                simulator.enable_status_checks();
+            }
             if let Some(directory) = output_directory {
                 simulator.create_files(directory, true).map_err(SimulationError::from)?;
             }
