@@ -76,6 +76,9 @@ impl Driver {
         senders: Vec<LinkSender>,
     ) -> Result<Self> {
         let clock = Arc::new(Clock::new(files.config.testing.time_scale));
+        if let Some(path) = &files.config.testing.fault_file {
+            clock.set_injected_offset(InjectedFaults::load(path)?.clock_offset_s);
+        }
         let trace = files.config.testing.trace_file.as_deref().map(TraceWriter::open).transpose();
         let unix_time_s = clock.get_unix_time_ms() / 1000;
         let mut node = Node::new(resolved.core.clone(), storage, generate_secret(), clock.get_now(), unix_time_s)?;

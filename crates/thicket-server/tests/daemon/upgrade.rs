@@ -1,12 +1,14 @@
 //! Two camps continue from the files that each release left in `tests/fixtures`, whose keys are for this test alone.
 //!
 //! `hq` had several starts, and sent its last three messages while `east` was down. Its last log has no header. The camps of
-//! schema version 3 were killed, so their write-ahead logs have commits.
+//! 0.2.0 and 0.3.0 were killed, so their write-ahead logs have commits. In 0.3.0, `hq` also has the signed room `orders`, and has spent
+//! most of its allowance on reports to a third camp, `west`, which holds their second copies.
 
 use std::fs;
 use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use serde_json::json;
 use thicket_core::{BUILTIN_TEXT_MODEL, Message};
@@ -21,15 +23,17 @@ use crate::client::{Client, list_strings, open_accounts};
 use crate::support::*;
 
 /// The name of each fixture, and the ID of its private room.
-const RELEASES: [(&str, &str); 2] = [("release-0.1.0", "0-e49aab96"), ("release-schema-3", "direct-4001977651938800")];
+const RELEASES: [(&str, &str); 3] =
+    [("release-0.1.0", "0-e49aab96"), ("release-0.2.0", "direct-4001977651938800"), ("release-0.3.0", "0-19be6f118")];
 const OPEN_TEXTS: [&str; 5] = ["first start", "reply from east", "third start", "unsent", "unsent, without a header"];
 const PRIVATE_TEXTS: [&str; 3] = ["private, delivered", "private reply", "private, unsent"];
 
-async fn start_upgraded_server(
+/// Copies the files of `camp`. Its first link gets the addresses `bind` and `remote`, and any other has no peer.
+fn install_fixture(
     deployment: &Deployment,
     (release, camp, is_restored): (&str, &str, bool),
     [bind, remote]: [SocketAddr; 2],
-) -> (Server, Client) {
+) -> (ServerConfig, String) {
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(release).join(camp);
     let target = deployment.get_path(&format!("camps/{camp}"));
     fs::create_dir_all(target.join("data")).unwrap();
@@ -37,7 +41,8 @@ async fn start_upgraded_server(
         fs::copy(source.join(name), target.join(name)).unwrap();
     }
     fs::set_permissions(target.join("server.key"), fs::Permissions::from_mode(0o600)).unwrap();
-    for name in [DATABASE_FILE_NAME, "thicket.db-log"].into_iter().filter(|name| source.join(name).exists()) {
+    let data_files = [DATABASE_FILE_NAME, "thicket.db-log", "change-count", "page-checksums"];
+    for name in data_files.into_iter().filter(|name| source.join(name).exists()) {
         fs::copy(source.join(name), target.join("data").join(name)).unwrap();
     }
     let mut config = deployment.load_config(camp);
@@ -50,9 +55,52 @@ async fn start_upgraded_server(
         thicket_store::restore_backup(&target.join("backup.db"), &config.data_directory, &identity, policy).unwrap();
     }
     config.links[0].udp = Some(UdpConfig::new(bind, remote));
+    for link in &mut config.links[1..] {
+        link.udp = Some(UdpConfig::new(bind, allocate_udp_address()));
+    }
+    (config, fs::read_to_string(source.join("token")).unwrap())
+}
+
+async fn start_installed_server((config, token): (ServerConfig, String)) -> (Server, Client) {
     let server = Server::start(config).await.unwrap();
-    let client = Client::new(&server, &fs::read_to_string(source.join("token")).unwrap());
+    let client = Client::new(&server, &token);
     (server, client)
+}
+
+async fn start_upgraded_server(
+    deployment: &Deployment,
+    fixture: (&str, &str, bool),
+    addresses: [SocketAddr; 2],
+) -> (Server, Client) {
+    start_installed_server(install_fixture(deployment, fixture, addresses)).await
+}
+
+#[tokio::test]
+async fn signed_room_survives_upgrade() {
+    const TEXTS: [&str; 3] = ["signed, delivered", "signed, stored by west", "signed, unsent"];
+    let (deployment, [hq_address, east_address]) = (Deployment::new_empty(), [(); 2].map(|()| allocate_udp_address()));
+    let (_hq, lena) =
+        start_upgraded_server(&deployment, (RELEASES[2].0, "hq", false), [hq_address, east_address]).await;
+    let (_east, omar) =
+        start_upgraded_server(&deployment, (RELEASES[2].0, "east", false), [east_address, hq_address]).await;
+    omar.wait_for_bodies("orders", &TEXTS).await;
+    omar.send_text("orders", "new from east").await;
+    lena.wait_for_bodies("orders", &[&TEXTS[..], &["new from east"]].concat()).await;
+    assert_eq!(lena.fetch_json("/v1/rooms/orders").await["administrator"], true);
+}
+
+#[tokio::test]
+async fn spent_allowance_survives_upgrade() {
+    const STOP_UNIX_TIME_S: f64 = 1_799_562_968.0;
+    let (deployment, addresses) = (Deployment::new_empty(), [(); 2].map(|()| allocate_udp_address()));
+    let (config, token) = install_fixture(&deployment, (RELEASES[2].0, "hq", false), addresses);
+    let clock_offset_s = STOP_UNIX_TIME_S - UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+    let faults = json!({"clock_offset_s": clock_offset_s}).to_string();
+    fs::write(config.testing.fault_file.as_ref().unwrap(), faults).unwrap();
+    let (hq, _) = start_installed_server((config, token)).await;
+    // The emulator counted 13,379 of the 20,000 bytes.
+    let remaining_bytes = get_report(&hq).await.node.links[1].remaining_budget_bytes.unwrap();
+    assert!((1..=20_000 - 13_379).contains(&remaining_bytes), "remaining_budget_bytes is {remaining_bytes}");
 }
 
 #[tokio::test]
