@@ -15,6 +15,7 @@
 - [A lasting overload accepted an 8 kB report between two prices](long-message-accepted-between-prices.md)
 - [One unstable station stopped all catch-up on its net](long-message-repeated-for-ever.md)
 - [An urgent message was refused for its length alone](long-urgent-message-refused.md)
+- [An order waited minutes behind a long urgent text of its camp](order-behind-long-urgent-text.md)
 - [A record that skipped a segment kept the server from starting](malformed-record-stops-server.md)
 - [An order that followed a long one waited behind its origin's whole queue](order-behind-normal-queue.md)
 - [An urgent message turned live messages into catch-up](overtaken-messages-become-catch-up.md)

@@ -87,6 +87,8 @@ pub const ORIGIN_SHARE: f64 = 0.25;
 pub const MAX_ROOM_CHANGE_SHARE_BITS: usize = 400;
 /// A log loses a preference while its messages exceed its share of the link by this much.
 pub const MAX_SHARE_EXCESS_S: f64 = 60.0;
+/// An urgent message's length class is the number of these that its payload reaches.
+pub const URGENT_CLASS_START_BITS: [usize; 3] = [1024, 4096, 16_384];
 /// Further live messages are read from the log as catch-up.
 pub const MAX_QUEUED_MESSAGES: usize = 2048;
 pub const MAX_MESSAGES_PER_SUBSCRIPTION: usize = MAX_QUEUED_MESSAGES / 2;

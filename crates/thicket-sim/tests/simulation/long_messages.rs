@@ -82,6 +82,18 @@ fn order_that_follows_long_order_overtakes_normal_queue_of_its_origin() {
 }
 
 #[test]
+fn preview_of_order_overtakes_long_urgent_message_of_its_origin_on_each_hop() {
+    for (bps, hop_count, order_length, limit_s) in [(300, 3, 40, 45.0), (100, 1, 40, 40.0), (300, 3, 600, 120.0)] {
+        for (origin, recipient) in [(0, hop_count), (hop_count, 0)] {
+            let (mut scenario, order) = (build_chain(hop_count + 1, bps), "o".repeat(order_length));
+            scenario.add_room_message(START_S, origin, ALL_NODES_ROOM, Priority::Urgent, &"x".repeat(8192));
+            scenario.add_room_message(START_S + 5.0, origin, ALL_NODES_ROOM, Priority::Urgent, &order);
+            assert_at_most(run_scenario(&scenario).1.find_held_time_s(recipient, &order), START_S + 5.0 + limit_s);
+        }
+    }
+}
+
+#[test]
 fn parallel_links_each_resume_their_own_fragments_after_restart() {
     assert_recorded_seeds_pass(574..575, FuzzMode::Faults);
     assert_recorded_seeds_pass(100_000_657..100_000_658, FuzzMode::Rooms);

@@ -135,6 +135,14 @@ fn pasted_report_is_refused_under_congestion_and_delays_no_order() {
     assert_at_most(events.find_shown_time_s(11, "evacuate"), report_s + 40.0);
     assert_at_most(events.find_shown_time_s(11, "roads are open"), report_s + 200.0);
 
+    // An urgent report is accepted, so the order has the same limit for its preview.
+    let mut urgent_scenario = scenario.clone();
+    let kind = ActionKind::Message { room: ALL_NODES_ROOM, priority: Priority::Urgent, body: report.clone() };
+    urgent_scenario.add_action(report_s + 1.0, 0, "reporter", kind);
+    let (_, events) = run_scenario(&urgent_scenario);
+    assert!(events.find_shown_time_s(11, &report).is_some());
+    assert_at_most(events.find_held_time_s(11, "evacuate"), report_s + 40.0);
+
     let mut simulator = start_simulator(&scenario);
     run_until_second(&mut simulator, report_s);
     assert_eq!(find_busy_reason(&mut simulator, 0, build_draft("reporter", 8192)), Some(BusyReason::MessageLength));
@@ -353,7 +361,10 @@ fn check_long_urgent_messages(byte_count: usize) {
         let is_shown = |body: &str| events.find_shown_time_s(11, &format!("{node} {body}")).is_some();
         assert_eq!([&reports[0], &reports[1], "evacuate"].map(is_shown), [true, false, true], "node={node}");
     }
-    // An order waits for the report's airtime, with the frames' overhead, and then has the usual 40 s.
+    for (node, sent_at_s) in [(0, report_s), (1, report_s + 600.0)] {
+        assert_at_most(events.find_held_time_s(11, &format!("{node} evacuate")), sent_at_s + 40.0);
+    }
+    // A report needs its airtime, with the frames' overhead, and then has the usual 40 s.
     let airtime_s = 8.0 * byte_count as f64 / f64::from(scenario.links[0].bps);
     assert_at_most(result.latency.urgent_or_held.max, 1.4 * airtime_s + 40.0);
 }

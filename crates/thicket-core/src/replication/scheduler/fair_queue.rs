@@ -7,11 +7,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use crate::message::{Message, MessageKind};
+use crate::message::{Message, MessageKind, Priority};
 use crate::replication::subscriptions::SubscriptionKey;
 use crate::replication::tuning::{
     MAX_MESSAGES_PER_SUBSCRIPTION, MAX_QUEUED_MESSAGES, MAX_ROOM_CHANGE_SHARE_BITS, MAX_SHARE_EXCESS_S, ORIGIN_SHARE,
-    PACKING_WINDOW,
+    PACKING_WINDOW, URGENT_CLASS_START_BITS,
 };
 use crate::time::Instant;
 use crate::token_bucket::TokenBucket;
@@ -24,18 +24,36 @@ pub fn compute_share_s(message: &Message, link_bps: f64) -> f64 {
         / (ORIGIN_SHARE * link_bps)
 }
 
+/// Returns the length class of an urgent message, and 0 for any other. A message waits only for those of its origin that are in
+/// the same class or a lower one. Its receiver previews an urgent message at once, so nothing is gained by sending those in order.
+fn get_length_class(message: &Message) -> usize {
+    let has_preview = message.priority == Priority::Urgent && message.kind.is_from_user();
+    URGENT_CLASS_START_BITS.partition_point(|&start_bits| has_preview && start_bits <= message.payload.bit_count)
+}
+
+/// Returns whether `message` waits for `other`, which is in the same log.
+pub fn must_precede(other: &Message, message: &Message) -> bool {
+    other.id.sequence < message.id.sequence
+        && (message.priority == Priority::Normal || get_length_class(other) <= get_length_class(message))
+}
+
 /// Limits each origin's use of a preference. It lists the buckets that are not full, and outlasts the
 /// queue, from which preferred messages drain quickly.
 #[derive(Default)]
-pub struct OriginShares(Vec<(SubscriptionKey, TokenBucket)>);
+pub struct OriginShares(Vec<(SubscriptionKey, [TokenBucket; URGENT_CLASS_START_BITS.len() + 1])>);
 
 impl OriginShares {
-    /// Returns `false` if `key` has exceeded its share.
+    /// Returns `false` if `key` has exceeded its share with the messages up to the length class of `message`.
     pub fn charge_message(&mut self, now: Instant, key: SubscriptionKey, message: &Message, link_bps: f64) -> bool {
-        let mut bucket = self.0.iter().find(|(other, _)| *other == key).map(|&(_, bucket)| bucket).unwrap_or_default();
-        let is_within_share = bucket.try_spend_seconds(now, compute_share_s(message, link_bps), MAX_SHARE_EXCESS_S);
-        self.0.retain(|&(other, bucket)| other != key && bucket.get_deficit_s(now) > 0.0);
-        self.0.push((key, bucket));
+        let mut buckets =
+            self.0.iter().find(|(other, _)| *other == key).map(|&(_, buckets)| buckets).unwrap_or_default();
+        let (class, share_s) = (get_length_class(message), compute_share_s(message, link_bps));
+        let is_within_share = buckets[class].try_spend_seconds(now, share_s, MAX_SHARE_EXCESS_S);
+        if is_within_share {
+            buckets[class + 1..].iter_mut().for_each(|bucket| bucket.spend_seconds(now, share_s));
+        }
+        self.0.retain(|(other, buckets)| *other != key && buckets.iter().any(|bucket| bucket.get_deficit_s(now) > 0.0));
+        self.0.push((key, buckets));
         is_within_share
     }
 }
@@ -69,7 +87,7 @@ impl FairQueue {
         is_deferred: bool,
     ) -> bool {
         let subscription_messages =
-            self.messages.iter().filter(|queued| queued.key == key && queued.message.id.sequence < message.id.sequence);
+            self.messages.iter().filter(|queued| queued.key == key && must_precede(&queued.message, message));
         let earliest_start = Instant::from_micros(now.as_micros().saturating_sub((lead_s * 1e6) as u64));
         let (subscription_count, start) = subscription_messages
             .fold((0, earliest_start), |(count, start), queued| (count + 1, start.max(queued.deadline)));
@@ -118,16 +136,17 @@ impl FairQueue {
         self.deferred_count > 0
     }
 
-    /// Offers `promote` the deferred messages of each subscription in order, until it returns `false`. Removes the others.
+    /// Offers `promote` the deferred messages of each subscription and length class in order, until it returns `false`. Removes the others.
     pub fn promote_messages(&mut self, mut promote: impl FnMut(&QueuedMessage) -> bool) {
         let (mut index, mut refused_keys) = (0, Vec::new());
         while let Some(queued) = self.messages.get(index).filter(|_| self.has_deferred_messages()) {
-            if queued.is_deferred && !refused_keys.contains(&queued.key) {
+            let key = (queued.key, get_length_class(&queued.message));
+            if queued.is_deferred && !refused_keys.contains(&key) {
                 if promote(queued) {
                     self.remove_at(index);
                     continue;
                 }
-                refused_keys.push(queued.key);
+                refused_keys.push(key);
             }
             index += 1;
         }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use super::Scheduler;
-use super::fair_queue::{FairQueue, QueuedMessage, compute_share_s};
+use super::fair_queue::{FairQueue, QueuedMessage, compute_share_s, must_precede};
 use super::writer::{DataWriter, FrameContents, SentItem};
 use crate::link::FrameBuilder;
 use crate::log::LogIndex;
@@ -404,7 +404,7 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
         }
         // As in the queues, but an origin's finished transfers leave no debt.
         let link_bps = view.links[self.session.link].path.get_urgent_bps();
-        let earlier = competing.filter(|other| other.log == log && other.message.id.sequence < message.id.sequence);
+        let earlier = competing.filter(|other| other.log == log && must_precede(&other.message, message));
         let messages = earlier.clone().map(|other| &other.message).chain([message]);
         let share_s = messages.map(|message| compute_share_s(message, link_bps)).sum();
         let deadline = earlier.map(|other| other.deadline).fold(view.now.add_seconds(share_s), Ord::max);
