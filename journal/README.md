@@ -13,6 +13,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [capacity.md](capacity.md) | Header bits behind a queue, feedback from queues, and the number of trees |
 | [fades.md](fades.md) | Silent links in the trees, stalls, and why there is no second supplier |
 | [spreading.md](spreading.md) | An origin that sends most of the traffic |
+| [completeness.md](completeness.md) | The rules that subscriptions, announcements and durability share |
 | [catch-up.md](catch-up.md) | Returning after a cut |
 | [contacts.md](contacts.md) | Short contacts, urgent catch-up, and carrying messages for a camp that is away |
 | [repair.md](repair.md) | Relay death, the first minutes of a rejoin, and frames in flight at a disk loss |

@@ -66,3 +66,12 @@ ahead of it.
 
 Wrong guess: that the slowest send still waited for the feed. In `perf`, 70% of the samples were reads of a striped log,
 which passes one message per turn and read a whole batch for it. The last two changes were measured together.
+
+## Provisioning 5,000 camps
+
+With 0.3.0, `provision` took 719 s for 5,000 camps and their rooms, and would have written about 14 GB. Each new room's name was normalized again for
+every earlier room, and each camp got its own copy of a roster of 2.9 MB.
+
+Names are now looked up by their skeletons, camps by a map, and large rosters are hard links. On a machine with more runnable threads than cores, the
+first run took 19.5 s, of which 7.3 s were user time, and wrote 65 MB. A run without changes took 6.5 s. The rest is mostly seven fsyncs a camp.
+Hard links for all sizes were rejected: someone who runs a small trial inside the output directory may overwrite one camp's roster in place.

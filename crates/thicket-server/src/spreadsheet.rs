@@ -138,6 +138,10 @@ fn select_data_rows(columns: &[String], records: Vec<StringRecord>) -> Result<Ve
                 !first_cell.starts_with('|'),
                 "{line}: {first_cell:?} is a row of a Markdown table; save the table as CSV"
             );
+            ensure!(
+                !record[0].starts_with('#') && !record[0].starts_with("//"),
+                "{line}: {first_cell:?} looks like a comment or a spreadsheet's error; delete the row, or correct that cell"
+            );
             rows.push(record);
         }
     }
@@ -273,6 +277,8 @@ mod tests {
             ("name,bps,notes,loss\na,1,\"\nb,2,dish 36\"\n", "line 2: a cell holds only a quotation mark"),
             ("name,address\na,x\nb,\n\nUpdated 9 Jan\n", "\"Updated 9 Jan\" looks like a note"),
             ("name;notes;bps\na;\";1\nb;\";2\n", "line 2: a cell holds only a quotation mark"),
+            ("name,address\na,x\n#old,y\n", "line 3: \"#old\" looks like a comment"),
+            ("name,address\n// old,y\na,x\n", "line 2: \"// old\" looks like a comment"),
             ("name,address\na,x\n,\nUpdated 9 Jan,\n", "\"Updated 9 Jan\" looks like a note"),
             ("name,address\na,x\n\nb,y\n\nSource: HQ\n\nPage 1\n", "\"Source: HQ\" looks like a note"),
         ] {

@@ -13,7 +13,7 @@ use clap::Parser;
 use serde_json::{Value, json};
 use thicket_server::accounts::Accounts;
 use thicket_server::config::ServerConfig;
-use thicket_server::provision::{FederationFile, provision_federation};
+use thicket_server::provision::provision_federation;
 
 const CAMPS: [&str; 3] = ["hq", "relay", "field"];
 /// Each pair of users has one direct room, so this allows 40,000 of them.
@@ -105,7 +105,7 @@ fn provision_chain(directory: &Path) -> Result<()> {
     }
     let path = directory.join("federation.toml");
     fs::write(&path, text)?;
-    provision_federation(&FederationFile::load(&path)?, directory, &directory.join("coalition.key")).map(drop)
+    provision_federation(&path, directory, &directory.join("coalition.key")).map(drop)
 }
 
 #[tokio::main]

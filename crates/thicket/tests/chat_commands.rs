@@ -17,10 +17,10 @@ fn run_command(command: &mut Command) -> Result<String, String> {
 }
 
 fn provision_server(directory: &Path) -> ServerConfig {
-    use thicket_server::provision::{FederationFile, provision_federation};
+    use thicket_server::provision::provision_federation;
     let path = directory.join("federation.toml");
     std::fs::write(&path, "rooms = [{ name = 'field ops' }]\ncamps = [{ name = 'hq' }]").unwrap();
-    provision_federation(&FederationFile::load(&path).unwrap(), directory, &directory.join("coalition.key")).unwrap();
+    provision_federation(&path, directory, &directory.join("coalition.key")).unwrap();
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let tls = TlsConfig { certificate_file: directory.join("certificate.pem"), key_file: directory.join("key.pem") };
     std::fs::write(&tls.certificate_file, identity.cert.pem()).unwrap();

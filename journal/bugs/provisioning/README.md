@@ -18,3 +18,4 @@
 - [A seeded room's restriction took effect later than the rest of its update](seeded-restriction-lags-behind-its-update.md)
 - [An unclosed quotation mark dropped the rest of a CSV file](unclosed-quotation-drops-rows.md)
 - [Updates that were applied at a camp which they retire were lost](updates-applied-at-retired-camp.md)
+- [Typed tables were accepted with an unintended meaning](tables-with-unintended-meaning.md)

@@ -55,7 +55,7 @@ use std::sync::Arc;
 pub(crate) use changes::Plan;
 pub use changes::{AccountChange, Change, RoomError};
 pub use names::{
-    MAX_NAME_BYTES, NameError, are_confusable, fold_room_name, get_user_skeleton, normalize_room_name,
+    MAX_NAME_BYTES, NameError, are_confusable, fold_room_name, get_user_skeleton, list_skeletons, normalize_room_name,
     normalize_user_name,
 };
 pub use persistence::{carry_over_entries, load_room_table};

@@ -4,11 +4,12 @@ use anyhow::{Result, bail, ensure};
 
 /// About 40 characters of Devanagari or Chinese.
 pub const MAX_LABEL_BYTES: usize = 128;
+/// Spreadsheets and phones surround right-to-left names with these.
+pub(crate) const INVISIBLE_MARKS: [char; 5] = ['\u{200e}', '\u{200f}', '\u{61c}', '\u{200b}', '\u{feff}'];
 
 /// Returns `text` with single spaces between its words, or `None` if it is blank. `field` names it in an error.
 pub fn normalize_label(field: &str, text: &str) -> Result<Option<String>> {
-    // Spreadsheets and phones surround right-to-left names with these invisible marks.
-    let text = text.replace(['\u{200e}', '\u{200f}', '\u{61c}', '\u{200b}', '\u{feff}'], "");
+    let text = text.replace(INVISIBLE_MARKS, "");
     let label = Vec::from_iter(text.split_whitespace()).join(" ");
     ensure!(label.len() <= MAX_LABEL_BYTES, "{field} has {} bytes, but the limit is {MAX_LABEL_BYTES}", label.len());
     let is_forbidden = |&character: &char| {

@@ -14,6 +14,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail, ensure};
 pub use import::{ImportSummary, IssuedPassword};
+pub(crate) use labels::INVISIBLE_MARKS;
 pub(crate) use labels::{describe_user_agent, normalize_label};
 pub use password::generate_password;
 pub(crate) use password_check::PasswordChecker;
@@ -68,7 +69,7 @@ impl Credentials {
 }
 
 /// Returns `name` in its normalized form, unless that could be mistaken for an address or a list.
-fn normalize_account_name(name: &str) -> Result<String> {
+pub(crate) fn normalize_account_name(name: &str) -> Result<String> {
     let name = normalize_user_name(name).context("invalid user")?;
     ensure!(!name.contains(['@', ':', ' ', ',']), "user is {name:?}, but must not contain '@', ':', ',' or a space");
     Ok(name)

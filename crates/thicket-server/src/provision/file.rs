@@ -1,5 +1,6 @@
 //! `federation.toml`: the one file that lists a federation's camps, links, nets and rooms.
 
+use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
@@ -8,6 +9,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use toml::Table;
 
+use super::camp_names;
 use super::nets::{Net, convert_shared_links};
 use super::planning::{self, CampPlanning, LinkPlanning};
 use super::spreadsheet::read_rows;
@@ -15,6 +17,7 @@ use crate::config::{KissConfig, LinkConfig, RemoteAddress, ServerConfig, UdpConf
 use crate::files::read_toml;
 use crate::keys::PublicKey;
 use crate::problems::Problems;
+use crate::roster::Roster;
 
 /// Many NATs forget a UDP mapping after 30 s.
 const NAT_KEEP_ALIVE_S: f64 = 25.0;
@@ -119,6 +122,11 @@ impl Link {
 impl FederationFile {
     /// Parses the file, and checks its names, its references and the types of its fields.
     pub fn load(path: &Path) -> Result<Self> {
+        Self::load_for_roster(path, &Roster::default())
+    }
+
+    /// Like [`Self::load`], for a federation that has the camps of `roster`. Their names stay valid, and keep their spelling.
+    pub(super) fn load_for_roster(path: &Path, roster: &Roster) -> Result<Self> {
         let mut file: Self = read_toml(path)?;
         let directory = path.parent().unwrap_or(Path::new(""));
         let inline_camp_count = file.camps.len();
@@ -128,6 +136,7 @@ impl FederationFile {
         if let Some(links_file) = &file.links_file {
             file.links.extend(read_rows::<Link>(&directory.join(links_file), &["a", "b"])?);
         }
+        camp_names::unify_spellings(&mut file, roster);
         let rows = &file.camps[inline_camp_count..];
         if let Some(camps_file) = &file.camps_file
             && let Some(note) = rows.iter().find(|row| file.is_probable_note(row, rows))
@@ -141,6 +150,7 @@ impl FederationFile {
         }
         let describe_file = || format!("{} is invalid", path.display());
         file.find_problems().into_result().with_context(describe_file)?;
+        camp_names::find_problems(&file, roster).into_result().with_context(describe_file)?;
         file.nets.extend(convert_shared_links(&mut file.links, &file.camps).with_context(describe_file)?);
         file.find_problems().into_result().with_context(describe_file)?;
         Ok(file)
@@ -165,8 +175,8 @@ impl FederationFile {
             && !connected.chain(members).any(|other| other == name)
     }
 
-    pub fn find_camp(&self, name: &str) -> Option<&Camp> {
-        self.camps.iter().find(|camp| camp.name == name)
+    pub(super) fn index_camps(&self) -> HashMap<&String, &Camp> {
+        self.camps.iter().map(|camp| (&camp.name, camp)).collect()
     }
 
     pub fn list_active_camps(&self) -> impl Iterator<Item = &Camp> {
@@ -186,12 +196,13 @@ impl FederationFile {
 
     /// Returns each link between two camps that are not retired, with its ends `a` and `b`.
     pub fn list_active_links(&self) -> impl Iterator<Item = (&Link, [&Camp; 2])> {
-        let find_active_camp = |name| self.find_camp(name).filter(|camp| !camp.retired);
+        let camps = self.index_camps();
+        let find_active_camp = move |name| camps.get(name).copied().filter(|camp| !camp.retired);
         self.links.iter().filter_map(move |link| Some((link, [find_active_camp(&link.a)?, find_active_camp(&link.b)?])))
     }
 
     fn find_problems(&self) -> Problems {
-        let mut problems = planning::find_problems(self);
+        let (mut problems, camps) = (planning::find_problems(self), self.index_camps());
         problems.check_value(!self.camps.is_empty(), "camps", &self.camps, "non-empty");
         problems.check_server_names("camps", self.camps.iter().map(|camp| &camp.name));
         problems.check_names("links", self.links.iter().map(Link::get_name).collect::<Vec<_>>().iter());
@@ -202,7 +213,7 @@ impl FederationFile {
         for (index, link) in self.links.iter().enumerate() {
             for (field, name) in [("a", &link.a), ("b", &link.b)] {
                 let field = format_args!("links[{index}].{field}");
-                problems.check_value(self.find_camp(name).is_some(), field, name, "the name of a camp");
+                problems.check_value(camps.contains_key(name), field, name, "the name of a camp");
             }
             let field = format_args!("links[{index}].loss");
             problems.check_value((0.0..=1.0).contains(&link.loss), field, link.loss, "between 0 and 1");
@@ -210,12 +221,12 @@ impl FederationFile {
         }
         problems.check_names("nets", self.nets.iter().map(|net| &net.name));
         for (index, net) in self.nets.iter().enumerate() {
-            problems.add_problems(format_args!("nets[{index}] ({})", net.name), net.find_problems(&self.camps));
+            problems.add_problems(format_args!("nets[{index}] ({})", net.name), net.find_problems(&camps));
         }
         for (index, room) in self.rooms.iter().enumerate() {
             for name in room.camps.iter().flatten() {
                 let field = format_args!("an entry of rooms[{index}].camps");
-                problems.check_value(self.find_camp(name).is_some(), field, name, "the name of a camp");
+                problems.check_value(camps.contains_key(name), field, name, "the name of a camp");
             }
         }
         problems

@@ -2,6 +2,9 @@
 //!
 //! The roster in the output directory records the federation's state, so a second run changes only what the file does.
 
+mod camp_files;
+mod camp_names;
+mod confusables;
 mod file;
 mod nets;
 pub mod planning;
@@ -10,7 +13,6 @@ mod rooms;
 mod spreadsheet;
 
 use std::collections::HashMap;
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -30,7 +32,6 @@ pub const UPDATE_FILE_NAME: &str = "roster-updates.txt";
 pub const CAMPS_DIRECTORY_NAME: &str = "camps";
 pub const ROSTER_FILE_NAME: &str = "roster.toml";
 const HISTORY_FILE_NAME: &str = "roster-history.txt";
-const CONFIG_FILE_NAME: &str = "thicket.toml";
 const KEY_FILE_NAME: &str = "server.key";
 
 #[derive(Debug, Default)]
@@ -49,14 +50,15 @@ pub struct ProvisionSummary {
 
 /// Validates everything before it writes anything. Never replaces a key file.
 pub fn provision_federation(
-    file: &FederationFile,
+    federation_path: &Path,
     output_directory: &Path,
     coalition_key_path: &Path,
 ) -> Result<ProvisionSummary> {
-    let configs = file.build_configs()?;
     let roster_path = output_directory.join(ROSTER_FILE_NAME);
     let camps_directory = output_directory.join(CAMPS_DIRECTORY_NAME);
     let previous = roster_path.try_exists()?.then(|| Roster::load(&roster_path)).transpose()?;
+    let file = &FederationFile::load_for_roster(federation_path, previous.as_ref().unwrap_or(&Roster::default()))?;
+    let configs = file.build_configs()?;
     let mut summary = ProvisionSummary { is_new_federation: previous.is_none(), ..ProvisionSummary::default() };
 
     if summary.is_new_federation {
@@ -114,7 +116,7 @@ pub fn provision_federation(
     if !updates.is_empty() {
         write_text(&output_directory.join(UPDATE_FILE_NAME), &(updates + &history_text))?;
     }
-    summary.changed_camps = write_camp_files(&camps_directory, &configs, &roster)?;
+    summary.changed_camps = camp_files::write_camp_files(&camps_directory, &configs, &roster)?;
     let is_rekeyed = |name: &String| {
         let keys = [&previous_roster, &roster].map(|roster| roster.find_entry(name).map(|entry| entry.public_key));
         keys[0] != keys[1]
@@ -189,15 +191,14 @@ fn find_forbidden_changes(file: &FederationFile, roster: &Roster) -> Problems {
         let value = value.unwrap_or(fixed_value);
         problems.check_value(value == fixed_value, field, value, format_args!("{fixed_value}, as at the founding"));
     }
-    for server in roster.servers.iter().filter(|server| !server.retired && file.find_camp(&server.name).is_none()) {
+    let camps = file.index_camps();
+    for server in roster.servers.iter().filter(|server| !server.retired && !camps.contains_key(&server.name)) {
         problems.add_problem(format!("camp {:?} is missing; to remove it, set retired = true", server.name));
     }
     for camp in file.list_active_camps() {
         if roster.find_entry(&camp.name).is_some_and(|entry| entry.retired) {
             problems.add_problem(format!("camp {:?} is retired permanently; add it under a new name", camp.name));
         }
-        let is_addressable = !camp.name.contains('@') || roster.find_entry(&camp.name).is_some();
-        problems.check_value(is_addressable, "the name of a camp", &camp.name, "without @, which ends a user's name");
         let is_current = camp.public_key == roster.find_entry(&camp.name).map(|entry| entry.public_key);
         let replaced_keys = roster.replaced_keys.get(&camp.name).filter(|_| !is_current);
         if let Some(key) = camp.public_key.filter(|key| replaced_keys.is_some_and(|keys| keys.contains(key))) {
@@ -236,21 +237,4 @@ fn update_entry(roster: &mut Roster, mut entry: RosterServer) -> Option<RosterSe
         }
     }
     Some(entry)
-}
-
-/// Returns the names of the camps whose configuration changed.
-fn write_camp_files(camps_directory: &Path, configs: &[ServerConfig], roster: &Roster) -> Result<Vec<String>> {
-    let roster_text = toml::to_string(roster)?;
-    let mut changed_camps = Vec::new();
-    for config in configs {
-        let directory = camps_directory.join(&config.name);
-        write_text(&directory.join(ROSTER_FILE_NAME), &roster_text)?;
-        let path = directory.join(CONFIG_FILE_NAME);
-        let text = format!("# Written by `thicket provision`, which overwrites edits.\n{}", toml::to_string(config)?);
-        if fs::read_to_string(&path).ok().as_ref() != Some(&text) {
-            write_text(&path, &text)?;
-            changed_camps.push(config.name.clone());
-        }
-    }
-    Ok(changed_camps)
 }

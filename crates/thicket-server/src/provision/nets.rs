@@ -1,6 +1,6 @@
 //! The `[[nets]]` of a federation file, and the conversion of links that share a KISS port into a net.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
@@ -58,11 +58,23 @@ impl Net {
         Ok(config)
     }
 
-    pub(super) fn find_problems(&self, camps: &[Camp]) -> Problems {
+    pub(super) fn respell_stations(&mut self, mut respell_name: impl FnMut(&mut String)) {
+        self.stations.iter_mut().chain(self.hidden.iter_mut().flatten()).for_each(&mut respell_name);
+        for name in Vec::from_iter(self.radios.keys().cloned()) {
+            let mut spelling = name.clone();
+            respell_name(&mut spelling);
+            // A second entry for one station keeps its key, and is then refused.
+            if !self.radios.contains_key(&spelling) {
+                let radio = self.radios.remove(&name).expect("the key was listed");
+                self.radios.insert(spelling, radio);
+            }
+        }
+    }
+
+    pub(super) fn find_problems(&self, camps: &HashMap<&String, &Camp>) -> Problems {
         let mut problems = Problems::default();
         for name in &self.stations {
-            let is_camp = camps.iter().any(|camp| camp.name == *name);
-            problems.check_value(is_camp, "an entry of stations", name, "the name of a camp");
+            problems.check_value(camps.contains_key(name), "an entry of stations", name, "the name of a camp");
         }
         let radio_names = self.radios.keys().map(|name| ("a key of radios", name));
         for (field, name) in radio_names.chain(self.hidden.iter().flatten().map(|name| ("an entry of hidden", name))) {
@@ -75,7 +87,7 @@ impl Net {
             config.resolve_properties().map(|_| config.kiss.and_then(|kiss| kiss.callsign))
         };
         // The file does not describe the radio of a camp that keeps its configuration.
-        let is_described = |name: &&String| !camps.iter().any(|camp| camp.name == **name && camp.keep_config);
+        let is_described = |name: &&String| !camps.get(name).is_some_and(|camp| camp.keep_config);
         match self.stations.iter().filter(is_described).map(build_station).collect::<Result<Vec<_>>>() {
             Err(error) => problems.add_problem(format!("{error:#}")),
             Ok(callsigns) => {
@@ -98,7 +110,8 @@ pub(super) fn convert_shared_links(links: &mut Vec<Link>, camps: &[Camp]) -> Res
         })
     };
     let (mut nets, mut index) = (Vec::new(), 0);
-    while index < links.len() {
+    while let Some(offset) = links[index..].iter().position(|link| link.list_kiss_ends().next().is_some()) {
+        index += offset;
         let mut group = vec![links.remove(index)];
         while let Some(next) = links.iter().position(|link| group.iter().any(|member| shares_port(link, member))) {
             group.push(links.remove(next));

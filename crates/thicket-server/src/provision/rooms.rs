@@ -1,10 +1,12 @@
 //! Brings the roster's rooms in line with the federation file.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap, HashSet};
 
-use thicket_core::directory::{are_confusable, normalize_room_name};
+use thicket_core::directory::normalize_room_name;
 
+use super::confusables::ConfusableNames;
 use super::{FederationFile, Room};
+use crate::accounts::normalize_account_name;
 use crate::problems::Problems;
 use crate::roster::{Roster, RosterRoom};
 
@@ -15,12 +17,22 @@ pub(super) fn update_rooms(
     is_founding: bool,
 ) -> Result<Vec<RosterRoom>, Problems> {
     let (mut problems, mut changed_rooms) = (Problems::default(), Vec::new());
-    for room in roster.rooms.iter().filter(|room| file.rooms.iter().all(|listed| listed.name != room.name)) {
+    let listed_names = HashSet::<_>::from_iter(file.rooms.iter().map(|room| &room.name));
+    for room in roster.rooms.iter().filter(|room| !listed_names.contains(&room.name)) {
         problems.add_problem(format!("room {:?} is missing; to close it, set camps = []", room.name));
     }
+    let indexes: HashMap<_, _> = roster.rooms.iter().map(|room| room.name.clone()).zip(0..).collect();
+    let mut names = ConfusableNames::from_iter(roster.rooms.iter().map(|room| &room.name));
+    let active_camps = roster.servers.iter().filter(|server| !server.retired).map(|server| server.name.clone());
+    let active_camps = HashSet::from_iter(active_camps);
     for room in &file.rooms {
         let mut entry = build_entry(file, room);
-        let index = roster.rooms.iter().position(|current| current.name == room.name).unwrap_or(roster.rooms.len());
+        let index = indexes.get(&room.name).copied().unwrap_or(roster.rooms.len());
+        if index == roster.rooms.len()
+            && let Some(other) = names.insert_name(&room.name)
+        {
+            problems.add_problem(format!("room {:?}: the name looks like that of room {other:?}", room.name));
+        }
         problems.add_problems(format_args!("room {:?}", room.name), find_problems(&entry, roster, index));
         let founding_names = roster.rooms.get(index).map_or(&[][..], |current| &current.urgent_only_servers);
         if !is_founding && BTreeSet::from_iter(founding_names) != BTreeSet::from_iter(&entry.urgent_only_servers) {
@@ -37,7 +49,7 @@ pub(super) fn update_rooms(
             ));
         }
         match roster.rooms.get(index) {
-            Some(current) if is_unchanged(roster, current, &entry) => continue,
+            Some(current) if is_unchanged(&active_camps, current, &entry) => continue,
             Some(current) => {
                 entry.version = current.version.saturating_add(1);
                 entry.unrestricted_version = (!current.restricted).then_some(current.version);
@@ -65,10 +77,9 @@ fn build_entry(file: &FederationFile, room: &Room) -> RosterRoom {
 }
 
 /// Ignores retired camps: their retirement already removes them from every room.
-fn is_unchanged(roster: &Roster, current: &RosterRoom, entry: &RosterRoom) -> bool {
+fn is_unchanged(active_camps: &HashSet<String>, current: &RosterRoom, entry: &RosterRoom) -> bool {
     let describe_room = |room: &RosterRoom| {
-        let is_active = |name: &&String| roster.find_entry(name).is_some_and(|server| !server.retired);
-        let servers = BTreeSet::from_iter(room.servers.iter().filter(is_active).cloned());
+        let servers = BTreeSet::from_iter(room.servers.iter().filter(|name| active_camps.contains(*name)).cloned());
         (servers, room.urgent, room.restricted, BTreeSet::from_iter(room.administrators.clone()))
     };
     describe_room(current) == describe_room(entry)
@@ -79,12 +90,11 @@ fn find_problems(entry: &RosterRoom, roster: &Roster, index: usize) -> Problems 
     let mut problems = Problems::default();
     if index == roster.rooms.len() {
         problems.record_error("name", normalize_room_name(&entry.name));
-        if let Some(other) = roster.rooms.iter().find(|other| are_confusable(&other.name, &entry.name)) {
-            problems.add_problem(format!("the name looks like that of room {:?}", other.name));
-        }
     }
     for address in &entry.administrators {
         if let Some(user) = problems.record_error("administrators", roster.parse_user(address)) {
+            let context = format_args!("administrators has {address:?}, but each entry is one USER@CAMP");
+            problems.record_error(context, normalize_account_name(&user.name));
             let is_listed = roster
                 .get_server(user.server)
                 .is_some_and(|server| server.retired || entry.servers.contains(&server.name));

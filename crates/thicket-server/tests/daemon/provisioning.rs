@@ -1,9 +1,7 @@
 //! What provisioning writes, and which changes it refuses.
 
 use thicket_server::keys::ServerKey;
-use thicket_server::provision::{
-    FederationFile, ServerExport, provision_federation, rebuild_directory, replace_coalition_key,
-};
+use thicket_server::provision::{ServerExport, provision_federation, rebuild_directory, replace_coalition_key};
 use thicket_server::roster::{Roster, parse_update_file};
 
 use crate::support::*;
@@ -173,8 +171,9 @@ fn directory_rebuilt_from_one_export_has_urgent_only_camps_and_callsigns() {
     let directory = deployment.get_path("rebuilt");
     let export = ServerExport::read_from_server(&deployment.get_path("camps/hq/thicket.toml")).unwrap();
     rebuild_directory(&[export], &directory).unwrap();
-    let file = FederationFile::load(&directory.join("federation.toml")).unwrap();
-    let summary = provision_federation(&file, &directory, &deployment.get_path("coalition.key")).unwrap();
+    let summary =
+        provision_federation(&directory.join("federation.toml"), &directory, &deployment.get_path("coalition.key"))
+            .unwrap();
     assert!(summary.changed_rooms.is_empty() && summary.changed_entries.is_empty());
 }
 
@@ -230,4 +229,66 @@ fn heading_or_row_of_totals_in_a_table_of_camps_is_refused() {
     }
     provision_rows("ridge,,7\n").unwrap();
     provision_rows("ridge,,7\nplanned,,5\n").unwrap();
+}
+
+#[test]
+fn administrators_in_one_string_are_refused() {
+    for administrators in ["lena@hq, omar@007", "lena@hq;omar@007", "lena omar@hq", "lena,omar@hq"] {
+        let text = format!("{FEDERATION}administrators = [{administrators:?}]");
+        let error = Deployment::new_empty().provision_text(&text).unwrap_err();
+        assert_contains(format!("{error:#}"), &["each entry is one USER@CAMP", administrators]);
+    }
+}
+
+fn add_camp(name: &str) -> String {
+    format!("{FEDERATION}[[camps]]\nname = '{name}'\naddress = '127.0.0.3:7400'\n")
+}
+
+#[test]
+fn second_spelling_of_a_camp_is_refused_at_the_founding_and_later() {
+    for (name, expected) in [
+        ("HQ", "camp \"HQ\" looks like camp \"hq\""),
+        ("\u{4bb}q", "looks like camp \"hq\""),
+        ("hq\u{200f}", "must be unique"),
+        ("h\u{ad}q", "U+00AD"),
+        ("#old", "marks a comment"),
+    ] {
+        for deployment in [Deployment::new_empty(), Deployment::new(FEDERATION)] {
+            assert_contains(format!("{:#}", deployment.provision_text(&add_camp(name)).unwrap_err()), &[expected]);
+        }
+    }
+}
+
+#[test]
+fn spellings_of_one_camp_give_the_same_roster_as_a_clean_file() {
+    let text = add_camp("le\u{301}ogane\u{200f}")
+        + "[[links]]\na = 'HQ'\nb = 'L\u{e9}ogane'\nbps = 300\nlatency_ms = 9\n"
+        + "[[rooms]]\nname = 'south'\ncamps = ['\u{200e}l\u{e9}ogane']\nadministrators = ['jean@L\u{c9}OGANE']\n";
+    let deployment = Deployment::new(&text);
+    assert_eq!(deployment.load_config("l\u{e9}ogane").links[0].peer, "hq");
+    let room = Roster::load(&deployment.get_path("roster.toml")).unwrap().rooms.remove(1);
+    assert_eq!([room.servers, room.administrators], [["l\u{e9}ogane"], ["jean@l\u{e9}ogane"]]);
+}
+
+#[test]
+fn camps_that_an_earlier_release_accepted_keep_their_names() {
+    for name in ["HQ", "hq\u{200f}", "le\u{301}ogane", "#old"] {
+        let deployment = Deployment::new(&add_camp("placeholder"));
+        let roster_text = deployment.read_file("roster.toml").replace("placeholder", name);
+        std::fs::write(deployment.get_path("roster.toml"), roster_text).unwrap();
+        let summary = deployment.provision_text(&add_camp(name)).unwrap();
+        assert!(summary.changed_entries.is_empty() && summary.changed_rooms.is_empty(), "{name:?}: {summary:?}");
+    }
+}
+
+#[test]
+fn large_federation_shares_one_roster_file_until_a_camp_replaces_its_own() {
+    use std::os::unix::fs::MetadataExt;
+    let text = String::from_iter((0..300).map(|index| format!("[[camps]]\nname = 'camp-{index}'\n")));
+    let deployment = Deployment::new(&(text + "[[rooms]]\nname = 'all'\n"));
+    let [first, last] = [0, 299].map(|index| deployment.get_path(&format!("camps/camp-{index}/roster.toml")));
+    assert_eq!(first.metadata().unwrap().nlink(), 300);
+    let roster = Roster::load(&first).unwrap();
+    Roster { redundancy: 2, ..roster.clone() }.save(&first).unwrap();
+    assert_eq!(Roster::load(&last).unwrap(), roster);
 }

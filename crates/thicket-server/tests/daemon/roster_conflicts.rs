@@ -2,7 +2,7 @@
 
 use thicket_core::LinkState;
 use thicket_server::Server;
-use thicket_server::provision::{FederationFile, ServerExport, provision_federation, rebuild_directory};
+use thicket_server::provision::{ServerExport, provision_federation, rebuild_directory};
 use thicket_server::roster::Roster;
 
 use crate::federation::{build_chain, start_chain};
@@ -31,8 +31,8 @@ fn rebuild_with_mesa(deployment: &Deployment, list: &str) -> String {
     assert_eq!(rebuild_directory(&[export], &directory).unwrap().len(), 1);
     let text = deployment.read_file("rebuilt/federation.toml") + &format!("[[{list}]]\nname = 'mesa'");
     std::fs::write(directory.join("federation.toml"), text).unwrap();
-    let file = FederationFile::load(&directory.join("federation.toml")).unwrap();
-    provision_federation(&file, &directory, &deployment.get_path("coalition.key")).unwrap();
+    provision_federation(&directory.join("federation.toml"), &directory, &deployment.get_path("coalition.key"))
+        .unwrap();
     deployment.read_file("rebuilt/roster-updates.txt")
 }
 

@@ -9,7 +9,7 @@ use thicket_server::Server;
 use thicket_server::config::ServerConfig;
 use thicket_server::keys::generate_secret;
 use thicket_server::operator::{StatusReport, find_operator_address};
-use thicket_server::provision::{FederationFile, ProvisionSummary, provision_federation};
+use thicket_server::provision::{ProvisionSummary, provision_federation};
 use thicket_server::testing::InjectedFaults;
 use thicket_store::timeline::{TimelineItem, TimelineQuery, read_rows};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -49,8 +49,7 @@ impl Deployment {
 
     pub fn provision_text(&self, federation_text: &str) -> anyhow::Result<ProvisionSummary> {
         std::fs::write(self.get_path("federation.toml"), federation_text)?;
-        let file = FederationFile::load(&self.get_path("federation.toml"))?;
-        provision_federation(&file, self.directory.path(), &self.get_path("coalition.key"))
+        provision_federation(&self.get_path("federation.toml"), self.directory.path(), &self.get_path("coalition.key"))
     }
 
     pub fn load_config(&self, camp: &str) -> ServerConfig {

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use thicket_core::{Delivery, LogId, Message, MessageId, MessageKind, Priority, RoomId, ServerId, Storage};
 use thicket_server::accounts::Accounts;
 use thicket_server::config::ServerConfig;
-use thicket_server::provision::{FederationFile, provision_federation};
+use thicket_server::provision::provision_federation;
 use thicket_server::text::TextCodec;
 use thicket_store::SqliteStorage;
 use thicket_store::client::messages::insert_decoded_body;
@@ -65,7 +65,7 @@ impl Fixture {
         let mut text = format!("camps = [{{ name = 'hq', listen = '{address}' }}]\n");
         (0..ROOM_COUNT).try_for_each(|room| writeln!(text, "[[rooms]]\nname = 'room-{room}'"))?;
         fs::write(root.join("federation.toml"), text)?;
-        provision_federation(&FederationFile::load(&root.join("federation.toml"))?, root, &root.join("coalition.key"))?;
+        provision_federation(&root.join("federation.toml"), root, &root.join("coalition.key"))?;
         let config_path = root.join("camps/hq/thicket.toml");
         let config = ServerConfig::load(&config_path)?;
         let cursors = write_history(&config.data_directory, message_count, bodies, has_body_cache, add_rows)?;

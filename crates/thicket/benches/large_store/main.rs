@@ -19,7 +19,7 @@ use history::{ROOM_COUNT, build_draft, write_history};
 use thicket_core::MessageId;
 use thicket_server::Server;
 use thicket_server::config::ServerConfig;
-use thicket_server::provision::{FederationFile, provision_federation};
+use thicket_server::provision::provision_federation;
 use thicket_server::roster::Roster;
 use thicket_store::repair::Repair;
 use thicket_store::timeline::find_position;
@@ -68,7 +68,7 @@ impl Deployment {
         (0..ROOM_COUNT).try_for_each(|index| writeln!(text, "[[rooms]]\nname = 'room-{index}'"))?;
         let path = directory.path().join("federation.toml");
         fs::write(&path, text)?;
-        provision_federation(&FederationFile::load(&path)?, directory.path(), &directory.path().join("coalition.key"))?;
+        provision_federation(&path, directory.path(), &directory.path().join("coalition.key"))?;
         Ok(Self(directory))
     }
 

@@ -3,8 +3,7 @@
 use std::path::PathBuf;
 
 use thicket_server::provision::{
-    CAMPS_DIRECTORY_NAME, COALITION_KEY_FILE_NAME, FederationFile, ROSTER_FILE_NAME, UPDATE_FILE_NAME,
-    provision_federation,
+    CAMPS_DIRECTORY_NAME, COALITION_KEY_FILE_NAME, ROSTER_FILE_NAME, UPDATE_FILE_NAME, provision_federation,
 };
 
 use crate::output::print_line;
@@ -25,7 +24,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         let directory = &self.output_directory;
         let key_path = self.coalition_key.unwrap_or_else(|| directory.join(COALITION_KEY_FILE_NAME));
-        let summary = provision_federation(&FederationFile::load(&self.federation_file)?, directory, &key_path)?;
+        let summary = provision_federation(&self.federation_file, directory, &key_path)?;
         if summary.is_new_federation {
             print_line!("Created a federation. {} signs roster updates: copy it to no server.", key_path.display())?;
         }

@@ -8,7 +8,7 @@ use serde_json::Value;
 use thicket_server::Server;
 use thicket_server::accounts::Accounts;
 use thicket_server::config::ServerConfig;
-use thicket_server::provision::{FederationFile, provision_federation};
+use thicket_server::provision::provision_federation;
 use tokio::runtime::Runtime;
 
 const FEDERATION: &str =
@@ -32,8 +32,7 @@ impl ApiTarget {
         let directory = tempfile::tempdir().unwrap();
         let get_path = |name| directory.path().join(name);
         std::fs::write(get_path("federation.toml"), FEDERATION).unwrap();
-        let federation = FederationFile::load(&get_path("federation.toml")).unwrap();
-        provision_federation(&federation, directory.path(), &get_path("coalition.key")).unwrap();
+        provision_federation(&get_path("federation.toml"), directory.path(), &get_path("coalition.key")).unwrap();
         let config = ServerConfig::load(&get_path("camps/hq/thicket.toml")).unwrap();
         Accounts::open(&config).unwrap().add_user("amina", Some("password"), &["ops".to_owned()]).unwrap();
         Accounts::open(&config).unwrap().add_user("jean", None, &[]).unwrap();

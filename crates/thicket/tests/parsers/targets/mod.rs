@@ -19,7 +19,7 @@ use thicket_core::{
 };
 use thicket_server::config::ServerConfig;
 use thicket_server::keys::{CoalitionKey, PublicKey, ServerKey};
-use thicket_server::provision::{FederationFile, provision_federation};
+use thicket_server::provision::provision_federation;
 use thicket_server::roster::{Roster, parse_update_file};
 use thicket_sim::checker::check_files;
 use thicket_sim::scenario::Scenario;
@@ -81,8 +81,8 @@ pub fn parse_operator_input(input: &[u8]) {
     let file = tempfile::NamedTempFile::new().unwrap();
     fs::write(&file, input).unwrap();
     _ = (ServerConfig::load(file.path()), Roster::load(file.path()));
-    // The output directory is a regular file, so provisioning validates each camp's configuration and writes nothing.
-    _ = FederationFile::load(file.path()).map(|federation| provision_federation(&federation, file.path(), file.path()));
+    // A federation file is no coalition key, so provisioning validates each camp's configuration and writes nothing.
+    _ = provision_federation(file.path(), &file.path().with_extension("site"), file.path());
     _ = (ServerKey::load(file.path()), CoalitionKey::load(file.path()), Model::open(file.path()));
     let text = String::from_utf8_lossy(input);
     _ = (text.parse::<MessageId>(), text.parse::<Cursor>(), text.parse::<PublicKey>());
