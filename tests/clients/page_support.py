@@ -12,6 +12,8 @@ from support import TIMEOUT_S, click_button, wait_until
 PREVIEW_BPS = 200
 BUSY_REPLY = {"status": 429, "json": {"error": "busy", "message": "busy", "retry_after_s": 42}}
 UNAVAILABLE_REPLY = {"status": 503, "json": {"error": "unavailable", "message": "the disk is full"}}
+# The page looks for seen messages every 300 ms, and needs two samples. Timers of one page run in order.
+WAIT_FOR_SAMPLES = "async () => { for (let i = 0; i < 4; i++) await new Promise((done) => setTimeout(done, 300)); }"
 
 
 def find_row(page, body):

@@ -3,12 +3,18 @@
 import re
 
 import pytest
-from page_support import BUSY_REPLY, PREVIEW_BPS, find_row, find_row_by_id, send_filler_messages, send_preview
+from page_support import (
+    BUSY_REPLY,
+    PREVIEW_BPS,
+    WAIT_FOR_SAMPLES,
+    find_row,
+    find_row_by_id,
+    send_filler_messages,
+    send_preview,
+)
 from playwright.async_api import expect
 from support import PHONE, click_button, open_room
 
-# The page looks for seen messages every 300 ms, and needs two samples. Timers of one page run in order.
-WAIT_FOR_SAMPLES = "async () => { for (let i = 0; i < 4; i++) await new Promise((done) => setTimeout(done, 300)); }"
 MEASURE_CHARACTER = """(element, index) => {
   const range = document.createRange();
   const text = [...element.childNodes].find((node) => node.nodeType === Node.TEXT_NODE && node.length > index);
@@ -60,11 +66,10 @@ async def test_tall_message_is_read_only_after_its_start_and_its_end(colleagues,
     await expect(page.get_by_text("No messages yet")).to_be_visible()
     body = "\n".join(f"step {index}" for index in range(35))
     row = find_row_by_id(page, amina.send_message("operations", body, "urgent"))
-    await expect(row).to_be_visible()
+    await expect(row.locator(".sender")).to_be_in_viewport()
     await page.evaluate(WAIT_FOR_SAMPLES)
     assert "unread" in await row.get_attribute("class")
     await page.locator("#next-urgent").click()
-    await expect(row.locator(".sender")).to_be_in_viewport()
     await expect(page.locator("#next-urgent")).to_have_count(0)
 
     await page.get_by_label("Back to rooms").click()

@@ -47,6 +47,7 @@ async def open_sdk_client():
 async def test_page_and_js_sdk_exchange_relations_across_a_cut(start_federation, open_page, open_sdk_client):
     federation = start_federation(["hq", "relay", "field"])
     amina, jean = federation.add_user("hq", "amina"), federation.add_user("field", "jean")
+    federation.add_user("hq", "omar")
     page, client = await open_page(amina, **PHONE), await open_sdk_client(jean)
     page.on("dialog", lambda dialog: dialog.accept())
     await open_room(page, "operations")
@@ -105,9 +106,13 @@ async def test_page_and_js_sdk_exchange_relations_across_a_cut(start_federation,
         await expect(page.get_by_text("jean@field withdrew this message.")).to_have_count(1)
         await expect(page.locator("body")).not_to_contain_text("patient")
 
-    for body, origin, expected_user in [("evacuate", "hq", "jean"), ("@room hold position", "field", "amina")]:
+    # Of an open room, a camp knows only its own members.
+    for body, expected_user, missing in [
+        ("evacuate", "jean", ["hq", "relay"]),
+        ("@room hold position", "amina", ["relay"]),
+    ]:
         await click_button(find_row(page, body), "Who acknowledged?")
-        await expect(page.locator("#dialog-title")).to_have_text("Acknowledged by 1 of 3 camps")
+        await expect(page.locator("#dialog-title")).to_have_text(f"Acknowledged by 1 of {1 + len(missing)} camps")
         await expect(page.locator("#acknowledged")).to_contain_text(expected_user)
-        await expect(page.locator("#unacknowledged p")).to_have_text(f"{origin}, relay")
+        await expect(page.locator("#unacknowledged p")).to_have_text(", ".join(missing))
         await click_button(page, "Close")

@@ -106,7 +106,7 @@ async def test_camps_that_are_cut_off_together_see_how_many_can_be_reached(start
     await expect(page.locator("#timeline .body")).to_have_text(["first"])
     federation.stop_server("relay")
     await send_from_page(page, "need medevac")
-    await expect(page.locator("#reachability")).to_contain_text("2 of this room's 4 camps can be reached")
+    await expect(page.locator("#reachability")).to_contain_text("2 of this room's 4 camps cannot be reached")
     await expect(page.locator("#status")).to_contain_text("This camp is cut off")
     await expect(page.locator("#timeline .state")).to_have_text("✓ left this camp, but 2 camps cannot be reached now")
 

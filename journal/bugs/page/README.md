@@ -32,3 +32,4 @@
 - [A long room name pushed Download off the screen](page-wide-search-dialog.md)
 - [Withdrawing a correction erased the original unannounced](page-withdrawal-of-correction.md)
 - [A withdrawn correction stayed the current text](page-withdrawn-correction.md)
+- [Sixteen faults of the page after 0.3.0](page-third-review.md)

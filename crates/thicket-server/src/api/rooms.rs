@@ -12,7 +12,7 @@ use utoipa_axum::routes;
 
 use super::{RoomPath, Routes, ServiceState};
 use crate::http::extract::{JsonBody, Path};
-use crate::service::{MemberView, Result, RoomView, Service, Session, UnreadCount};
+use crate::service::{MemberView, Result, RoomView, Service, Session, UnreadCount, UserAddress};
 
 pub(super) fn list_routes() -> Routes {
     Routes::new()
@@ -42,8 +42,11 @@ struct RoomList {
 struct RoomSummary {
     #[serde(flatten)]
     room: RoomView,
-    /// How many of the room's servers can be reached now, this one included.
+    /// How many of the room's servers are not known to be unreachable, this one included.
     reachable_server_count: usize,
+    /// For an administrator of an invite-only room: the invitees whose servers have no such account.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    unknown_invitees: Vec<UserAddress>,
     /// Each of the two counts stops at 100.
     unread_count: u32,
     unread_urgent_count: u32,
@@ -56,6 +59,7 @@ async fn list_rooms(State(service): ServiceState, session: Session) -> Result<Js
     let counts = service.unread.count_unread(&session, rooms.iter().map(|room| room.id).collect()).await?;
     let summarize_room = |(room, UnreadCount { total, urgent }): (RoomView, _)| RoomSummary {
         reachable_server_count: room.server_count.saturating_sub(service.status.count_unreachable_servers(room.id)),
+        unknown_invitees: service.rooms.list_unknown_invitees(&room),
         room,
         unread_count: total,
         unread_urgent_count: urgent,

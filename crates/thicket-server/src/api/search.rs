@@ -93,6 +93,7 @@ async fn search_messages(
     let missing_history = MissingHistory {
         has_earlier: rooms.values().any(|room| room.has_earlier),
         catching_up: rooms.values().any(|room| room.catching_up),
+        unreachable: rooms.values().any(|room| room.unreachable),
         urgent_only: rooms.values().any(|room| room.urgent_only),
     };
     let page = service.search.search_messages(&session, request).await?;

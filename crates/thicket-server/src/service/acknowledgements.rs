@@ -7,12 +7,12 @@ use std::time::Duration;
 use thicket_core::{Draft, MessageKind, Order, Priority, RoomId, SendError};
 use thicket_store::relations::{list_acknowledgements, list_relations};
 use thicket_store::rusqlite::{self, Connection};
-use thicket_store::timeline::{find_position, read_row};
+use thicket_store::timeline::{TimelineItem, find_position, read_row};
 
 use super::entries::convert_minute_to_ms;
 use super::history::{describe_absent_message, find_row, parse_message_id};
 use super::relations::list_related_rows;
-use super::{AcknowledgementReport, Database, Error, History, Result, Rooms, Session};
+use super::{AcknowledgementReport, Database, Error, History, MemberView, Result, Rooms, Session};
 use crate::ServerContext;
 use crate::driver::SqliteNode;
 
@@ -100,15 +100,24 @@ impl Acknowledgements {
         message_id: &str,
     ) -> Result<AcknowledgementReport> {
         let order = self.parse_order(session, room, message_id)?;
-        let report = self.database.read_with(self, move |part, connection| part.build_report(connection, order));
+        let members = self.rooms.list_members(&self.rooms.describe_room(session, room)?).await?;
+        let report =
+            self.database.read_with(self, move |part, connection| part.build_report(connection, order, &members));
         report.await?.ok_or_else(|| describe_absent_message(order.id))
     }
 
     /// Returns `None` if the order is not in its room's timeline.
-    fn build_report(&self, connection: &Connection, order: Order) -> rusqlite::Result<Option<AcknowledgementReport>> {
-        if find_row(connection, order.room, order.id)?.is_none() {
+    fn build_report(
+        &self,
+        connection: &Connection,
+        order: Order,
+        members: &[MemberView],
+    ) -> rusqlite::Result<Option<AcknowledgementReport>> {
+        let Some(TimelineItem::Message(message, _) | TimelineItem::Preview(message)) =
+            find_row(connection, order.room, order.id)?.map(|row| row.item)
+        else {
             return Ok(None);
-        }
+        };
         let stored = list_acknowledgements(connection, order)?;
         let views = stored.iter().map(|stored| self.history.build_acknowledgement_view(connection, &stored.entry));
         let acknowledged = views.collect::<rusqlite::Result<Vec<_>>>()?;
@@ -121,6 +130,15 @@ impl Acknowledgements {
         let mut missing = self.rooms.list_room_servers(order.room);
         missing.retain(|server| !excluded.contains(server));
         let missing = updated_at_ms.map(|_| missing);
-        Ok(Some(AcknowledgementReport { acknowledged, missing, updated_at_ms, in_progress: state.is_in_progress }))
+        let origin_has_recipients = members.iter().any(|MemberView { address, membership, .. }| {
+            membership.is_reachable() && address.server == origin && address.user != *message.user
+        });
+        Ok(Some(AcknowledgementReport {
+            acknowledged,
+            missing,
+            origin_has_recipients,
+            updated_at_ms,
+            in_progress: state.is_in_progress,
+        }))
     }
 }

@@ -40,9 +40,10 @@ pub async fn export_messages(
     selection: &Selection,
     delimiter: Delimiter,
 ) -> Result<impl Stream<Item = Result<String>> + use<>> {
+    let rooms = service.status.list_missing_history(&session, selection).await?;
     let (sent_minutes, positions) = (selection.get_sent_minutes()?, 0..service.feed.get_end().position + 1);
     let (mut pending_rooms, session) = (Vec::new(), Arc::new(session));
-    for (room, missing_history) in service.status.list_missing_history(&session, selection).await?.into_iter().rev() {
+    for (room, missing_history) in rooms.into_iter().rev() {
         let keys = OrderKey::default()..OrderKey::MAX;
         let query = HistoryQuery { room, positions: positions.clone(), keys, is_newest_first: false };
         let name = service.rooms.describe_joined_room(&session, room)?.name;
@@ -152,10 +153,11 @@ impl RoomExport {
     }
 
     fn format_missing_history(&self) -> String {
-        let MissingHistory { has_earlier, catching_up, urgent_only } = self.missing_history;
+        let MissingHistory { has_earlier, catching_up, unreachable, urgent_only } = self.missing_history;
         let notes = [
             (has_earlier, "incomplete: other camps may have earlier messages of this room"),
             (catching_up, "incomplete: this camp is still catching up"),
+            (unreachable, "incomplete: some camps of this room cannot be reached"),
             (urgent_only, "incomplete: this camp receives only the urgent messages of this room"),
         ];
         notes.into_iter().filter(|(applies, _)| *applies).map(|(_, note)| self.format_note(note, None)).collect()

@@ -153,7 +153,7 @@ impl Service {
             )),
             search: Search::new(rooms.clone(), history.clone(), feed.clone()),
             previews: Previews::new(context.clone(), history.clone()),
-            status: ServerStatus::new(context.clone(), rooms.clone(), feed.clone()),
+            status: ServerStatus::new(context.clone(), database.clone(), rooms.clone(), feed.clone()),
             unread: Arc::new(Unread::new(
                 context.server_id,
                 database.clone(),

@@ -203,6 +203,14 @@ impl Rooms {
         servers
     }
 
+    /// For an administrator of an invite-only room, lists the invitees whose servers have no such account.
+    pub fn list_unknown_invitees(&self, view: &RoomView) -> Vec<UserAddress> {
+        let room = self.find_room(view.id).filter(|_| view.access == Access::InviteOnly && view.administrator);
+        let members = room.into_iter().flat_map(|room| room.list_members());
+        let unknown = members.filter(|member| member.membership == Some(Membership::Unknown));
+        unknown.map(|member| self.get_address(member.user.server, &member.user.name)).collect()
+    }
+
     /// A gap is shown in each room that its origin is or was in.
     pub fn is_server_in_room(&self, server: ServerId, room: RoomId) -> bool {
         self.find_room(room).is_some_and(|room| room.list_past_servers().contains(&server))

@@ -4,12 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use thicket_core::RoomId;
+use thicket_store::timeline::get_last_position;
 
-use super::{Feed, MissingHistory, Notice, Result, Rooms, Selection, Session, StatusView, lock_mutex};
+use super::{Database, Feed, MissingHistory, Notice, Result, Rooms, Selection, Session, StatusView, lock_mutex};
 use crate::ServerContext;
+
+/// How many held messages are examined for their rooms.
+const MAX_HELD_SCAN_COUNT: usize = 5000;
 
 pub struct ServerStatus {
     context: ServerContext,
+    database: Arc<Database>,
     rooms: Arc<Rooms>,
     feed: Arc<Feed>,
     /// Their names, as of the last [`Self::fetch_status`].
@@ -17,8 +22,8 @@ pub struct ServerStatus {
 }
 
 impl ServerStatus {
-    pub(super) fn new(context: ServerContext, rooms: Arc<Rooms>, feed: Arc<Feed>) -> Self {
-        Self { context, rooms, feed, unreachable_servers: Mutex::default() }
+    pub(super) fn new(context: ServerContext, database: Arc<Database>, rooms: Arc<Rooms>, feed: Arc<Feed>) -> Self {
+        Self { context, database, rooms, feed, unreachable_servers: Mutex::default() }
     }
 
     /// Also publishes a notice if the set of reachable servers has changed.
@@ -53,18 +58,29 @@ impl ServerStatus {
         })
     }
 
-    /// Returns why messages may be missing from each of the rooms of `selection`.
+    /// Returns why messages may be missing from each of the rooms of `selection`, if they are read up to the feed's end afterwards.
     pub async fn list_missing_history(
         &self,
         session: &Session,
         selection: &Selection,
     ) -> Result<BTreeMap<RoomId, MissingHistory>> {
-        let status = self.context.node.inspect(|node, now| node.get_status(now)).await?;
-        let urgent_only_rooms = self.context.node.get_roster().list_room_names(&status.urgent_only_rooms);
+        let status = self.fetch_status().await?;
+        // The rooms of missing messages are unknown.
+        let is_behind = status.catching_up || status.missing_count > 0 || status.behind_s.is_some();
+        // A message can also be held for its room's invitation or key.
+        let held = match is_behind {
+            true => Vec::new(),
+            false => self.context.node.call(|node, _| node.list_held_messages(MAX_HELD_SCAN_COUNT)).await?,
+        };
+        let held_rooms = BTreeSet::from_iter(held.iter().map(|message| message.room));
+        let last_position = self.database.read(get_last_position).await?;
+        self.feed.publish_unless_backlogged().await?;
+        let is_feed_behind = self.feed.get_end().position < last_position;
         let describe_room = |room| MissingHistory {
             has_earlier: session.table.get_room(room).is_some_and(|room| room.has_earlier_messages()),
-            catching_up: status.is_catching_up,
-            urgent_only: urgent_only_rooms.contains(&self.rooms.format_room(room)),
+            catching_up: is_behind || is_feed_behind || held_rooms.contains(&room),
+            unreachable: self.count_unreachable_servers(room) > 0,
+            urgent_only: status.urgent_only_rooms.contains(&self.rooms.format_room(room)),
         };
         Ok(selection.list_rooms(&self.rooms, session)?.into_iter().map(|room| (room, describe_room(room))).collect())
     }

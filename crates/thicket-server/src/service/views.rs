@@ -259,6 +259,8 @@ pub struct AcknowledgementReport {
     pub acknowledged: Vec<AcknowledgementView>,
     /// The room's other servers, of which the message's origin had no acknowledgement. Null until it has answered a query.
     pub missing: Option<Vec<String>>,
+    /// Whether the room is known to have a member at the message's origin other than its author.
+    pub origin_has_recipients: bool,
     /// The origin's clock when it answered, or the present time on the origin itself. Null until it has answered a query.
     pub updated_at_ms: Option<u64>,
     /// Whether a query waits for its answer.
@@ -381,8 +383,10 @@ pub struct PresenceView {
 pub struct MissingHistory {
     /// Other servers may have messages from before this server joined one of the rooms.
     pub has_earlier: bool,
-    /// The server is still fetching messages that it lacks.
+    /// The server knows of messages that it lacks, holds back or has not yet passed to clients.
     pub catching_up: bool,
+    /// Another server of one of the rooms cannot be reached, so its last messages may not have arrived.
+    pub unreachable: bool,
     /// The server receives only the urgent messages of one of the rooms.
     pub urgent_only: bool,
 }

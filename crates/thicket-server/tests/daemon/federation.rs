@@ -10,7 +10,7 @@ use tokio_serial::{SerialPort, SerialStream};
 
 use crate::support::*;
 
-const LINK_FIELDS: &str = "bps = 2000, latency_ms = 1000, jitter = 1.0";
+pub const LINK_FIELDS: &str = "bps = 2000, latency_ms = 1000, jitter = 1.0";
 
 /// Returns a federation file in which `relay` is the only path between `hq` and `field`.
 pub fn build_chain(field_link_adapters: &str) -> String {

@@ -11,9 +11,10 @@ use super::message_lines::MessageFormatter;
 use crate::output::{print_line, print_stream};
 
 /// By the field of a search's reply.
-const MISSING_HISTORY_WARNINGS: [(&str, &str); 3] = [
+const MISSING_HISTORY_WARNINGS: [(&str, &str); 4] = [
     ("has_earlier", "other camps may have earlier messages"),
     ("catching_up", "this camp is still catching up"),
+    ("unreachable", "some camps of a room cannot be reached"),
     ("urgent_only", "this camp receives only the urgent messages of a room"),
 ];
 

@@ -3,6 +3,11 @@
 type StringKey = keyof typeof import("./strings/en.json");
 type MessageCache = import("./model/message_cache.js").MessageCache;
 
+interface PixelRange {
+  start: number;
+  end: number;
+}
+
 interface UserAddress {
   user: string;
   server: string;
@@ -47,6 +52,7 @@ interface Room {
   may_post: boolean;
   server_count: number;
   reachable_server_count: number;
+  unknown_invitees?: UserAddress[];
   unread_count: number;
   unread_urgent_count: number;
 }
@@ -98,6 +104,7 @@ interface Withdrawal {
 interface AcknowledgementReport {
   acknowledged: (UserAddress & { sent_at_ms: number })[];
   missing: string[] | null;
+  origin_has_recipients: boolean;
   updated_at_ms: number | null;
   in_progress: boolean;
 }

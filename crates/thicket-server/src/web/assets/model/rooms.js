@@ -4,7 +4,7 @@ import { callApi, getRoomPath } from "../api.js";
 import { coalesceCalls } from "../scheduling.js";
 import { playUrgentAlert } from "../sound.js";
 import { createRefresher } from "./refresh.js";
-import { formatAddress, getRoomLink, getSelectedRoom, requestRender, store } from "./store.js";
+import { formatAddress, getRoomLink, getSelectedRoom, getSelectedRoomId, requestRender, store } from "./store.js";
 import { openTimeline } from "./timeline.js";
 
 let roomRequestCount = 0;
@@ -15,6 +15,7 @@ let isLoadingHeldMessages = false;
 /** Opens the timeline of the selected room, unless it is open. */
 export function updateSelection() {
   const room = getSelectedRoom();
+  if (room || store.lostRoom?.room !== getSelectedRoomId()) store.lostRoom = undefined;
   const roomId = room?.membership === "joined" ? room.room : undefined;
   if (roomId !== store.timeline?.roomId) openTimeline(roomId);
   requestRender();
@@ -34,6 +35,7 @@ export async function loadRooms() {
     rooms.some((room) => room.unread_urgent_count > (store.rooms.get(room.room)?.unread_urgent_count ?? initialCount))
   )
     playUrgentAlert();
+  store.lostRoom ??= getSelectedRoom();
   store.rooms = new Map(rooms.map((room) => [room.room, room]));
   updateSelection();
 }

@@ -9,6 +9,8 @@ export const store = {
   status: undefined,
   /** @type {Map<string, Room>} By room ID, in the order of their names. */
   rooms: new Map(),
+  /** @type {Room | undefined} The selected room, if it has left `rooms` since it was selected. */
+  lostRoom: undefined,
   /** @type {Timeline | undefined} That of the selected room, if it is joined. */
   timeline: undefined,
   /** @type {MessageCache | undefined} The results of the open search dialog. */
@@ -65,8 +67,12 @@ export function isActionRunning(name) {
   return store.actions.get(name)?.isRunning ?? false;
 }
 
+export function getSelectedRoomId() {
+  return new URLSearchParams(location.hash.slice(1)).get("room") ?? "";
+}
+
 export function getSelectedRoom() {
-  return store.rooms.get(new URLSearchParams(location.hash.slice(1)).get("room") ?? "");
+  return store.rooms.get(getSelectedRoomId());
 }
 
 /** @param {Room} room */

@@ -2,6 +2,7 @@
 
 import { callApi, getMessagePath } from "../api.js";
 import { html, nothing } from "../libraries.js";
+import { findLatestVersion, findTarget } from "../model/relations.js";
 import { isActionRunning, runAction, store } from "../model/store.js";
 import { sleep } from "../scheduling.js";
 import { formatTime, getText } from "../strings.js";
@@ -15,11 +16,22 @@ const POLL_INTERVAL_MS = 2000;
  * @param {AcknowledgementReport} report
  * @param {Message} message
  */
-function listMissingCamps({ acknowledged, missing }, { origin, room }) {
-  if (!missing) return null;
-  const camps = [...missing, ...acknowledged.map(({ server }) => server)];
-  const isSenderAlone = store.rooms.get(room)?.access === "direct" && camps.length > 0;
-  return isSenderAlone || camps.includes(origin) ? missing : [origin, ...missing];
+function listMissingCamps({ acknowledged, missing, origin_has_recipients: hasRecipients }, { origin }) {
+  const isOriginMissing = hasRecipients && acknowledged.every(({ server }) => server !== origin);
+  return missing && isOriginMissing ? [origin, ...missing] : missing;
+}
+
+/** @param {Message} message */
+function renderCorrectionNotice(message) {
+  const current = findTarget(message.message_id);
+  const latest = current?.corrections?.length ? findLatestVersion(current) : undefined;
+  if (!latest) return nothing;
+  return html`<div id="correction-notice" class="gap">
+    <p>${getText("acknowledgement.outdated")}</p>
+    <button class="link" @click=${() => openAcknowledgementsDialog(latest)}>
+      ${getText("acknowledgement.ask_latest")}
+    </button>
+  </div>`;
 }
 
 /**
@@ -46,6 +58,7 @@ function renderReport(report, message) {
     <p class="quotation">
       <span class="line"><bdi>${isWithdrawn ? getText("relation.withdrawn") : message.body}</bdi></span>
     </p>
+    ${renderCorrectionNotice(message)}
     <p class="muted">${notes.filter(Boolean).join(" ")}</p>
     <div id="unacknowledged">${renderNameSection("acknowledgement.missing", missing ?? [])}</div>
     ${rows.length > 0 ? html`<h3>${getText("acknowledgement.list")}</h3>` : nothing}

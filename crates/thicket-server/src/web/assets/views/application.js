@@ -6,7 +6,7 @@ import { getText } from "../strings.js";
 import { renderBanners } from "./banners.js";
 import { resizeDraft } from "./composer.js";
 import { renderDialog, showDialog } from "./dialog.js";
-import { renderRoom } from "./room.js";
+import { renderLostRoom, renderRoom } from "./room.js";
 import { renderRoomList } from "./room_list.js";
 import { preserveScrollPosition } from "./scrolling.js";
 
@@ -21,9 +21,10 @@ function formatTitle() {
 export function renderApplication(container) {
   const room = getSelectedRoom();
   const placeholder = html`<p id="placeholder" class="muted">${getText("room.placeholder")}</p>`;
-  const page = html`<div id="application" class=${room ? "has-room" : ""}>
+  const content = room ? keyed(room.room, renderRoom(room)) : store.lostRoom && renderLostRoom(store.lostRoom);
+  const page = html`<div id="application" class=${content ? "has-room" : ""}>
       ${renderBanners()} ${renderRoomList()}
-      <main>${room ? keyed(room.room, renderRoom(room)) : placeholder}</main>
+      <main>${content ?? placeholder}</main>
     </div>
     ${renderDialog()}`;
   preserveScrollPosition(() => {

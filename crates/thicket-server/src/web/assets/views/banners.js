@@ -30,7 +30,7 @@ function listWarnings() {
     isCutOff && getText("status.no_link"),
     !isCutOff &&
       reachableCount * 2 <= status.server_count &&
-      getText("status.partition", { reachable: reachableCount, count: status.server_count }),
+      getText("status.partition", { unreachable: status.unreachable_servers.length, count: status.server_count }),
     status.behind_s && getText("status.behind", { minutes: countMinutes(status.behind_s) }),
     status.catching_up && describeCatchUp(status),
     status.shedding && getText("status.overload"),

@@ -4,6 +4,11 @@ import { html, nothing } from "../libraries.js";
 import { formatAddress, runAction, store } from "../model/store.js";
 import { getText, language, LANGUAGE_NAMES, setLanguage } from "../strings.js";
 
+/** @param {HTMLFormElement} form */
+export function readFields(form) {
+  return Object.fromEntries([...new FormData(form)].map(([field, value]) => [field, String(value)]));
+}
+
 /**
  * Returns a `submit` listener that runs `action` with the form's fields, as the action `name`.
  * @param {string} name
@@ -12,8 +17,8 @@ import { getText, language, LANGUAGE_NAMES, setLanguage } from "../strings.js";
 export function handleSubmit(name, action) {
   return (/** @type {SubmitEvent & {target: HTMLFormElement}} */ event) => {
     event.preventDefault();
-    const fields = [...new FormData(event.target)].map(([field, value]) => [field, String(value)]);
-    runAction(name, () => action(Object.fromEntries(fields)));
+    const fields = readFields(event.target);
+    runAction(name, () => action(fields));
   };
 }
 

@@ -112,6 +112,14 @@ export function renderBody(message) {
   ];
 }
 
+/**
+ * A form submits each line break as CRLF.
+ * @param {string} text
+ */
+function normalizeText(text) {
+  return text.replace(/\r\n?/g, "\n").trim();
+}
+
 /** @param {Message} message */
 function openCorrectionDialog(message) {
   const [dialog, key] = [new Dialog("correction-dialog"), createIdempotencyKey()];
@@ -123,16 +131,14 @@ function openCorrectionDialog(message) {
   const form = { title: getText("correction.title"), submitLabel: getText("correction.submit"), fields };
   /** @type {string[]} A retry of one text has the same key. */
   const attempts = [];
-  const sendCorrection = (/** @type {Record<string, string>} */ { body }) => {
+  const sendCorrection = async (/** @type {Record<string, string>} */ values) => {
+    const body = normalizeText(values.body);
+    const currentText = getLatestText(findTarget(message.message_id) ?? message);
+    // An earlier attempt may have been saved, and the same text then reverts it.
+    if (attempts.length === 0 && body === normalizeText(currentText)) return;
     if (attempts.at(-1) !== body) attempts.push(body);
     const headers = { "Idempotency-Key": `${key}-${attempts.length}`, "Idempotency-Mode": "new" };
-    // A form submits each line break as CRLF.
-    return callApi(
-      "POST",
-      `${getMessagePath(message)}/corrections`,
-      { body: body.replaceAll("\r\n", "\n").trim() },
-      headers,
-    ).catch((error) => {
+    await callApi("POST", `${getMessagePath(message)}/corrections`, { body }, headers).catch((error) => {
       // Only a new key sends the text again.
       if (error instanceof ApiError && error.reason === "possible_duplicate") attempts.push("");
       throw error;
@@ -160,11 +166,12 @@ export function renderActions(message) {
   const room = store.rooms.get(message.room);
   if (!room || message.withdrawn) return nothing;
   const [actionName, isOwn] = [`message ${message.message_id}`, isOwnAddress(getSender(message))];
+  const acknowledgementActionName = `acknowledgement ${getLatestId(message)}`;
+  const isRunning = isActionRunning(actionName) || isActionRunning(acknowledgementActionName);
   const renderButton = (/** @type {StringKey} */ label, /** @type {() => unknown} */ handleClick) =>
-    html`<button class="link" ?disabled=${isActionRunning(actionName)} @click=${handleClick}>
-      ${getText(label)}
-    </button>`;
-  const postAction = (/** @type {string} */ path) => runAction(actionName, () => callApi("POST", path));
+    html`<button class="link" ?disabled=${isRunning} @click=${handleClick}>${getText(label)}</button>`;
+  const acknowledgeText = (/** @type {Message} */ text) =>
+    runAction(acknowledgementActionName, () => callApi("POST", `${getMessagePath(text)}/acknowledgements`));
   const withdrawMessage = () => {
     const path = getMessagePath({ ...message, message_id: message.corrects ?? message.message_id });
     const question = message.corrects ? "relation.confirm_withdrawal_of_original" : "relation.confirm_withdrawal";
@@ -190,7 +197,7 @@ export function renderActions(message) {
       latest &&
       !isOwn &&
       !hasAcknowledged &&
-      renderButton("acknowledgement.send", () => postAction(`${getMessagePath(latest)}/acknowledgements`)),
+      renderButton("acknowledgement.send", () => acknowledgeText(latest)),
     hasAcknowledged && html`<strong class="acknowledged">${getText("acknowledgement.sent")}</strong>`,
     count && html`<strong class="acknowledged">${getText("acknowledgement.count", { count })}</strong>`,
     isOrder && latest && renderButton("acknowledgement.ask", () => openAcknowledgementsDialog(latest)),
@@ -201,5 +208,7 @@ export function renderActions(message) {
     room.may_post && isOwn && renderButton("relation.correct", () => openCorrectionDialog(message)),
     (isOwn || room.administrator) && renderButton("relation.withdraw", withdrawMessage),
   ];
-  return html`<small class="actions">${parts.map((part) => part || nothing)}</small>${renderError(actionName)}`;
+  // The server may have saved an acknowledgement whose reply was lost.
+  const errors = [renderError(actionName), hasAcknowledged ? nothing : renderError(acknowledgementActionName)];
+  return html`<small class="actions">${parts.map((part) => part || nothing)}</small>${errors}`;
 }

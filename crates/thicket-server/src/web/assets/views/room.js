@@ -2,7 +2,7 @@
 
 import { html, nothing } from "../libraries.js";
 import { changeMembership } from "../model/rooms.js";
-import { runAction, store } from "../model/store.js";
+import { formatAddress, runAction, store } from "../model/store.js";
 import { getText } from "../strings.js";
 import { renderError } from "./common.js";
 import { renderComposer } from "./composer.js";
@@ -28,7 +28,9 @@ function renderJoinPanel(room) {
 /** @param {Room} room */
 function renderReachability({ reachable_server_count: reachable, server_count: count }) {
   if (reachable >= count) return nothing;
-  return html`<p id="reachability" role="status">${getText("room.reachable", { reachable, count })}</p>`;
+  // A server finds each dead link separately, so it knows only that some camps are unreachable, not that the others are not.
+  const text = getText("room.unreachable", { unreachable: count - reachable, count });
+  return html`<p id="reachability" role="status">${text}</p>`;
 }
 
 /** @param {Room} room */
@@ -36,6 +38,13 @@ function renderPeerWarning({ peer_membership: membership, name }) {
   if (!membership || membership === "joined") return nothing;
   const key = membership === "unknown" || membership === "disabled" ? "room.peer_unknown" : "room.peer_left";
   return html`<p id="peer-warning" role="status">${getText(key, { user: name })}</p>`;
+}
+
+/** @param {Room} room */
+function renderInviteeWarning({ unknown_invitees: users }) {
+  if (!users) return nothing;
+  const text = getText("room.unknown_invitees", { users: users.map(formatAddress).join(", ") });
+  return html`<p id="invitee-warning" role="status">${text}</p>`;
 }
 
 /** @param {Room} room */
@@ -54,10 +63,39 @@ function renderConversation(room, timeline) {
   return [
     renderReachability(room),
     renderPeerWarning(room),
+    renderInviteeWarning(room),
     renderUrgentOnlyNotice(room),
     renderTimeline(room, timeline),
     room.may_post ? renderComposer(room) : notice,
   ];
+}
+
+/**
+ * @param {string} name
+ * @param {string} summary
+ * @param {unknown} [button]
+ */
+function renderHeader(name, summary, button = nothing) {
+  return html`<header>
+    <a id="back" href="#" aria-label=${getText("room.back")}>‹</a>
+    <div class="title">
+      <h1 id="room-name">${name}</h1>
+      <small id="room-summary">${summary}</small>
+    </div>
+    ${button}
+  </header>`;
+}
+
+/**
+ * The server does not tell a former member of a private room why it is gone.
+ * @param {Room} room As it was last listed.
+ */
+export function renderLostRoom(room) {
+  const isClosed = typeof store.status === "object" && store.status.private_rooms_closed;
+  return html`<section id="room">
+    ${renderHeader(room.name, getText(`access.${room.access}`))}
+    <div id="join-panel"><p role="alert">${getText(isClosed ? "error.private_rooms_closed" : "room.lost")}</p></div>
+  </section>`;
 }
 
 /** @param {Room} room */
@@ -73,14 +111,7 @@ export function renderRoom(room) {
     ${getText("room.details")}
   </button>`;
   return html`<section id="room">
-    <header>
-      <a id="back" href="#" aria-label=${getText("room.back")}>‹</a>
-      <div class="title">
-        <h1 id="room-name">${room.name}</h1>
-        <small id="room-summary">${summary.filter(Boolean).join(" · ")}</small>
-      </div>
-      ${timeline ? detailsButton : nothing}
-    </header>
+    ${renderHeader(room.name, summary.filter(Boolean).join(" · "), timeline ? detailsButton : nothing)}
     ${timeline ? renderConversation(room, timeline) : renderJoinPanel(room)}
   </section>`;
 }

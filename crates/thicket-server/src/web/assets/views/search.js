@@ -3,18 +3,18 @@
 import { callApi, downloadFile, getPathId } from "../api.js";
 import { html, nothing } from "../libraries.js";
 import { isMessage, MessageCache } from "../model/message_cache.js";
-import { getRoomLink, getSelectedRoom, getSender, isActionRunning, requestRender, store } from "../model/store.js";
+import { getRoomLink, getSender, isActionRunning, requestRender, runAction, store } from "../model/store.js";
 import { openTimeline } from "../model/timeline.js";
 import { formatTime, getText } from "../strings.js";
-import { handleSubmit, renderUser } from "./common.js";
+import { readFields, renderError, renderUser } from "./common.js";
 import { Dialog } from "./dialog.js";
 import { renderTexts } from "./relations.js";
 
 /** The fields of a search's response that say why the server may lack matching messages. */
-const MISSING_HISTORY_REASONS = /** @type {const} */ (["has_earlier", "catching_up", "urgent_only"]);
+const MISSING_HISTORY_REASONS = /** @type {const} */ (["has_earlier", "catching_up", "unreachable", "urgent_only"]);
 
-/** @param {string | undefined} roomId The room that is selected at first. */
-function renderSelectionFields(roomId) {
+/** @param {Record<string, string | undefined>} initialFields */
+function renderSelectionFields({ room: roomId, since = "", until = "" }) {
   const rooms = [...store.rooms.values()].filter((room) => room.membership === "joined");
   return html`<label>
       ${getText("search.room")}
@@ -24,8 +24,12 @@ function renderSelectionFields(roomId) {
       </select>
     </label>
     <div class="period">
-      <label>${getText("search.since")} <input name="since" type="date" min="1971-01-01" max="9999-12-31" /></label>
-      <label>${getText("search.until")} <input name="until" type="date" min="1971-01-01" max="9999-12-31" /></label>
+      <label
+        >${getText("search.since")} <input name="since" value=${since} type="date" min="1971-01-01" max="9999-12-31"
+      /></label>
+      <label
+        >${getText("search.until")} <input name="until" value=${until} type="date" min="1971-01-01" max="9999-12-31"
+      /></label>
     </div>`;
 }
 
@@ -40,8 +44,9 @@ function buildSelection({ room, since, until }) {
   return parameters;
 }
 
-export function openExportDialog() {
-  const [dialog, roomId] = [new Dialog("export-dialog"), getSelectedRoom()?.room];
+/** @param {Record<string, string>} searchFields */
+function openExportDialog(searchFields) {
+  const dialog = new Dialog("export-dialog");
   const exportMessages = (/** @type {Record<string, string>} */ fields) => {
     const parameters = buildSelection(fields);
     parameters.set("delimiter", fields.delimiter);
@@ -51,7 +56,7 @@ export function openExportDialog() {
   // A spreadsheet expects semicolons where the decimal mark is the comma.
   const hasDecimalComma = (0.5).toLocaleString(navigator.language).includes(",");
   const renderFields = () =>
-    html`${renderSelectionFields(roomId)}
+    html`${renderSelectionFields(searchFields)}
       <label>
         ${getText("export.delimiter")}
         <select name="delimiter">
@@ -77,7 +82,7 @@ function renderResult(message, dialog) {
   };
   return html`<li class="message ${message.priority}">
     <div class="sender">${renderUser(getSender(message))}</div>
-    ${renderTexts(message)}
+    ${message.corrects ? html`<p class="label">${getText("relation.correction")}</p>` : nothing} ${renderTexts(message)}
     <small>
       <bdi>${room.name}</bdi> · ${getText("message.sent", { time: formatTime(message.sent_at_ms) })} ·
       ${message.shown_at_ms === null ? `${getText("message.held")} ·` : nothing}
@@ -92,59 +97,85 @@ function setSearchResults(results) {
   store.searchResults = results;
 }
 
+let searchCount = 0;
+
+/** One query and the pages of it that have been loaded. A later query replaces it, even while a page is on its way. */
+class Search {
+  actionName = `search ${++searchCount}`;
+  results = new MessageCache();
+  hasMore = true;
+  unsearchedCount = 0;
+  /** @type {Set<StringKey>} */
+  warnings = new Set();
+
+  /** @param {Record<string, string>} fields */
+  constructor(fields) {
+    this.parameters = buildSelection(fields);
+    this.parameters.set("query", fields.query);
+  }
+
+  /** The server ends a page after a second of scanning, so this continues until a page has a result. */
+  loadResults() {
+    const previousCount = this.results.entries.size;
+    return runAction(this.actionName, async () => {
+      while (this.hasMore && this.results.entries.size === previousCount && store.searchResults === this.results) {
+        const { changeCount } = this.results;
+        const page = await callApi("GET", `search?${this.parameters}`);
+        for (const message of page.messages) this.results.addEntry(message, changeCount);
+        this.unsearchedCount += page.unsearched_count;
+        for (const reason of MISSING_HISTORY_REASONS) if (page[reason]) this.warnings.add(`search.${reason}`);
+        this.hasMore = page.next !== null;
+        this.parameters.set("before", page.next);
+        requestRender();
+      }
+    });
+  }
+}
+
+/** @param {Search} search */
+function renderProgress(search) {
+  if (isActionRunning(search.actionName)) return html`<p class="muted">${getText("search.running")}</p>`;
+  if (search.results.entries.size === 0) return search.hasMore ? nothing : html`<p>${getText("search.none")}</p>`;
+  if (!search.hasMore) return nothing;
+  return html`<button id="more-results" @click=${() => search.loadResults()}>${getText("timeline.earlier")}</button>`;
+}
+
+/** @param {Search} search */
+function renderWarnings({ warnings, unsearchedCount }) {
+  const texts = [...warnings].map((key) => getText(key));
+  if (unsearchedCount > 0) texts.push(getText("search.unsearched", { number: unsearchedCount }));
+  return texts.map((text) => html`<p class="gap">${text}</p>`);
+}
+
 export function openSearchDialog() {
   const dialog = new Dialog("search-dialog", () => setSearchResults(undefined));
-  /** @type {{parameters: URLSearchParams, results: MessageCache, hasMore: boolean, unsearchedCount: number, warnings: Set<StringKey>} | undefined} */
+  /** @type {Search | undefined} */
   let search;
-  // The server ends a page after a second of scanning, so a page may be empty.
-  const loadResults = async () => {
-    const previousCount = search?.results.entries.size;
-    while (search?.hasMore && search.results.entries.size === previousCount && dialog.isOpen) {
-      const { changeCount } = search.results;
-      const page = await callApi("GET", `search?${search.parameters}`);
-      for (const message of page.messages) search.results.addEntry(message, changeCount);
-      search.unsearchedCount += page.unsearched_count;
-      for (const reason of MISSING_HISTORY_REASONS) if (page[reason]) search.warnings.add(`search.${reason}`);
-      search.hasMore = page.next !== null;
-      search.parameters.set("before", page.next);
-      requestRender();
-    }
-  };
-  const startSearch = handleSubmit(dialog.actionName, (fields) => {
-    search = {
-      parameters: buildSelection(fields),
-      results: new MessageCache(),
-      hasMore: true,
-      unsearchedCount: 0,
-      warnings: new Set(),
-    };
+  const startSearch = (/** @type {SubmitEvent & {target: HTMLFormElement}} */ event) => {
+    event.preventDefault();
+    search = new Search(readFields(event.target));
     setSearchResults(search.results);
-    search.parameters.set("query", fields.query);
-    return loadResults();
-  });
-  const renderOutcome = () => {
-    if (isActionRunning(dialog.actionName)) return html`<p class="muted">${getText("search.running")}</p>`;
-    if (!search?.hasMore) return search?.results.entries.size === 0 ? html`<p>${getText("search.none")}</p>` : nothing;
-    if (search.results.entries.size === 0) return nothing;
-    return html`<button id="more-results" @click=${() => dialog.runAction(loadResults)}>
-      ${getText("timeline.earlier")}
-    </button>`;
+    search.loadResults();
   };
-  const exportButton = html`<button id="export" @click=${openExportDialog}>${getText("export.title")}</button>`;
+  const exportSelection = () =>
+    openExportDialog(readFields(/** @type {HTMLFormElement} */ (document.querySelector("#search-dialog form"))));
+  const exportButton = html`<button id="export" @click=${exportSelection}>${getText("export.title")}</button>`;
   dialog.open(
     () =>
       html`<form @submit=${startSearch}>
           <h2 id="dialog-title">${getText("search.title")}</h2>
           <input name="query" type="search" dir="auto" aria-label=${getText("search.title")} required autofocus />
-          ${renderSelectionFields(undefined)}
+          ${renderSelectionFields({})}
           <button class="primary">${getText("search.title")}</button>
         </form>
-        <ol id="search-results">
-          ${[...(search?.results.entries.values() ?? [])].filter(isMessage).map((message) => renderResult(message, dialog))}
-        </ol>
-        <div id="search-outcome" role="status">
-          ${renderOutcome()} ${[...(search?.warnings ?? [])].map((key) => html`<p class="gap">${getText(key)}</p>`)}
-          ${search?.unsearchedCount ? html`<p>${getText("search.unsearched", { number: search.unsearchedCount })}</p>` : nothing}
+        <div id="search-outcome">
+          <div role="status">${search ? renderWarnings(search) : nothing}</div>
+          <ol id="search-results">
+            ${[...(search?.results.entries.values() ?? [])].filter(isMessage).map((message) => renderResult(message, dialog))}
+          </ol>
+          <div id="search-progress" role="status">
+            ${search ? [renderProgress(search), renderError(search.actionName)] : nothing}
+          </div>
         </div>
         ${dialog.renderFooter(exportButton)}`,
   );
