@@ -52,9 +52,11 @@ const ACTIONS = {
     }),
   redact: (target) => client.redactEvent(room.roomId, findEventId(target)),
   react: (target, key) =>
-    client.sendEvent(room.roomId, "m.reaction", {
-      "m.relates_to": { rel_type: "m.annotation", event_id: findEventId(target), key },
-    }),
+    client
+      .sendEvent(room.roomId, "m.reaction", {
+        "m.relates_to": { rel_type: "m.annotation", event_id: findEventId(target), key },
+      })
+      .catch((error) => error.httpStatus),
 };
 
 for await (const line of createInterface({ input: process.stdin })) {

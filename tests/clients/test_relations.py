@@ -5,7 +5,7 @@ import json
 from dataclasses import asdict
 
 import pytest
-from page_support import find_row
+from page_support import find_row, post_relation
 from playwright.async_api import expect
 from support import PHONE, REPOSITORY, TIMEOUT_S, click_button, open_room, send_from_page
 
@@ -42,6 +42,21 @@ async def open_sdk_client():
     for process in processes:
         process.stdin.close()
         await process.wait()
+
+
+async def test_js_sdk_acknowledges_a_corrected_order_through_its_notice(colleagues, open_sdk_client):
+    amina, jean = colleagues
+    order_id, client = amina.send_message("operations", "go north", "urgent"), await open_sdk_client(jean)
+    await client.wait_for_messages(["go north"])
+    correction_id = post_relation(amina, order_id, "corrections", body="go south")
+    notice = "[Correction: react here with ✅ to acknowledge it] go south"
+    await client.wait_for_messages(["go south | edited from go north", notice])
+    await client.send_request("react", notice, "✅")
+    await client.wait_for_messages(["go south | edited from go north | ✅ @jean:hq", notice])
+    assert amina.call_api(f"rooms/operations/messages/{correction_id}")["acknowledgements"]["local_users"] == ["jean"]
+    assert await client.send_request("react", "go north", "👍") == 409
+    post_relation(amina, order_id, "withdrawal")
+    await client.wait_for_messages(["(redacted)", "(redacted)"])
 
 
 async def test_page_and_js_sdk_exchange_relations_across_a_cut(start_federation, open_page, open_sdk_client):

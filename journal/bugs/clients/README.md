@@ -47,3 +47,4 @@
 - [An account with a Cherokee name could not log in](user-name-without-stable-form.md)
 - [matrix-js-sdk showed a wrong text after the last correction was withdrawn](withdrawn-edit-leaves-wrong-text.md)
 - [The key of a withdrawn message swallowed a different message](withdrawn-key-swallows-send.md)
+- [A reaction acknowledged a correction that its sender had not seen](reaction-confirms-unseen-correction.md)

@@ -24,7 +24,6 @@ use tokio::time::Sleep;
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 use tower_layer::Layer;
 
-use super::receipts::{ReceiptTracker, ResponseReceipt};
 use crate::service::{Session, lock_mutex};
 
 const MAX_CONNECTION_COUNT: usize = 4096;
@@ -106,22 +105,11 @@ impl Registry {
 pub(crate) struct ConnectionHandle {
     registry: Arc<Mutex<Registry>>,
     id: u64,
-    /// Passes the tracker of the next response to the stream.
-    next_tracker: Arc<Mutex<Option<ReceiptTracker>>>,
-}
-
-impl ConnectionHandle {
-    /// Returns the receipt for the response to the current request, whose body must not be a stream.
-    pub fn track_response(&self) -> ResponseReceipt {
-        let (tracker, receipt) = ReceiptTracker::new();
-        *lock_mutex(&self.next_tracker) = Some(tracker);
-        receipt
-    }
 }
 
 /// Counts the connection of a request with `extensions` as one of the user of `session`.
 pub(crate) fn assign_connection(extensions: &Extensions, session: &Session) {
-    let Some(ConnectionHandle { registry, id, .. }) = extensions.get() else { return };
+    let Some(ConnectionHandle { registry, id }) = extensions.get() else { return };
     let owner = Owner::User(session.device.as_ref().and(session.get_user().ok()).cloned());
     let mut registry = lock_mutex(registry);
     if registry.owners.get(id) != Some(&owner)
@@ -155,12 +143,11 @@ impl LimitingAcceptor {
         registry.enforce_limit(available_count.min(MAX_CONNECTION_COUNT as u64) as usize, |_| true);
         Ok(LimitedStream {
             stream,
-            handle: ConnectionHandle { registry: self.registry.clone(), id, next_tracker: Arc::default() },
+            handle: ConnectionHandle { registry: self.registry.clone(), id },
             eviction: Box::pin(connection.token.cancelled_owned()),
             used_at: connection.used_at,
             write_timeout: self.write_timeout,
             write_deadline: None,
-            tracker: None,
         })
     }
 }
@@ -186,8 +173,6 @@ pub(crate) struct LimitedStream {
     write_timeout: Duration,
     /// Set while a write is blocked.
     write_deadline: Option<Pin<Box<Sleep>>>,
-    /// That of the last response that was written.
-    tracker: Option<ReceiptTracker>,
 }
 
 impl LimitedStream {
@@ -216,26 +201,13 @@ impl AsyncRead for LimitedStream {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         self.check_eviction(context)?;
-        let Self { stream, tracker, .. } = &mut *self;
-        let result = Pin::new(&mut *stream).poll_read(context, buffer);
-        match (tracker, &result) {
-            (Some(tracker), Poll::Ready(Err(_))) => tracker.record_reset(),
-            (Some(tracker), _) => _ = tracker.poll_result(stream, context),
-            (None, _) => {}
-        }
-        result
+        Pin::new(&mut self.stream).poll_read(context, buffer)
     }
 }
 
 impl AsyncWrite for LimitedStream {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.check_eviction(context)?;
-        if self.tracker.as_ref().is_none_or(ReceiptTracker::is_flushed) {
-            let next_tracker = lock_mutex(&self.handle.next_tracker).take();
-            if let Some(tracker) = std::mem::replace(&mut self.tracker, next_tracker) {
-                tracker.update_result(&self.stream);
-            }
-        }
         if let result @ Poll::Ready(_) = Pin::new(&mut self.stream).poll_write(context, bytes) {
             self.write_deadline = None;
             *lock_mutex(&self.used_at) = Instant::now();
@@ -247,21 +219,11 @@ impl AsyncWrite for LimitedStream {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let Self { stream, tracker, .. } = &mut *self;
-        if let Some(tracker) = tracker {
-            tracker.record_flush();
-            _ = tracker.poll_result(stream, context);
-        }
-        Pin::new(stream).poll_flush(context)
+        Pin::new(&mut self.stream).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let Self { stream, tracker, .. } = &mut *self;
-        let result = ready!(Pin::new(&mut *stream).poll_shutdown(context));
-        if let Some(tracker) = tracker {
-            ready!(tracker.poll_close(stream, context));
-        }
-        Poll::Ready(result)
+        Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }
 

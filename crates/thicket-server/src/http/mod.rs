@@ -3,7 +3,6 @@
 pub(crate) mod connections;
 pub(crate) mod extract;
 mod proxy;
-pub(crate) mod receipts;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

@@ -15,6 +15,7 @@ use super::relations::{
     format_restored_reactions, format_restored_text,
 };
 use super::responses::{Content, Event};
+use super::shown_texts::format_text_notice;
 use crate::service::{
     Entry, Item, MemberView, MessageView, RoomView, Service, Session, UserAddress, refine_timestamp_ms,
 };
@@ -45,7 +46,7 @@ pub fn format_entry(session: &Session, room: RoomId, entry: &Entry, has_preview:
     }
     let event = match &entry.item {
         Item::Withdrawal(withdrawal) => {
-            let events = format_redactions(session, withdrawal).chain(format_restored_text(withdrawal));
+            let events = format_redactions(session, withdrawal).chain(format_restored_text(session, withdrawal));
             return events.chain(format_restored_reactions(withdrawal)).collect();
         }
         Item::Acknowledgements(batch) => return format_reactions(session, batch),
@@ -71,8 +72,13 @@ pub fn format_entry(session: &Session, room: RoomId, entry: &Entry, has_preview:
         }
     };
     let redactions = format_reaction_redactions(&event, outdated_acknowledgements);
-    let edits = if let Item::Message(message) = &entry.item { format_repeated_edits(message) } else { Vec::new() };
-    [event].into_iter().chain(edits).chain(redactions).collect()
+    let (mut edits, mut notice) = (Vec::new(), None);
+    if let Item::Message(message) = &entry.item {
+        edits = format_repeated_edits(message);
+        let original_id = message.corrects.as_ref().filter(|_| !message.lacks_original);
+        notice = original_id.and_then(|id| format_text_notice(session, message, &event.event_id, id));
+    }
+    [event].into_iter().chain(edits).chain(redactions).chain(notice).collect()
 }
 
 /// Returns an event of its own, since a client would leave the message where the preview is if they shared an ID.

@@ -12,7 +12,7 @@ use super::events::{
     get_message_id, list_senders,
 };
 use super::ids::{check_own_user_id, parse_room_id};
-use super::shown_texts::{DirectConnection, select_acknowledged_text};
+use super::shown_texts::select_acknowledged_text;
 use super::timeline::{PaginationToken, read_messages};
 use super::{Client, Reply, Routes, ServiceState, build_empty_reply, refuse_feature, relations};
 use crate::http::extract::{JsonBody, Path, Query, WRONG_JSON_REASON};
@@ -77,12 +77,13 @@ async fn send_message(
     let content = match event_type.as_str() {
         "m.room.message" => relations::parse_message(&content, parse_text)?,
         "m.reaction" => {
+            let event_id = content["m.relates_to"]["event_id"].as_str().unwrap_or_default();
             let (content, room) = (relations::parse_reaction(&content)?, parse_room_id(&service, &session, &room_id)?);
             // A retry succeeds even if the text has changed since.
             let key_scope = get_key_scope(&session, room);
             match service.sender.find_sent_message(&session, &key_scope, Some(&transaction_id)).await? {
                 Some(_) => content,
-                None => select_acknowledged_text(&service, &session, room, content).await?,
+                None => select_acknowledged_text(&service, &session, room, event_id, content).await?,
             }
         }
         "m.room.redaction" => relations::parse_redaction(content["redacts"].as_str().unwrap_or_default())?,
@@ -134,7 +135,6 @@ enum Direction {
 async fn list_messages(
     State(service): ServiceState,
     Client(session): Client,
-    connection: DirectConnection,
     Path(room_id): Path<String>,
     Query(parameters): Query<PageParameters>,
 ) -> Reply {
@@ -149,7 +149,6 @@ async fn list_messages(
     let request = HistoryRequest { from, to, is_backward, limit, has_acknowledgements: true };
     let (page, end) = read_messages(&service, &session, room.id, request, gap_start).await?;
     service.authenticator.confirm_access(&session, room.id).await?;
-    connection.record_entries(&service, &session, &page.entries);
     let mut reply = json!({"start": PaginationToken { cursor: from.unwrap_or(page.start), gap_start }.to_string()});
     reply["chunk"] =
         json!(Vec::from_iter(page.entries.iter().flat_map(|entry| format_entry(&session, room.id, entry, |_| false))));
@@ -163,13 +162,11 @@ async fn list_messages(
 async fn get_event(
     State(service): ServiceState,
     Client(session): Client,
-    connection: DirectConnection,
     Path((room_id, event_id)): Path<(String, String)>,
 ) -> Reply {
     let room = parse_room_id(&service, &session, &room_id)?;
     let message = service.history.find_message(&session, room, event_id.trim_start_matches('$')).await?;
     service.authenticator.confirm_access(&session, room).await?;
-    connection.record_message(&service, &session, &message);
     Ok(Json(json!(format_message(&session, &message, false))))
 }
 
@@ -177,13 +174,11 @@ async fn get_event(
 async fn list_edits(
     State(service): ServiceState,
     Client(session): Client,
-    connection: DirectConnection,
     Path((room_id, event_id)): Path<(String, String)>,
 ) -> Reply {
     let room = parse_room_id(&service, &session, &room_id)?;
     let message = service.history.find_message(&session, room, get_message_id(&event_id)).await?;
     service.authenticator.confirm_access(&session, room).await?;
-    connection.record_message(&service, &session, &message);
     Ok(Json(json!({"chunk": Vec::from_iter(relations::format_corrections(&message).into_iter().rev())})))
 }
 

@@ -7,6 +7,7 @@ use super::events::{PREVIEW_ID_PREFIX, SYSTEM_USER_ID, format_transaction, get_m
 use super::ids::{format_address, format_room_id, format_user_id};
 use super::refuse_feature;
 use super::responses::{Content, Event};
+use super::shown_texts::{NOTICE_ID_SUFFIX, format_text_notice};
 use crate::service::{
     self, AcknowledgementBatch, AcknowledgementId, AcknowledgementView, Error, MessageView, Result, Session,
     WithdrawalView, refine_timestamp_ms,
@@ -142,24 +143,34 @@ fn format_withdrawal_id(id: impl std::fmt::Display, is_held: bool) -> String {
     format!("{}{id}", if is_held { PREVIEW_ID_PREFIX } else { "$" })
 }
 
-/// Returns an edit with the text that is current after the withdrawal of a correction.
-pub fn format_restored_text(view: &WithdrawalView) -> Option<Event> {
-    let text = view.restored_text.as_ref()?;
-    let event = super::events::format_text(text, false);
-    let event_id = format_withdrawal_id(&view.message_id, view.is_held) + EDIT_ID_SUFFIX;
-    Some(Event { event_id, content: format_edit(&event.content, &text.message_id), ..event })
+/// Returns an edit with the text that is current after the withdrawal of a correction, and its notice.
+pub fn format_restored_text(session: &Session, view: &WithdrawalView) -> Vec<Event> {
+    let Some(text) = &view.restored_text else { return Vec::new() };
+    let (event, revision_id) =
+        (super::events::format_text(text, false), format_withdrawal_id(&view.message_id, view.is_held));
+    let notice = format_text_notice(session, text, &revision_id, &text.message_id);
+    let edit = Event {
+        event_id: revision_id + EDIT_ID_SUFFIX,
+        content: format_edit(&event.content, &text.message_id),
+        ..event
+    };
+    [edit].into_iter().chain(notice).collect()
 }
 
 /// Returns the redaction of the target, and then one for each other event that has shown or acknowledged its text.
 pub fn format_redactions<'a>(session: &'a Session, view: &'a WithdrawalView) -> impl Iterator<Item = Event> + 'a {
     let message_ids = [&view.withdraws].into_iter().chain(&*view.correction_ids).map(|id| format!("${id}"));
     let preview_ids = view.previewed_ids.iter().map(|id| format!("{PREVIEW_ID_PREFIX}{id}"));
-    let restoration_ids =
-        view.outdated_restorations.iter().map(|&(id, is_held)| format_withdrawal_id(id, is_held) + EDIT_ID_SUFFIX);
-    let edit_ids = view.detached_ids.iter().map(|id| format_repeated_edit_id(id)).chain(restoration_ids);
+    let restoration_ids = view.outdated_restorations.iter().map(|&(id, is_held)| format_withdrawal_id(id, is_held));
+    let edit_ids = view.detached_ids.iter().map(|id| format_repeated_edit_id(id));
+    let edit_ids = edit_ids.chain(restoration_ids.clone().map(|id| id + EDIT_ID_SUFFIX));
+    // The room may have been restricted when a notice was sent, so each possible one is redacted.
+    let correction_ids = message_ids.clone().skip(usize::from(!view.withdraws_correction));
+    let notice_ids = correction_ids.chain(restoration_ids).map(|id| id + NOTICE_ID_SUFFIX);
     let event_ids = message_ids
         .chain(preview_ids)
         .chain(edit_ids)
+        .chain(notice_ids)
         .chain(view.outdated_acknowledgements.iter().map(format_reaction_id));
     // In a limited timeline, a client takes an ID that it knows as proof that it has all earlier events.
     let first_id = format_withdrawal_id(&view.message_id, view.is_held);

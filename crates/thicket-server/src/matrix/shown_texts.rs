@@ -1,85 +1,65 @@
 //! Decides which text a reaction acknowledges.
 //!
-//! A client shows an edit in place of its original, and its reaction names the original. So a reaction acknowledges the current
-//! text if the device is known to have that, and is refused otherwise.
+//! A reaction counts only if the event that it names has had no other text. A client shows an edit in place of its original, so
+//! a reaction to that original may be for either text. Each new text of an order therefore has a notice to react to.
 
-use std::sync::Arc;
+use serde_json::{Map, json};
+use thicket_core::{Priority, RoomId};
 
-use axum::extract::FromRequestParts;
-use axum::http::request::Parts;
-use axum::http::{Version, header};
-use thicket_core::RoomId;
+use super::events::{PREVIEW_ID_PREFIX, format_text};
+use super::responses::{Content as EventContent, Event};
+use crate::service::{Content, Error, Item, MessageView, Result, Service, Session};
 
-use crate::http::connections::ConnectionHandle;
-use crate::service::{Content, Entry, Error, Item, MessageView, Result, Revision, Service, Session};
+/// Ends the ID of the notice that follows an edit.
+pub const NOTICE_ID_SUFFIX: &str = ".text";
+/// In such a notice, the ID of the original's event.
+const ORIGINAL_KEY: &str = "thicket.text_of";
 
-/// The connection of a request, unless it is that of a proxy, whose TCP says nothing about the client.
-pub struct DirectConnection(Option<ConnectionHandle>);
-
-impl<S: Sync> FromRequestParts<S> for DirectConnection {
-    type Rejection = Error;
-
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
-        let proxy_headers = [header::FORWARDED.as_str(), header::VIA.as_str(), "x-forwarded-for", "x-real-ip"];
-        let is_proxy =
-            parts.version == Version::HTTP_10 || proxy_headers.iter().any(|&name| parts.headers.contains_key(name));
-        Ok(Self(parts.extensions.get().filter(|_| !is_proxy).cloned()))
-    }
-}
-
-/// Returns the revisions that the events of `entries` have or bundle.
-pub fn list_revisions(entries: &[Arc<Entry>]) -> Vec<Revision> {
-    let find_revision = |entry: &Arc<Entry>| {
-        let build_revision = |id: &String| Revision { message_id: id.clone(), position: Some(entry.cursor.position) };
-        match &entry.item {
-            Item::Message(message) if message.corrects.is_some() => Some(build_revision(&message.message_id)),
-            Item::Message(message) => message.last_revision.clone(),
-            Item::Withdrawal(withdrawal) => Some(build_revision(&withdrawal.message_id)),
-            _ => None,
+/// Returns the notice with the body of `text`, which the event `revision_id` has made current for the message `original_id`.
+/// Only an order has one: an urgent message, or one in a restricted room.
+pub fn format_text_notice(
+    session: &Session,
+    text: &MessageView,
+    revision_id: &str,
+    original_id: &str,
+) -> Option<Event> {
+    let is_order = text.priority == Priority::Urgent || session.is_restricted_room(text.room_id);
+    (is_order && !text.withdrawn).then(|| {
+        let body = format!("[Correction: react here with ✅ to acknowledge it] {}", text.body);
+        let fields = [(ORIGINAL_KEY, json!(format!("${original_id}"))), ("m.mentions", json!({}))];
+        let optional_fields = Map::from_iter(fields.map(|(key, value)| (key.to_owned(), value)));
+        Event {
+            event_id: format!("{revision_id}{NOTICE_ID_SUFFIX}"),
+            content: EventContent::Message { msgtype: "m.notice", body, optional_fields },
+            ..format_text(text, false)
         }
-    };
-    entries.iter().filter_map(find_revision).collect()
+    })
 }
 
-impl DirectConnection {
-    /// Records that the response has the events of `entries`.
-    pub fn record_entries(&self, service: &Service, session: &Session, entries: &[Arc<Entry>]) {
-        self.record_revisions(service, session, list_revisions(entries));
-    }
-
-    /// Records that the response has the current text of `message`.
-    pub fn record_message(&self, service: &Service, session: &Session, message: &MessageView) {
-        self.record_revisions(service, session, Vec::from_iter(message.last_revision.clone()));
-    }
-
-    fn record_revisions(&self, service: &Service, session: &Session, revisions: Vec<Revision>) {
-        if !revisions.is_empty() {
-            service.devices.record_revisions(session, revisions, self.0.as_ref().map(ConnectionHandle::track_response));
-        }
-    }
-}
-
-/// Returns the acknowledgement `content` with the current text of its target as the target.
+/// Returns the acknowledgement `content`, from a reaction to `event_id`, with the text of that event as its target.
 pub(super) async fn select_acknowledged_text(
     service: &Service,
     session: &Session,
     room: RoomId,
+    event_id: &str,
     content: Content,
 ) -> Result<Content> {
     let Some((kind, target)) = content.relation else { return Ok(content) };
-    let message = match service.history.find_message(session, room, &target.to_string()).await {
-        Ok(message) if !message.withdrawn => message,
-        Err(error @ Error::Unavailable(_)) => return Err(error),
+    let original = match service.history.find_item(session, room, &target.to_string()).await? {
+        Some(Item::Message(message)) if !message.withdrawn && !event_id.starts_with(PREVIEW_ID_PREFIX) => *message,
+        Some(Item::Withdrawal(ref withdrawal)) if let Some(text) = &withdrawal.restored_text => {
+            service.history.find_message(session, room, &text.message_id).await?
+        }
         _ => return Ok(content),
     };
-    let Some(revision) = &message.last_revision else { return Ok(content) };
-    let current_id = message.corrections.last().map_or(&message.message_id, |correction| &correction.message_id);
-    if !service.devices.has_revision(session, revision).await {
+    let Some(revision) = original.last_revision else { return Ok(content) };
+    if revision != target {
         return Err(Error::Conflict(format!(
-            "the text of ${target} has changed, and this device may still show an earlier one; nothing was acknowledged. Sync, \
-             or reload the room if that shows no change, read the text and react again{}",
-            message.corrections.last().map_or_else(String::new, |_| format!(", or react to the edit ${current_id}"))
+            "the text of ${} has changed, and a reaction to {event_id} does not say which text was read; nothing was \
+             acknowledged. React to the notice or the edit with the current text, ${revision}{NOTICE_ID_SUFFIX}",
+            original.message_id
         )));
     }
+    let current_id = original.corrections.last().map_or(&original.message_id, |correction| &correction.message_id);
     Content::from_relation(kind, current_id, content.body, content.priority)
 }

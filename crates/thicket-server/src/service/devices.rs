@@ -9,34 +9,11 @@ use serde::Serialize;
 use thicket_store::client::accounts;
 use utoipa::ToSchema;
 
-use super::{Database, Error, OmittedPositions, Result, Revision, Session, lock_mutex};
-use crate::accounts::{TokenHash, normalize_label};
+use super::{Database, Error, Result, Session, lock_mutex};
+use crate::accounts::normalize_label;
 use crate::driver::NodeHandle;
-use crate::http::receipts::ResponseReceipt;
 
-const SYNCED_DEVICE_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
-const SENT_REVISION_COUNT: NonZeroUsize = NonZeroUsize::new(32_768).unwrap();
-
-/// A device, or a service token with one of its users.
-type ClientId = (TokenHash, Option<Arc<str>>);
-
-fn get_client_id(session: &Session) -> ClientId {
-    (session.token_hash, session.user.clone())
-}
-
-/// A [`Revision`] keeps its ID when it stops being held. A sync token has space only for its position.
-#[derive(PartialEq, Eq, Hash)]
-enum RevisionKey {
-    Id(String),
-    Position(u64),
-}
-
-fn list_revision_keys(session: &Session, revisions: Vec<Revision>) -> impl Iterator<Item = (ClientId, RevisionKey)> {
-    let list_keys = |Revision { message_id, position }| {
-        position.map(RevisionKey::Position).into_iter().chain([RevisionKey::Id(message_id)])
-    };
-    revisions.into_iter().flat_map(list_keys).map(|key| (get_client_id(session), key))
-}
+const RESUMED_DEVICE_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
 #[schema(as = Device)]
@@ -57,10 +34,6 @@ pub struct Devices {
     database: Arc<Database>,
     /// The time of the last request by user and device, where it is not yet stored.
     unsaved_uses: Mutex<BTreeMap<(Arc<str>, String), i64>>,
-    /// The timeline position from which each Matrix client last asked to continue, and the revisions before it that it lacked.
-    synced_positions: Mutex<LruCache<ClientId, (u64, OmittedPositions)>>,
-    /// For a Matrix client and a [`Revision`], the receipt of a response that had it.
-    sent_revisions: Mutex<LruCache<(ClientId, RevisionKey), Option<ResponseReceipt>>>,
     /// Each user and device that a login has named although this server did not have it, as after a disk loss.
     resumed_devices: Mutex<LruCache<(Arc<str>, String), ()>>,
 }
@@ -81,9 +54,7 @@ impl Devices {
             node,
             database,
             unsaved_uses: Mutex::default(),
-            synced_positions: Mutex::new(LruCache::new(SYNCED_DEVICE_COUNT)),
-            sent_revisions: Mutex::new(LruCache::new(SENT_REVISION_COUNT)),
-            resumed_devices: Mutex::new(LruCache::new(SYNCED_DEVICE_COUNT)),
+            resumed_devices: Mutex::new(LruCache::new(RESUMED_DEVICE_COUNT)),
         }
     }
 
@@ -95,66 +66,6 @@ impl Devices {
     pub fn may_predate_disk(&self, session: &Session) -> bool {
         let key = session.user.clone().zip(session.device.clone());
         key.is_none_or(|key| lock_mutex(&self.resumed_devices).contains(&key))
-    }
-
-    pub fn set_synced_position(&self, session: &Session, position: u64, omitted_revisions: OmittedPositions) {
-        lock_mutex(&self.synced_positions).put(get_client_id(session), (position, omitted_revisions));
-    }
-
-    /// `receipt` is `None` if the response goes to a proxy.
-    pub fn record_revisions(&self, session: &Session, revisions: Vec<Revision>, receipt: Option<ResponseReceipt>) {
-        let mut sent_revisions = lock_mutex(&self.sent_revisions);
-        for key in list_revision_keys(session, revisions) {
-            if !sent_revisions.get(&key).and_then(Option::as_ref).is_some_and(ResponseReceipt::is_confirmed) {
-                sent_revisions.put(key, receipt.clone());
-            }
-        }
-    }
-
-    /// Returns the revisions that the client may lack after a sync has omitted `revisions`, newest first, in addition to `previous`.
-    pub fn update_omitted_revisions(
-        &self,
-        session: &Session,
-        previous: &OmittedPositions,
-        revisions: Vec<Revision>,
-    ) -> OmittedPositions {
-        let mut positions = Vec::from_iter(revisions.iter().filter_map(|revision| revision.position));
-        // A longer list is incomplete before its last element.
-        let end = positions.get(OmittedPositions::MAX_POSITION_COUNT).copied().unwrap_or(previous.end);
-        let mut sent_revisions = lock_mutex(&self.sent_revisions);
-        // This sync may replace one that had them, and that a proxy could not deliver.
-        for key in list_revision_keys(session, revisions) {
-            if matches!(sent_revisions.peek(&key), Some(None)) {
-                sent_revisions.pop(&key);
-            }
-        }
-        positions.extend(&previous.positions);
-        positions.retain(|&position| {
-            let response = sent_revisions.peek(&(get_client_id(session), RevisionKey::Position(position)));
-            position > end
-                && !response.is_some_and(|receipt| receipt.as_ref().is_none_or(ResponseReceipt::is_confirmed))
-        });
-        positions.sort_unstable();
-        positions.dedup();
-        OmittedPositions::new(end, positions)
-    }
-
-    /// Returns whether, since the server's start, the client has received a response with `revision`, or has synced past it. If
-    /// a sync may have omitted it, another response must have had it.
-    pub async fn has_revision(&self, session: &Session, revision: &Revision) -> bool {
-        let client = get_client_id(session);
-        let (synced_position, omitted_revisions) =
-            lock_mutex(&self.synced_positions).get(&client).cloned().unwrap_or_default();
-        let response =
-            lock_mutex(&self.sent_revisions).get(&(client, RevisionKey::Id(revision.message_id.clone()))).cloned();
-        let is_synced = revision.position.is_some_and(|position| position <= synced_position);
-        let may_be_skipped = revision.position.is_some_and(|position| omitted_revisions.contains(position));
-        match response {
-            _ if is_synced && !may_be_skipped => true,
-            Some(Some(receipt)) => receipt.wait_for_result().await,
-            Some(None) => is_synced,
-            None => false,
-        }
     }
 
     pub(super) fn record_use(&self, session: &Session) {

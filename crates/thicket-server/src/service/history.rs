@@ -7,16 +7,14 @@ use std::time::Duration;
 use thicket_core::directory::{Membership, UserId};
 use thicket_core::{MessageId, Priority, RoomId};
 use thicket_store::client::previews::{OpenPreview, list_open_previews};
-use thicket_store::client::{accounts, messages, revisions};
+use thicket_store::client::{accounts, messages};
 use thicket_store::rusqlite::{self, Connection};
 use thicket_store::timeline::{self, Cursor, GAP_ROOM, TimelineQuery, TimelineRow};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::view_cache::ViewQuery;
-use super::{
-    Coder, Database, Entry, Error, Item, MessageView, OmittedPositions, Result, Revision, Rooms, Session, ViewCache,
-};
+use super::{Coder, Database, Entry, Error, Item, MessageView, Result, Rooms, Session, ViewCache};
 use crate::ServerContext;
 
 /// A page ends early once its bodies exceed this size, which bounds a request's memory and decoding time.
@@ -238,20 +236,19 @@ impl History {
         Ok(previews.await?.into_iter().filter(|preview| preview.is_urgent).collect())
     }
 
-    /// Returns the last revisions within `positions` for whose room and position `is_listed` is true, newest first. There is at
-    /// most one more than an [`OmittedPositions`] holds.
-    pub async fn list_revisions(
-        &self,
-        positions: Range<u64>,
-        is_listed: impl Fn(RoomId, u64) -> bool + Send + 'static,
-    ) -> Result<Vec<Revision>> {
-        let limit = OmittedPositions::MAX_POSITION_COUNT + 1;
-        let rows = self
-            .database
-            .read(move |connection| revisions::list_last_revisions(connection, positions, limit, is_listed));
-        let build_revision =
-            |(position, id): (u64, MessageId)| Revision { message_id: id.to_string(), position: Some(position) };
-        Ok(rows.await?.into_iter().map(build_revision).collect())
+    /// Returns what the timeline of `room` has for `message_id`, which may be a preview.
+    pub async fn find_item(
+        self: &Arc<Self>,
+        session: &Session,
+        room: RoomId,
+        message_id: &str,
+    ) -> Result<Option<Item>> {
+        self.rooms.describe_joined_room(session, room)?;
+        let id = parse_message_id(message_id)?;
+        let entry = self.read_views(move |history: &History, connection: &Connection, cache: &mut ViewCache| {
+            find_row(connection, room, id)?.map_or(Ok(None), |row| history.build_entry(connection, cache, row, None))
+        });
+        Ok(entry.await?.map(|entry| entry.item))
     }
 
     /// Returns the shown message `message_id` of `room`.
@@ -261,14 +258,9 @@ impl History {
         room: RoomId,
         message_id: &str,
     ) -> Result<MessageView> {
-        self.rooms.describe_joined_room(session, room)?;
-        let id = parse_message_id(message_id)?;
-        let entry = self.read_views(move |history: &History, connection: &Connection, cache: &mut ViewCache| {
-            find_row(connection, room, id)?.map_or(Ok(None), |row| history.build_entry(connection, cache, row, None))
-        });
-        match entry.await? {
-            Some(Entry { item: Item::Message(message), .. }) => Ok(self.adapt_message(session, *message)),
-            _ => Err(describe_absent_message(id)),
+        match self.find_item(session, room, message_id).await? {
+            Some(Item::Message(message)) => Ok(self.adapt_message(session, *message)),
+            _ => Err(describe_absent_message(parse_message_id(message_id)?)),
         }
     }
 

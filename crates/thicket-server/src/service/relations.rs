@@ -19,7 +19,7 @@ use super::previews::is_previewed_when_held;
 use super::profiles::find_display_name;
 use super::{
     AcknowledgementBatch, AcknowledgementId, AcknowledgementSummary, AcknowledgementView, CorrectionView, History,
-    MessageView, Revision, ViewCache, WithdrawalView,
+    MessageView, ViewCache, WithdrawalView,
 };
 
 /// A message lists at most this many of its latest corrections. All of them are in the timeline too.
@@ -93,21 +93,17 @@ impl RelationCache {
         &mut self,
         connection: &Connection,
         corrections: &[Correction],
-    ) -> rusqlite::Result<Option<Revision>> {
+    ) -> rusqlite::Result<Option<MessageId>> {
         let mut revisions = Vec::new();
         for Correction { row, message, .. } in corrections.iter().rev().take(MAX_LISTED_CORRECTIONS) {
             if message.kind.has_text() {
-                revisions.push((row.position, message.id, matches!(row.item, TimelineItem::Message(..))));
+                revisions.push((row.position, message.id));
                 break;
             }
             let own_revisions = self.load_revisions(connection, Order { id: message.id, room: message.room })?;
-            revisions.extend(own_revisions.withdrawals.first().map(|(row, message)| (row.position, message.id, true)));
+            revisions.extend(own_revisions.withdrawals.first().map(|(row, message)| (row.position, message.id)));
         }
-        let build_revision = |(position, id, has_event): (u64, MessageId, bool)| Revision {
-            message_id: id.to_string(),
-            position: has_event.then_some(position),
-        };
-        Ok(revisions.into_iter().max().map(build_revision))
+        Ok(revisions.into_iter().max().map(|(_, id)| id))
     }
 }
 
@@ -299,6 +295,7 @@ impl History {
             correction_ids: corrections.iter().map(|relation| relation.message.to_string()).collect(),
             sent_at_ms: convert_minute_to_ms(message.sent_minute),
             shown_at_ms,
+            withdraws_correction: original.is_some(),
             previewed_ids: previewed_ids.into(),
             detached_ids: detached_ids.into(),
             outdated_acknowledgements,

@@ -98,6 +98,10 @@ impl Session {
         self.table.get_room(room).is_some_and(|room| room.is_private())
     }
 
+    pub fn is_restricted_room(&self, room: RoomId) -> bool {
+        self.table.get_room(room).is_some_and(|room| room.is_restricted())
+    }
+
     pub fn has_joined(&self, room: RoomId) -> bool {
         self.table.get_room(room).is_some_and(|room| self.get_membership(room) == Membership::Joined)
     }

@@ -118,9 +118,9 @@ pub struct MessageView {
     /// Whether this is a correction of a message that the room's timeline lacks.
     #[serde(skip)]
     pub lacks_original: bool,
-    /// For an original, what has last changed its text.
+    /// For an original, the correction or the withdrawal of one that has last changed its text.
     #[serde(skip)]
-    pub last_revision: Option<Revision>,
+    pub last_revision: Option<MessageId>,
     /// For a correction, the acknowledgements of the text that it replaces.
     #[serde(skip)]
     pub outdated_acknowledgements: Vec<AcknowledgementId>,
@@ -150,14 +150,6 @@ pub struct CorrectionView {
     pub is_detached: bool,
 }
 
-/// A correction, or the withdrawal of one.
-#[derive(Clone, Debug)]
-pub struct Revision {
-    pub message_id: String,
-    /// The timeline position of its event. A held correction has only a preview, which replaces no text.
-    pub position: Option<u64>,
-}
-
 /// Identifies one showing of an acknowledgement.
 #[derive(Clone, Copy, Debug)]
 pub struct AcknowledgementId {
@@ -184,6 +176,9 @@ pub struct WithdrawalView {
     pub correction_ids: Arc<[String]>,
     pub sent_at_ms: u64,
     pub shown_at_ms: u64,
+    /// Whether the withdrawn message is itself a correction.
+    #[serde(skip)]
+    pub withdraws_correction: bool,
     /// The erased messages of which clients may have had a preview.
     #[serde(skip)]
     pub previewed_ids: Arc<[String]>,

@@ -2,7 +2,6 @@
 
 use serde_json::{Value, json};
 use thicket_server::testing::InjectedFaults;
-use tokio::io::AsyncWriteExt;
 
 use crate::client::*;
 use crate::matrix::{OPERATIONS, add_matrix_user, sync_until};
@@ -91,7 +90,7 @@ async fn acknowledgement_belongs_to_the_text_that_its_user_had() {
     assert_eq!(list_reactions(&events), json!([]));
 
     sync_until(&jean, &mut responses[0], &format!("{events_pointer}/1")).await;
-    assert_eq!(react_to_message(&jean, &order, 2).await, 200);
+    assert_eq!(react_to_message(&jean, &format!("{correction}.text"), 2).await, 200);
     // The client of kofi still shows the earlier text, which only the native API can name.
     assert_eq!(react_to_message(&kofi, &order, 1).await, 409);
     Client::new(&server, &kofi.token)
@@ -107,169 +106,80 @@ async fn acknowledgement_belongs_to_the_text_that_its_user_had() {
     assert_eq!(list_reactions(sync.pointer(&events_pointer).unwrap()), json!([[event_id, "✅"]]));
 }
 
+/// The requests are the same whether the reaction was queued before the edit, a proxy has dropped the edit, or the user has read it.
 #[tokio::test]
-async fn reaction_before_the_next_sync_acknowledges_the_text_of_the_last_response() {
+async fn reaction_to_an_edited_original_acknowledges_nothing_whatever_the_device_has_received() {
     let deployment = Deployment::new(SINGLE_CAMP);
     let server = deployment.start_server("hq").await;
     let (amina, jean) = (Client::add_user(&server, "amina"), add_matrix_user(&server, "jean"));
-    let order = amina.send_urgent_text("evacuate north").await;
+    let order = amina.send_urgent_text("give 50 mg").await;
     let mut response = jean.fetch_json("/sync").await;
-    let event_pointer = format!("/rooms/join/{OPERATIONS}/timeline/events/0");
-    let correction = correct_message(&amina, &order, "evacuate south").await;
-    sync_until(&jean, &mut response, &event_pointer).await;
-    assert_eq!(react_to_message(&jean, &order, 1).await, 200);
-    assert_eq!(list_acknowledging_users(&amina, &order).await, json!([null, ["jean"]]));
-
-    // The client still shows the withdrawn correction. Only a retry succeeds.
-    amina.call_api(&format!("POST {MESSAGES_PATH}/{correction}/withdrawal"), json!({})).await;
-    assert_eq!([react_to_message(&jean, &order, 1).await, react_to_message(&jean, &order, 2).await], [200, 409]);
-    jean.fetch_json(&format!("/rooms/{OPERATIONS}/event/${order}")).await;
-    assert_eq!(react_to_message(&jean, &order, 2).await, 200);
-    assert_eq!(list_acknowledging_users(&amina, &order).await, json!([["jean"], null]));
-}
-
-#[tokio::test]
-async fn reaction_is_refused_while_the_response_with_the_edit_may_be_lost() {
-    let deployment = Deployment::new(SINGLE_CAMP);
-    let server = deployment.start_server("hq").await;
-    let (amina, jean) = (Client::add_user(&server, "amina"), add_matrix_user(&server, "jean"));
-    let order = amina.send_urgent_text("evacuate north").await;
-    let sync_path = format!("/sync?since={}", get_string(&jean.fetch_json("/sync").await, "next_batch"));
-    correct_message(&amina, &order, "evacuate south").await;
-    for index in 0..4 {
-        amina.send_text("operations", &format!("{index} {}", "tents ".repeat(1000))).await;
+    let correction = correct_message(&amina, &order, "give 5 mg").await;
+    assert_eq!(react_to_message(&jean, &order, 1).await, 409);
+    sync_until(&jean, &mut response, &format!("/rooms/join/{OPERATIONS}/timeline/events/0")).await;
+    let next_sync = format!("/sync?since={}", get_string(&response, "next_batch"));
+    for path in ["/sync".to_owned(), next_sync, format!("/rooms/{OPERATIONS}/event/${order}")] {
+        jean.fetch_json(&path).await;
+        assert_eq!(react_to_message(&jean, &order, 1).await, 409, "after {path}");
     }
-
-    // This client's TCP accepts only the start of the response.
-    let socket = tokio::net::TcpSocket::new_v4().unwrap();
-    socket.set_recv_buffer_size(1024).unwrap();
-    let mut stream = socket.connect(server.get_client_address()).await.unwrap();
-    let request = format!("GET /_matrix/client/v3{sync_path}&access_token={} HTTP/1.1\r\nHost: hq\r\n\r\n", jean.token);
-    stream.write_all(request.as_bytes()).await.unwrap();
-    stream.readable().await.unwrap();
-    assert_eq!(react_to_message(&jean, &order, 1).await, 409);
-
-    // A proxy receives a response whether or not its client does.
-    let request = jean.build_request(&format!("GET {sync_path}")).header("X-Forwarded-For", "10.0.0.7");
-    let response = read_reply(request).await.1;
-    assert_contains(&response, &["evacuate south"]);
-    assert_eq!(react_to_message(&jean, &order, 1).await, 409);
     assert_eq!(list_acknowledging_users(&amina, &order).await, json!([null, null]));
 
-    jean.fetch_json(&format!("/sync?since={}", get_string(&response, "next_batch"))).await;
-    assert_eq!(react_to_message(&jean, &order, 1).await, 200);
-    assert_eq!(list_acknowledging_users(&amina, &order).await, json!([null, ["jean"]]));
-}
-
-#[tokio::test]
-async fn reaction_is_refused_until_the_client_fetches_an_edit_that_its_sync_has_skipped() {
-    let deployment = Deployment::new(SINGLE_CAMP);
-    let server = deployment.start_server("hq").await;
-    let (amina, jean) = (Client::add_user(&server, "amina"), add_matrix_user(&server, "jean"));
-    let order = amina.send_urgent_text("give 50 mg").await;
-    let mut response = jean.fetch_json("/sync").await;
-    correct_message(&amina, &order, "give 5 mg").await;
-    amina.send_text("operations", "stock").await;
-    crate::remote_messages::wait_for_feed(&amina).await;
-    for _ in 0..2 {
-        let (since, filter) = (get_string(&response, "next_batch"), json!({"room": {"timeline": {"limit": 1}}}));
-        response = jean.fetch_json(&format!("/sync?since={since}&filter={filter}")).await;
-    }
+    // The user may have read the withdrawn correction.
+    amina.call_api(&format!("POST {MESSAGES_PATH}/{correction}/withdrawal"), json!({})).await;
     assert_eq!(react_to_message(&jean, &order, 1).await, 409);
-    jean.fetch_json(&format!("/rooms/{OPERATIONS}/messages?dir=b")).await;
-    assert_eq!(react_to_message(&jean, &order, 1).await, 200);
-    assert_eq!(list_acknowledging_users(&amina, &order).await, json!([null, ["jean"]]));
+    assert_eq!(list_acknowledging_users(&amina, &order).await, json!([null, null]));
 }
 
-/// Continues after `response` with a timeline limit of 1.
-async fn sync_last_event(client: &Client, response: &mut Value) {
-    let (since, filter) = (get_string(response, "next_batch"), json!({"room": {"timeline": {"limit": 1}}}));
-    *response = client.fetch_json(&format!("/sync?since={since}&filter={filter}")).await;
-}
-
-#[tokio::test]
-async fn reaction_after_a_restart_counts_only_for_an_edit_that_the_client_has_received() {
-    let deployment = Deployment::new(SINGLE_CAMP);
-    let server = deployment.start_server("hq").await;
-    let amina = Client::add_user(&server, "amina");
-    let mut clients = ["jean", "kofi", "lucia", "omar"].map(|name| (add_matrix_user(&server, name), Value::Null));
-    let order = amina.send_urgent_text("give 50 mg").await;
-    for (client, response) in &mut clients {
-        *response = client.fetch_json("/sync").await;
-    }
-    correct_message(&amina, &order, "give 5 mg").await;
-    amina.send_text("operations", "stock").await;
-    crate::remote_messages::wait_for_feed(&amina).await;
-    // The syncs of jean and kofi omit the edit, which only kofi then fetches. So does an initial sync of lucia.
-    let [jean, kofi, lucia, omar] = &mut clients;
-    sync_last_event(&jean.0, &mut jean.1).await;
-    sync_last_event(&kofi.0, &mut kofi.1).await;
-    kofi.0.fetch_json(&format!("/rooms/{OPERATIONS}/messages?dir=b")).await;
-    lucia.1["next_batch"] = json!("");
-    sync_last_event(&lucia.0, &mut lucia.1).await;
-    omar.1 = omar.0.fetch_json("/sync").await;
-    for (client, response) in &mut clients {
-        sync_last_event(client, response).await;
-    }
-    server.stop().await.unwrap();
-
-    let server = deployment.start_server("hq").await;
-    let mut statuses = Vec::new();
-    for (client, response) in &mut clients {
-        let client = Client { base_url: Client::new(&server, "").base_url + "/_matrix/client/v3", ..client.clone() };
-        sync_last_event(&client, response).await;
-        statuses.push(react_to_message(&client, &order, 1).await);
-    }
-    assert_eq!(statuses, [409, 200, 409, 200]);
+/// Returns the ID, without `$`, and the text of each notice of a correction in `events` that none of them redacts.
+fn list_text_notices(events: &[Value]) -> Vec<(String, String)> {
+    let is_shown = |event: &&Value| {
+        event["content"]["thicket.text_of"].is_string()
+            && events.iter().all(|other| other["redacts"] != event["event_id"])
+    };
+    let describe_notice = |event: &Value| {
+        let body = get_string(&event["content"], "body");
+        (get_string(event, "event_id")[1..].to_owned(), body.split_once("] ").unwrap().1.to_owned())
+    };
+    events.iter().filter(is_shown).map(describe_notice).collect()
 }
 
 #[tokio::test]
-async fn reaction_is_refused_after_a_sync_has_skipped_more_edits_than_its_token_lists() {
+async fn reaction_to_a_notice_acknowledges_exactly_its_text() {
     let deployment = Deployment::new(SINGLE_CAMP);
     let server = deployment.start_server("hq").await;
     let (amina, jean) = (Client::add_user(&server, "amina"), add_matrix_user(&server, "jean"));
-    let [order, stock] = [amina.send_urgent_text("give 50 mg").await, amina.send_text("operations", "0").await];
-    let mut response = jean.fetch_json("/sync").await;
-    correct_message(&amina, &order, "give 5 mg").await;
-    for index in 1..=40 {
-        correct_message(&amina, &stock, &index.to_string()).await;
-    }
-    crate::remote_messages::wait_for_feed(&amina).await;
-    sync_last_event(&jean, &mut response).await;
-    sync_last_event(&jean, &mut response).await;
-    assert_eq!([react_to_message(&jean, &order, 1).await, react_to_message(&jean, &stock, 2).await], [409, 200]);
-}
+    let (order, chat) = (amina.send_urgent_text("give 50 mg").await, amina.send_text("operations", "helo").await);
+    let (mut response, mut events) = (jean.fetch_json("/sync").await, Vec::new());
+    let mut sync_notices = async |count| loop {
+        let pointer = format!("/rooms/join/{OPERATIONS}/timeline/events");
+        events.extend(sync_until(&jean, &mut response, &pointer).await.as_array().unwrap().clone());
+        if list_text_notices(&events).len() == count {
+            return list_text_notices(&events);
+        }
+    };
+    correct_message(&amina, &chat, "hello").await;
+    let first = correct_message(&amina, &order, "give 5 mg").await;
+    let (first_notice, text) = sync_notices(1).await.remove(0);
+    assert_eq!(text, "give 5 mg");
 
-#[tokio::test]
-async fn reaction_is_refused_if_a_limited_sync_has_replaced_one_that_a_proxy_dropped() {
-    let deployment = Deployment::new(SINGLE_CAMP);
-    let server = deployment.start_server("hq").await;
-    let (amina, jean) = (Client::add_user(&server, "amina"), add_matrix_user(&server, "jean"));
-    let order = amina.send_urgent_text("give 50 mg").await;
-    let mut response = jean.fetch_json("/sync").await;
-    correct_message(&amina, &order, "give 5 mg").await;
-    let request = jean.build_request(&format!("GET /sync?since={}", get_string(&response, "next_batch")));
-    assert_contains(&read_reply(request.header("X-Forwarded-For", "10.0.0.7")).await.1, &["give 5 mg"]);
-    amina.send_text("operations", "stock").await;
-    crate::remote_messages::wait_for_feed(&amina).await;
-    sync_last_event(&jean, &mut response).await;
-    sync_last_event(&jean, &mut response).await;
-    assert_eq!(react_to_message(&jean, &order, 1).await, 409);
-}
+    // This reaction was queued before the second correction.
+    let second = correct_message(&amina, &order, "give none").await;
+    sync_notices(2).await;
+    assert_eq!(react_to_message(&jean, &first_notice, 1).await, 200);
+    let corrections = &amina.fetch_json(&format!("{MESSAGES_PATH}/{order}")).await["corrections"];
+    assert_eq!(list_strings(corrections, "/acknowledgements/local_users/0"), ["jean"]);
+    assert!(corrections[1]["acknowledgements"].is_null(), "{corrections}");
 
-#[tokio::test]
-#[should_panic(expected = "the queued reaction acknowledged the edit")]
-async fn known_issue_reaction_that_was_queued_before_an_edit_acknowledges_that_edit() {
-    let deployment = Deployment::new(SINGLE_CAMP);
-    let server = deployment.start_server("hq").await;
-    let (amina, jean) = (Client::add_user(&server, "amina"), add_matrix_user(&server, "jean"));
-    let order = amina.send_urgent_text("give 50 mg").await;
-    let mut response = jean.fetch_json("/sync").await;
-    let queued_reaction = react_to_message(&jean, &order, 1);
-    correct_message(&amina, &order, "give 5 mg").await;
-    sync_until(&jean, &mut response, &format!("/rooms/join/{OPERATIONS}/timeline/events/0")).await;
-    queued_reaction.await;
-    assert!(list_acknowledging_users(&amina, &order).await[1].is_null(), "the queued reaction acknowledged the edit");
+    let withdraw = async |id: &str| amina.call_api(&format!("POST {MESSAGES_PATH}/{id}/withdrawal"), json!({})).await;
+    let outdated_notice = format!("{}.text", get_string(&withdraw(&second).await, "message_id"));
+    withdraw(&first).await;
+    let (restoring_notice, text) = sync_notices(1).await.remove(0);
+    assert_eq!(text, "give 50 mg");
+    assert_eq!(react_to_message(&jean, &outdated_notice, 2).await, 409);
+    assert_eq!(react_to_message(&jean, &restoring_notice, 2).await, 200);
+    assert_eq!(list_acknowledging_users(&amina, &order).await, json!([["jean"], null]));
+    withdraw(&order).await;
+    sync_notices(0).await;
 }
 
 #[tokio::test]

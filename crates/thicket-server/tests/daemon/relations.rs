@@ -273,7 +273,7 @@ async fn matrix_client_replies_edits_reacts_and_redacts() {
         json!([edit])
     );
 
-    let content = json!({"m.relates_to": {"rel_type": "m.annotation", "event_id": original, "key": "👍️"}});
+    let content = json!({"m.relates_to": {"rel_type": "m.annotation", "event_id": edit["event_id"], "key": "👍️"}});
     let event = exchange_event(&jean, "send/m.reaction/4", content).await;
     assert_eq!(
         json!([event["content"]["m.relates_to"]["key"], event["unsigned"]["transaction_id"]]),

@@ -6,7 +6,6 @@ pub mod heard_servers;
 pub mod messages;
 pub mod previews;
 pub mod remote_users;
-pub mod revisions;
 pub mod room_requests;
 pub mod rooms;
 pub mod unread;

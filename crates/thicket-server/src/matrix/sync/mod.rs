@@ -24,9 +24,8 @@ use tokio::time::{Instant, timeout_at};
 use crate::http::extract::Query;
 use crate::matrix::events::compute_hash;
 use crate::matrix::responses::SyncResponse;
-use crate::matrix::shown_texts::DirectConnection;
 use crate::matrix::{Client, Routes, ServiceState};
-use crate::service::{Error, FeedPosition, Notice, OmittedPositions, Result, Service, Session, Updates, lock_mutex};
+use crate::service::{Error, FeedPosition, Notice, Result, Service, Session, Updates, lock_mutex};
 
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
 const PRESENCE_BATCHING_TIME: Duration = Duration::from_secs(1);
@@ -73,7 +72,6 @@ async fn synchronize_client(
     State(service): ServiceState,
     Extension(state): Extension<Arc<SyncState>>,
     Client(mut session): Client,
-    connection: DirectConnection,
     Query(parameters): Query<SyncParameters>,
 ) -> Result<Json<SyncResponse>> {
     if let status @ (Presence::Online | Presence::Unavailable) = parameters.set_presence.unwrap_or(Presence::Online) {
@@ -84,7 +82,6 @@ async fn synchronize_client(
         let mut since = SyncToken::parse(&parameters.since)?;
         known_rooms =
             since.rooms.take().or_else(|| lock_mutex(&state.snapshots).get(&since.snapshot_hash).map(list_known_rooms));
-        service.devices.set_synced_position(&session, since.position.cursor.position, since.omitted_revisions.clone());
         let is_same_process = since.process_tag == state.process_tag;
         let is_current = is_same_process && since.version_hash == compute_hash(session.access_version);
         let mut position =
@@ -98,7 +95,6 @@ async fn synchronize_client(
         // After a lost disk the client gets an initial sync, whose `limited` timelines replace those that it has.
         if matches!(updates, Err(Error::StaleCursor(_))) {
             stale_token = Some(since);
-            service.devices.set_synced_position(&session, 0, OmittedPositions::default());
         } else {
             increment = Some((Some(since), position, updates?));
         }
@@ -114,17 +110,8 @@ async fn synchronize_client(
     let timeline_limit = get_timeline_limit(&parameters.filter.parse().unwrap_or_default());
     // A client that sets a limit gets the latest events, and one that sets none gets all of them, over several syncs.
     position.cursor = timeline_limit.and(updates.unreached_end).unwrap_or(position.cursor);
-    let builder = ResponseBuilder {
-        service,
-        session,
-        connection,
-        since,
-        stale_token,
-        known_rooms,
-        position,
-        updates,
-        timeline_limit,
-    };
+    let builder =
+        ResponseBuilder { service, session, since, stale_token, known_rooms, position, updates, timeline_limit };
     // Boxed, so that a waiting request does not hold the memory of this future.
     Box::pin(builder.build_response(&state, parameters.full_state)).await.map(Json)
 }

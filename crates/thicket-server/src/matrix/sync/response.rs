@@ -18,7 +18,6 @@ use crate::matrix::messages::DEFAULT_PAGE_LIMIT;
 use crate::matrix::responses::{
     EphemeralEvent, Event, EventList, JoinedRoom, KEY_COUNTS, Rooms, SyncResponse, Timeline, UnreadCounts,
 };
-use crate::matrix::shown_texts::{DirectConnection, list_revisions};
 use crate::matrix::timeline::{
     SyncTimeline, build_reset_timeline, read_covering_timeline, read_incremental_timeline, read_initial_timeline,
     read_rejoined_timeline,
@@ -38,7 +37,6 @@ pub fn list_known_rooms(snapshot: &Snapshot) -> KnownRooms {
 pub struct ResponseBuilder {
     pub service: Arc<Service>,
     pub session: Session,
-    pub connection: DirectConnection,
     /// `None` for an initial sync.
     pub since: Option<SyncToken>,
     /// The token from before a lost disk that this initial sync answers.
@@ -81,7 +79,6 @@ impl ResponseBuilder {
         let reset_rooms = self.list_reset_rooms(&changes.newly_joined);
         let mut token = SyncToken {
             omitted_previews: OmittedPositions::default(),
-            omitted_revisions: OmittedPositions::default(),
             left_rooms,
             has_unlisted_rooms,
             needs_reset: reset_rooms.is_some(),
@@ -97,7 +94,7 @@ impl ResponseBuilder {
             snapshot_hash: changes.snapshot_hash,
             rooms: changes.known_rooms.take().filter(|rooms| rooms.len() <= MAX_TOKEN_ROOM_COUNT),
         };
-        let (mut rooms, mut sent_entries, mut gap_starts) = (Rooms::default(), Vec::new(), BTreeMap::new());
+        let (mut rooms, mut sent_entries) = (Rooms::default(), Vec::new());
         for &id in
             self.session.list_rooms().iter().filter(|id| changes.members.contains_key(id) || self.has_updates(**id))
         {
@@ -109,17 +106,12 @@ impl ResponseBuilder {
                 let timeline = self.read_timeline(id, is_new).await?;
                 let joined_room = self.format_joined_room(&room, state_events, &timeline, is_new).await?;
                 rooms.join.insert(format_room_id(id), joined_room);
-                if timeline.is_limited && (is_new || !self.needs_reset(id)) {
-                    let since = self.since.as_ref().filter(|_| !is_new);
-                    gap_starts.insert(id, since.map_or(0, |since| since.position.cursor.position));
-                }
                 sent_entries.extend(timeline.entries);
             } else if !state_events.is_empty() {
                 rooms.invite.insert(format_room_id(id), json!({"invite_state": {"events": state_events}}));
             }
         }
         token.omitted_previews = self.find_omitted_previews(&sent_entries, &changes.newly_joined).await?;
-        token.omitted_revisions = self.find_omitted_revisions(&sent_entries, gap_starts).await?;
         for &id in &changes.left {
             let address = self.service.rooms.get_own_address(&self.session)?;
             let mut event = events::format_member(id, &address, None, Membership::Left);
@@ -128,7 +120,6 @@ impl ResponseBuilder {
             rooms.leave.insert(format_room_id(id), json!({"state": {"events": [event]}, "timeline": {"events": []}}));
         }
         let account_events = self.format_account_data(state, changes).await?;
-        self.connection.record_entries(&self.service, &self.session, &sent_entries);
         Ok(SyncResponse {
             next_batch: token.to_string(),
             presence: EventList { events: self.format_presence_events(&rooms) },
@@ -198,27 +189,6 @@ impl ResponseBuilder {
         };
         let positions = previews.iter().filter(is_omitted).map(|preview| preview.preview_position);
         Ok(OmittedPositions::new(previous.end, positions.collect()))
-    }
-
-    /// Returns [`SyncToken::omitted_revisions`] after a response with `sent_entries`. `gap_starts` has each room with a limited
-    /// timeline, and the position up to which earlier syncs have covered it.
-    async fn find_omitted_revisions(
-        &self,
-        sent_entries: &[Arc<Entry>],
-        gap_starts: BTreeMap<RoomId, u64>,
-    ) -> Result<OmittedPositions> {
-        let previous = self.since.as_ref().map(|since| since.omitted_revisions.clone()).unwrap_or_default();
-        let mut revisions = Vec::new();
-        if let Some(&start) = gap_starts.values().min() {
-            let positions = start.max(previous.end).saturating_add(1)..self.position.cursor.position + 1;
-            let sent_positions =
-                BTreeSet::from_iter(list_revisions(sent_entries).into_iter().filter_map(|revision| revision.position));
-            let is_omitted = move |room, position| {
-                gap_starts.get(&room).is_some_and(|&start| position > start) && !sent_positions.contains(&position)
-            };
-            revisions = self.service.history.list_revisions(positions, is_omitted).await?;
-        }
-        Ok(self.service.devices.update_omitted_revisions(&self.session, &previous, revisions))
     }
 
     /// Returns whether an earlier sync has sent the urgent preview at `position`.

@@ -18,8 +18,8 @@ pub const MAX_LEFT_ROOM_COUNT: usize = 16;
 pub type KnownRooms = BTreeMap<RoomId, bool>;
 
 /// Its text form is a cursor, followed by the other fields in hexadecimal, separated by dots. `rooms` is written as
-/// its length and, for each room, twice its ID plus 1 if it is joined. `-`, `omitted_previews`, `r` and
-/// `omitted_revisions` follow. Then come `l`, the ID, `.` and the cursor for each of `left_rooms`, and `z` if `has_unlisted_rooms`.
+/// its length and, for each room, twice its ID plus 1 if it is joined. `-` and `omitted_previews`
+/// follow. Then come `l`, the ID, `.` and the cursor for each of `left_rooms`, and `z` if `has_unlisted_rooms`.
 /// `x` stands for `needs_reset`, and has `.` and the ID after it for each of `reset_rooms`. Last are `-` and `private_cursor` if
 /// that is set.
 pub struct SyncToken {
@@ -32,8 +32,6 @@ pub struct SyncToken {
     pub rooms: Option<KnownRooms>,
     /// The urgent previews that syncs have passed without sending them, and whose messages have not replaced them.
     pub omitted_previews: OmittedPositions,
-    /// The corrections and withdrawals that syncs have passed without sending them, and that no other response has had.
-    pub omitted_revisions: OmittedPositions,
     /// The rooms that the client has left, oldest first, and how far each was sent. It may have kept their timelines.
     /// The position is 0 if a lost disk has made that unknown.
     pub left_rooms: Vec<(RoomId, Cursor)>,
@@ -77,12 +75,9 @@ impl SyncToken {
             Some((parse_room(room)?, cursor.parse().ok()?))
         };
         let left_rooms = sections.map(parse_left_room).collect::<Option<_>>().ok_or_else(describe_error)?;
-        let parse_positions = |text| OmittedPositions::parse(text).ok_or_else(describe_error);
-        let (omitted_previews, omitted_revisions) = match omissions.split_once('r') {
-            Some((previews, revisions)) => (parse_positions(previews)?, parse_positions(revisions)?),
-            // The token is from an earlier release, whose syncs may have omitted any revision.
-            None => (parse_positions(omissions)?, OmittedPositions::new(position.cursor.position, Vec::new())),
-        };
+        // A token that a client has stored from 0.3.0 has further positions after `r`.
+        let previews = omissions.split('r').next().unwrap_or_default();
+        let omitted_previews = OmittedPositions::parse(previews).ok_or_else(describe_error)?;
         let private_cursor = parts.next().map(str::parse).transpose().map_err(|_| describe_error())?;
         Ok(Self {
             position,
@@ -91,7 +86,6 @@ impl SyncToken {
             snapshot_hash,
             rooms,
             omitted_previews,
-            omitted_revisions,
             left_rooms,
             has_unlisted_rooms,
             needs_reset: reset.is_some(),
@@ -118,7 +112,7 @@ impl std::fmt::Display for SyncToken {
                 .iter()
                 .try_for_each(|(room, &is_joined)| write!(formatter, ".{:x}", room.0 << 1 | u64::from(is_joined)))?;
         }
-        write!(formatter, "-{}r{}", self.omitted_previews, self.omitted_revisions)?;
+        write!(formatter, "-{}", self.omitted_previews)?;
         self.left_rooms.iter().try_for_each(|(room, cursor)| write!(formatter, "l{:x}.{cursor}", room.0))?;
         formatter.write_str(if self.has_unlisted_rooms { "z" } else { "" })?;
         formatter.write_str(if self.needs_reset { "x" } else { "" })?;
