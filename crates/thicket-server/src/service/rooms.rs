@@ -112,6 +112,10 @@ impl Rooms {
     /// Finds `user` of the server named `server`. Whether the user exists is known only to that server.
     pub fn resolve_user(&self, user: &str, server: &str) -> Result<UserId> {
         let server = self.resolve_server(server)?;
+        if user.contains('@') {
+            let message = format!("user is {user:?}, but must be one name, without '@'");
+            return Err(Error::Invalid(message).with_reason("invalid_name"));
+        }
         let name = normalize_user_name(user)
             .map_err(|error| Error::Invalid(format!("user: {error}")).with_reason("invalid_name"))?;
         Ok(UserId { server, name: name.into() })

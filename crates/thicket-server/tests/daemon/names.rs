@@ -163,3 +163,12 @@ async fn path_id_selects_its_room_although_a_seeded_room_is_named_like_one() {
         assert_eq!(amina.fetch_json(&format!("/v1/rooms/{path_id}")).await["name"], name);
     }
 }
+
+#[tokio::test]
+async fn invitation_of_two_users_in_one_string_is_refused() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let settings = json!({"name": "ward", "invite": ["lena@hq, omar@hq"]});
+    let (status, reply) = Client::add_user(&server, "amina").send_request("POST /v1/rooms", settings).await;
+    assert_eq!((status, &reply["reason"]), (400, &json!("invalid_name")), "{reply}");
+}
