@@ -23,3 +23,15 @@ Acceptance presets, seed 11, one run each. The outside checker found no violatio
 The last row exposed a fault that no tuning seed had shown: a 1,200 bps modem was the root of a tree, and its receiver delayed
 all of that tree. Doubling the weight of capacity in the election gave 33.9 s. Seed 11 has therefore been tuned on, and later
 figures use seeds 12 to 14.
+
+## The second release against the first
+
+From the simulator, in seconds, on seeds 401, 402 and 403.
+
+| Figure | `574a35f` | `2b2a744` |
+|---|---|---|
+| `peak`, p99 | 41.9 / 42.3 / 39.4 | 35.7 / 36.4 / 35.2 |
+| `headquarters`, p99 | 1,229 / 1,494 / 1,884 | 40.0 / 42.6 / 43.4 |
+| `blackout`, p99 | 544 / 568 / 707 | 76 / 88 / 82 |
+| `blackout`, sends refused | 1,342 / 1,293 / 2,114 | 0 |
+| `relay-death`, bystanders' worst window | 184 / 135 / 312 | 107 / 104 / 111 |

@@ -1,4 +1,4 @@
-//! Runs the commands of `docs/manual/deployment.md` while users chat: three camps take a fourth and retire one.
+//! Runs the commands of the manual's first page, and of `docs/manual/deployment.md` while users chat.
 #![cfg(target_os = "linux")]
 
 use std::io::{BufRead, BufReader, Write};
@@ -12,11 +12,13 @@ use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
 
+const FIRST_PAGE: &str = include_str!("../../../docs/manual/README.md");
 const GUIDE: &str = include_str!("../../../docs/manual/deployment.md");
 const END_MARKER: &str = "end of script";
 
 /// One `bash` process in a temporary directory. Dropping it kills the servers that it started.
 struct Shell {
+    page: &'static str,
     process: Child,
     output: BufReader<ChildStdout>,
     /// A random loopback address, on which the guide's ports are free.
@@ -25,7 +27,7 @@ struct Shell {
 }
 
 impl Shell {
-    fn start() -> Self {
+    fn start(page: &'static str) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let binary_directory = Path::new(env!("CARGO_BIN_EXE_thicket")).parent().unwrap();
         let mut process = Command::new("bash")
@@ -39,7 +41,8 @@ impl Shell {
             .unwrap();
         let output = BufReader::new(process.stdout.take().unwrap());
         let [a, b, c, ..] = thicket_server::keys::generate_secret();
-        let mut shell = Self { process, output, host: format!("127.{}.{b}.{c}", 1 + a % 254), _directory: directory };
+        let mut shell =
+            Self { page, process, output, host: format!("127.{}.{b}.{c}", 1 + a % 254), _directory: directory };
         // The servers inherit standard output, so it closes after a failed command only if they exit too.
         shell.run_script("trap 'kill $(jobs -p)' EXIT");
         shell
@@ -59,16 +62,20 @@ impl Shell {
 
     /// Runs the `sh` blocks under `heading`, changing only the loopback address and the servers' time scale.
     fn run_section(&mut self, heading: &str) -> String {
-        let section = GUIDE.split("\n## ").find(|section| section.starts_with(heading)).unwrap();
+        let section = self.page.split("\n## ").find(|section| section.starts_with(heading)).unwrap();
         let script: String = section.split("```sh\n").skip(1).filter_map(|block| block.split("```").next()).collect();
         self.run_script(
             &script.replace("127.0.0.1", &self.host).replace("[[camps]]", "[[camps]]\ntesting.time_scale = 20"),
         )
     }
 
+    fn wait_for_port(&self, port: u16) {
+        wait_until("the server to start", || std::net::TcpStream::connect((self.host.as_str(), port)).is_ok());
+    }
+
     fn add_user(&mut self, camp: &str, port: u16) -> User {
         let arguments = format!("jean --config site/camps/{camp}/thicket.toml");
-        wait_until("the server to start", || std::net::TcpStream::connect((self.host.as_str(), port)).is_ok());
+        self.wait_for_port(port);
         let token =
             self.run_script(&format!("thicket user add {arguments} > /dev/null\nthicket user token {arguments}"));
         let agent = ureq::Agent::config_builder().proxy(None).build().into();
@@ -127,8 +134,18 @@ fn wait_until(description: &str, mut predicate: impl FnMut() -> bool) {
 }
 
 #[test]
+fn first_page_connects_two_camps() {
+    let mut shell = Shell::start(FIRST_PAGE);
+    shell.run_section("Describe the camps");
+    shell.run_section("Start the servers");
+    [8401, 8402].into_iter().for_each(|port| shell.wait_for_port(port));
+    shell.run_section("Send a message");
+    wait_until("the message", || shell.run_section("Read it").contains("Convoy leaves at six"));
+}
+
+#[test]
 fn federation_takes_fourth_camp_and_retires_one_while_chatting() {
-    let mut shell = Shell::start();
+    let mut shell = Shell::start(GUIDE);
     shell.run_section("Describe the federation");
     assert!(shell.run_section("Plan").contains("hq: north, south"), "the plan names the only relay");
     shell.run_section("Provision and start");
