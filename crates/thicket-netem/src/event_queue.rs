@@ -54,6 +54,11 @@ impl<T: Copy> EventQueue<T> {
         self.0.peek().map(|event| (event.time_us, event.value))
     }
 
+    /// Returns the time and the rank of the next event.
+    pub fn peek_key(&self) -> Option<(u64, u64)> {
+        self.0.peek().map(|event| (event.time_us, event.rank))
+    }
+
     pub fn pop(&mut self) -> Option<(u64, T)> {
         self.0.pop().map(|event| (event.time_us, event.value))
     }

@@ -119,6 +119,7 @@ impl Planner {
             ..defaults
         };
         let mut simulator = Simulator::new(scenario, options)?;
+        simulator.set_thread_count(rayon::current_num_threads().div_ceil(self.scenarios.len()))?;
         simulator.set_late_threshold(convert_seconds_to_us(self.options.urgent_limit_s));
         if let Some(directory) = output_directory {
             simulator.create_files(directory, false)?;

@@ -33,7 +33,14 @@ fn build_scenario() -> Scenario {
 }
 
 fn build_report(scenario: &Scenario, protocol: ProtocolDetails) -> Report<'_> {
-    let run = RunInfo { driver: Driver::Simulator, seed: 1, rate_scale: 1.0, redundancy: 1, end_time_us: 0 };
+    let run = RunInfo {
+        driver: Driver::Simulator,
+        seed: 1,
+        rate_scale: 1.0,
+        redundancy: 1,
+        end_time_us: 0,
+        is_interrupted: false,
+    };
     let check = Checker::new(scenario, CheckerOptions { redundancy: 1, has_frames: false }).finish();
     Report::new(scenario, run, check, &LinkModel::new(scenario, 1).collect_counters(), protocol)
 }

@@ -119,7 +119,7 @@ impl<'a> RunOutput<'a> {
 
     fn into_report(self, end_time_us: u64) -> Result<Report<'a>> {
         let RunSettings { seed, tree_count, redundancy, rate_scale } = self.settings;
-        let run = RunInfo { driver: Driver::Cluster, seed, rate_scale, redundancy, end_time_us };
+        let run = RunInfo { driver: Driver::Cluster, seed, rate_scale, redundancy, end_time_us, is_interrupted: false };
         let mut media_counters = LinkModel::new(self.scenario, seed).collect_counters();
         media_counters.nets.iter_mut().zip(self.totals.net_counters).for_each(|(net, counters)| *net = counters);
         for (link, direction, counters) in &self.totals.link_counters {

@@ -88,6 +88,8 @@ pub(super) struct Channel {
     /// The direction of the last scheduled transmission.
     last_direction: Option<usize>,
     rng: Xoshiro256PlusPlus,
+    /// By direction. These draws occur at the arrival, which `take_arrivals` may process before earlier offers.
+    duplicate_rngs: [Xoshiro256PlusPlus; 2],
     fade_process: Option<Box<FadeProcess>>,
 }
 
@@ -98,6 +100,7 @@ impl Channel {
             degradation: LinkDegradation::default(),
             last_direction: None,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
+            duplicate_rngs: [1, 2].map(|offset| Xoshiro256PlusPlus::seed_from_u64(seed.wrapping_add(offset))),
             fade_process: None,
         };
         channel.set_fade(link.fade);
@@ -188,9 +191,15 @@ impl Channel {
     }
 
     /// Returns, with probability `duplicate`, the delay of a copy after the original: at most the range of the jitter.
-    pub(super) fn draw_duplicate_delay_us(&mut self, link: &Link) -> Option<u64> {
-        (link.duplicate > 0.0 && self.rng.random_bool(link.duplicate))
-            .then(|| (self.get_latency_us(link) * 2.0 * link.jitter * self.rng.random::<f64>()) as u64)
+    pub(super) fn draw_duplicate_delay_us(&mut self, link: &Link, direction: usize) -> Option<u64> {
+        (link.duplicate > 0.0 && self.duplicate_rngs[direction].random_bool(link.duplicate)).then(|| {
+            (self.get_latency_us(link) * 2.0 * link.jitter * self.duplicate_rngs[direction].random::<f64>()) as u64
+        })
+    }
+
+    /// Returns a lower bound of [`Self::draw_delay_us`].
+    pub(super) fn get_min_delay_us(&self, link: &Link) -> u64 {
+        (self.get_latency_us(link) * (1.0 - link.jitter)) as u64
     }
 
     fn get_latency_us(&self, link: &Link) -> f64 {

@@ -7,6 +7,7 @@
 mod channel;
 mod fade;
 mod faults;
+mod lookahead;
 mod meter;
 mod modem;
 mod net;
@@ -64,6 +65,13 @@ pub struct Arrival {
     pub propagation_us: u64,
 }
 
+impl Arrival {
+    /// Orders the arrivals of one time. Each has its own rank, which exceeds that of any event of a net's modem.
+    pub fn get_rank(&self) -> u64 {
+        1 << 63 | self.frame_id << 17 | u64::from(self.to as u16) << 1 | u64::from(self.is_duplicate)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
     Arrival(Arrival),
@@ -100,19 +108,9 @@ struct OfferedFrame {
 
 /// At equal times, frames end first, so that a modem which waits for a carrier sees whether another frame follows.
 #[derive(Clone, Copy)]
-enum Event {
-    FrameEnd {
-        net: usize,
-        station: usize,
-    },
-    Access {
-        net: usize,
-        station: usize,
-    },
-    /// `key` is in [`LinkModel::frames`].
-    Arrival {
-        key: usize,
-    },
+enum NetEvent {
+    FrameEnd { net: usize, station: usize },
+    Access { net: usize, station: usize },
 }
 
 struct FrameInFlight {
@@ -136,7 +134,9 @@ pub struct LinkModel {
     /// Link faults with their IDs, in order of their start.
     active_faults: Vec<(usize, FaultKind)>,
     frames: Slab<FrameInFlight>,
-    events: EventQueue<Event>,
+    /// Keys of `frames`.
+    arrivals: EventQueue<usize>,
+    net_events: EventQueue<NetEvent>,
     next_frame_id: u64,
 }
 
@@ -164,7 +164,8 @@ impl LinkModel {
             offered_wire_bytes_by_node: vec![0; nodes.len()],
             active_faults: Vec::new(),
             frames: Slab::new(),
-            events: EventQueue::default(),
+            arrivals: EventQueue::default(),
+            net_events: EventQueue::default(),
             next_frame_id: 0,
         }
     }
@@ -211,18 +212,31 @@ impl LinkModel {
     /// Returns the time of the next event. [`Self::poll_output`] may return `None` then, if a frame is dropped or
     /// must wait for a modem.
     pub fn poll_timeout(&self) -> Option<u64> {
-        self.events.peek().map(|(time_us, _)| time_us)
+        self.peek_event().map(|(time_us, _)| time_us)
+    }
+
+    /// Returns the time of the next event, and its rank among the events of that time.
+    pub fn peek_event(&self) -> Option<(u64, u64)> {
+        self.net_events.peek_key().into_iter().chain(self.arrivals.peek_key()).min()
+    }
+
+    /// Processes the event of [`Self::peek_event`], which need not have an output.
+    pub fn process_event(&mut self) -> Option<Output> {
+        if self.peek_event() == self.arrivals.peek_key() {
+            let (time_us, key) = self.arrivals.pop()?;
+            return self.complete_arrival(time_us, key).map(Output::Arrival);
+        }
+        let transmission = match self.net_events.pop()? {
+            (time_us, NetEvent::FrameEnd { net, station }) => self.end_frame(time_us, net, station),
+            (time_us, NetEvent::Access { net, station }) => self.attempt_access(time_us, net, station),
+        };
+        transmission.map(Output::Transmission)
     }
 
     /// Returns the next arrival or start of a net's frame at or before `now_us`, in order of time.
     pub fn poll_output(&mut self, now_us: u64) -> Option<Output> {
         while self.poll_timeout()? <= now_us {
-            let (time_us, event) = self.events.pop()?;
-            let output = match event {
-                Event::FrameEnd { net, station } => self.end_frame(time_us, net, station).map(Output::Transmission),
-                Event::Access { net, station } => self.attempt_access(time_us, net, station).map(Output::Transmission),
-                Event::Arrival { key } => self.complete_arrival(time_us, key).map(Output::Arrival),
-            };
+            let output = self.process_event();
             if output.is_some() {
                 return output;
             }
@@ -394,7 +408,7 @@ impl LinkModel {
         }
         state.counters.delivered_frames += 1;
         state.counters.corrupted_frames += u64::from(arrival.is_corrupted);
-        if let Some(delay_us) = channel.draw_duplicate_delay_us(link) {
+        if let Some(delay_us) = channel.draw_duplicate_delay_us(link, link.get_direction(arrival.from)) {
             channel.directions[link.get_direction(arrival.from)].counters.duplicated_frames += 1;
             let copy = Arrival { time_us: arrival.time_us + delay_us.max(1), is_duplicate: true, ..arrival.clone() };
             self.schedule_frame(FrameInFlight { arrival: copy, is_received: true });
@@ -403,16 +417,14 @@ impl LinkModel {
     }
 
     fn schedule_frame(&mut self, frame: FrameInFlight) {
-        let (time_us, key) = (frame.arrival.time_us, self.frames.insert(frame));
-        self.schedule_event(time_us, Event::Arrival { key });
+        self.arrivals.push(frame.arrival.time_us, frame.arrival.get_rank(), self.frames.insert(frame));
     }
 
-    fn schedule_event(&mut self, time_us: u64, event: Event) {
-        let rank = match event {
-            Event::FrameEnd { .. } => 0,
-            Event::Access { .. } => 1,
-            Event::Arrival { key } => 2 + self.frames[key].arrival.frame_id,
+    fn schedule_event(&mut self, time_us: u64, event: NetEvent) {
+        let (kind, net, station) = match event {
+            NetEvent::FrameEnd { net, station } => (0, net, station),
+            NetEvent::Access { net, station } => (1, net, station),
         };
-        self.events.push(time_us, rank, event);
+        self.net_events.push(time_us, kind << 62 | (net as u64) << 16 | station as u64, event);
     }
 }

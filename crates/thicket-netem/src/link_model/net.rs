@@ -7,7 +7,9 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
-use super::{DropReason, Event, LinkCounters, LinkModel, OfferedFrame, compute_overlap_us, compute_serialization_us};
+use super::{
+    DropReason, LinkCounters, LinkModel, NetEvent, OfferedFrame, compute_overlap_us, compute_serialization_us,
+};
 use crate::scenario::{Link, Medium, Net, NetMembers, PERSISTENCE_RANGE, SLOT_RANGE_MS};
 
 /// The settings of a modem that its node may change, as with KISS commands 2 and 3.
@@ -219,7 +221,7 @@ impl LinkModel {
     fn schedule_attempt(&mut self, time_us: u64, net: usize, station: usize, is_deferring: bool) {
         let state = &mut self.nets[net].stations[station];
         (state.attempt_us, state.is_deferring) = (Some(time_us), is_deferring);
-        self.schedule_event(time_us, Event::Access { net, station });
+        self.schedule_event(time_us, NetEvent::Access { net, station });
     }
 
     /// Returns the earliest time at which the channel may be clear, or `None` if station `index` hears no carrier.
@@ -268,7 +270,7 @@ impl LinkModel {
         let transmission =
             Transmission { net, from, bytes: frame.datagram.len(), offered_us, start_us: now_us, end_us };
         station.on_air = Some(FrameOnAir { frame, interval_us: now_us..end_us, receivers });
-        self.schedule_event(end_us, Event::FrameEnd { net, station: index });
+        self.schedule_event(end_us, NetEvent::FrameEnd { net, station: index });
         Some(transmission)
     }
 }

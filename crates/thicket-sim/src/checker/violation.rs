@@ -93,6 +93,11 @@ pub enum ViolationKind {
 }
 
 impl ViolationKind {
+    /// Returns whether it means that something had not happened by the end of the run.
+    pub fn needs_complete_run(self) -> bool {
+        matches!(self, Self::NoReply | Self::Undelivered | Self::HistoryNotRestored)
+    }
+
     pub fn get_promise(self) -> Promise {
         match self {
             Self::NoReply | Self::SecondReply | Self::InvalidRecord | Self::ErrorWithoutFault => Promise::Saved,

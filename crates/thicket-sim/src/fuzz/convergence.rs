@@ -75,7 +75,7 @@ fn finish_run(mut simulator: Simulator) -> Result<CheckResult, FuzzFailure> {
         return Err(FuzzFailure::MalformedFrames(count));
     }
     let gap_result = check_gaps(&simulator);
-    let result = simulator.finish().map_err(SimulationError::from)?;
+    let result = simulator.finish()?;
     match result.violations.first() {
         Some(violation) => Err(FuzzFailure::Violation(violation.clone())),
         None => gap_result.map(|()| result),

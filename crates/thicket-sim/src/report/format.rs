@@ -31,7 +31,8 @@ pub(super) fn describe_undelivered(report: &Report) -> Option<String> {
     let servers = rank_servers(report).into_iter().filter(|server| server.has_undelivered());
     let names: Vec<_> = servers.map(|server| server.name.clone()).collect();
     let count = format_count(report.check.undelivered_count);
-    (!names.is_empty()).then(|| format!("{count} deliveries never happened, to or from {}", format_names(&names)))
+    let state = if report.run.is_interrupted { "were outstanding" } else { "never happened" };
+    (!names.is_empty()).then(|| format!("{count} deliveries {state}, to or from {}", format_names(&names)))
 }
 
 /// Formats one percentile of a distribution with `sample_count` samples.
@@ -66,8 +67,9 @@ pub(super) fn describe_run(report: &Report) -> String {
         [scenario.nodes.len(), link_count, scenario.rooms.len()].map(|count| format_count(count as u64));
     let nets = if scenario.nets.is_empty() { String::new() } else { format!(" {} nets,", scenario.nets.len()) };
     format!(
-        "{driver}, {nodes} servers, {links} links,{nets} {rooms} rooms, {:.2} messages/s, {} s, redundancy {}, seed {}",
+        "{driver}, {nodes} servers, {links} links,{nets} {rooms} rooms, {:.2} messages/s, {}{} s, redundancy {}, seed {}",
         report.bounds.messages_per_s,
+        if run.is_interrupted { "INTERRUPTED at " } else { "" },
         format_count(run.end_time_us / MICROSECONDS_PER_SECOND),
         run.redundancy,
         run.seed

@@ -53,6 +53,8 @@ pub struct RunInfo {
     pub redundancy: usize,
     /// The scenario time at which the run ended.
     pub end_time_us: u64,
+    /// The user ended the run before its messages were delivered.
+    pub is_interrupted: bool,
 }
 
 /// What only the nodes know. The report omits each part that is empty.
@@ -150,7 +152,7 @@ impl<'a> Report<'a> {
             scenario,
             scenario_name: &scenario.name,
             run,
-            verdicts: Promise::ALL.map(|promise| (promise, decide_verdict(promise, &check, &protocol))).into(),
+            verdicts: Promise::ALL.map(|promise| (promise, decide_verdict(promise, &run, &check, &protocol))).into(),
             check,
             bounds: Bounds::new(scenario, MessageSize::default()),
             resilience: Resilience::new(scenario),
@@ -200,9 +202,10 @@ impl<'a> Report<'a> {
     }
 }
 
-fn decide_verdict(promise: Promise, check: &CheckResult, protocol: &ProtocolDetails) -> Verdict {
+fn decide_verdict(promise: Promise, run: &RunInfo, check: &CheckResult, protocol: &ProtocolDetails) -> Verdict {
     match promise {
         _ if check.violations.iter().any(|violation| violation.kind.get_promise() == promise) => Verdict::Violated,
+        Promise::Saved | Promise::Delivered | Promise::LostDisks if run.is_interrupted => Verdict::NotChecked,
         Promise::Crossings | Promise::Budgets if check.frames.is_none() => Verdict::NotChecked,
         Promise::HealthyPath if protocol.healthy_path_check_count == 0 => Verdict::NotChecked,
         _ => Verdict::Kept,

@@ -1,10 +1,8 @@
 //! A node's disk: a [`MemoryStorage`] whose messages are shared with the disks of the other nodes.
 
-use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
-use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use rustc_hash::FxHashMap;
 use thicket_core::{
@@ -14,13 +12,20 @@ use thicket_core::{
 
 use super::gaps::SEARCH_PERIOD_US;
 
+/// The table of interned messages has a lock for each of this many groups of origins.
+const SHARD_COUNT: usize = 32;
+
+type Shard = Mutex<FxHashMap<MessageId, Arc<Message>>>;
+
 /// A clone is a snapshot that uses the same table of interned messages.
 #[derive(Clone, Default)]
 pub struct Disk {
     pub contents: MemoryStorage,
-    interned_messages: Rc<RefCell<FxHashMap<MessageId, Arc<Message>>>>,
-    /// The simulator's time. It is set only if a disk can be lost, since only then are `recent_insertions` needed.
-    pub(super) clock_us: Option<Rc<Cell<u64>>>,
+    interned_messages: Arc<[Shard; SHARD_COUNT]>,
+    /// The time of the host.
+    pub(super) now_us: u64,
+    /// Set only if a disk can be lost, since only then are `recent_insertions` needed.
+    pub(super) has_recent_insertions: bool,
     /// The messages stored in the last [`SEARCH_PERIOD_US`] or longer, each with that time.
     pub(super) recent_insertions: VecDeque<(u64, MessageId)>,
     /// The directory records stored since the last datagram from a link was handled.
@@ -49,11 +54,13 @@ impl Storage for Disk {
     }
 
     fn insert_message(&mut self, message: &Arc<Message>) -> Result<bool, StorageError> {
-        let mut interned_messages = self.interned_messages.borrow_mut();
-        let interned = &*interned_messages.entry(message.id).or_insert_with(|| message.clone());
+        let shard = &self.interned_messages[usize::from(message.id.log.origin.0) % SHARD_COUNT];
+        let interned =
+            &shard.lock().expect("no insertion panics").entry(message.id).or_insert_with(|| message.clone()).clone();
         // A copy that differs is stored unchanged, so that interning cannot hide a decoding error.
         let is_new = self.contents.insert_message(if interned == message { interned } else { message })?;
-        if let Some(now_us) = self.clock_us.as_deref().filter(|_| is_new).map(Cell::get) {
+        if is_new && self.has_recent_insertions {
+            let now_us = self.now_us;
             while self.recent_insertions.pop_front_if(|(time_us, _)| *time_us + SEARCH_PERIOD_US < now_us).is_some() {}
             self.recent_insertions.push_back((now_us, message.id));
         }

@@ -5,7 +5,7 @@ use std::mem;
 use rand::RngExt;
 use thicket_core::{ConfigError, MemoryStorage, Node};
 
-use super::observations::Observation;
+use super::observer::Observation;
 use super::{Disk, SimulationError, Simulator};
 use crate::fault_schedule::{FaultPhase, FaultStep};
 use crate::history::HistoryEvent;
@@ -13,6 +13,7 @@ use crate::scenario::{FaultKind, Link, NodeFault, ValidationError};
 
 impl Simulator<'_> {
     pub(super) fn process_fault_step(&mut self) -> Result<(), SimulationError> {
+        self.windows.length_us = None;
         let step = self.faults.poll_step(self.now_us, |node| self.links.get_offered_wire_bytes(node));
         let Some(FaultStep { phase, index, node }) = step else { return Ok(()) };
         match phase {
@@ -58,6 +59,7 @@ impl Simulator<'_> {
     pub(super) fn start_node(&mut self, node: usize) -> Result<(), ConfigError> {
         let unix_time_s = self.get_unix_time_s(node);
         let host = &mut self.hosts[node];
+        host.set_time(self.now_us);
         let contents = mem::take(&mut host.detached_disk.contents);
         let mut disk = host.detached_disk.clone();
         disk.contents = contents;
@@ -66,7 +68,7 @@ impl Simulator<'_> {
         let now = host.clock.get_instant(self.now_us);
         host.node = Some(Node::new(host.config.clone(), disk, self.seed_rng.random(), now, unix_time_s)?);
         self.configure_modems(node);
-        self.set_timeout(node, self.now_us);
+        self.expire_timeout(node);
         Ok(())
     }
 
@@ -83,6 +85,7 @@ impl Simulator<'_> {
     /// Makes the machine of `node` match the combined effect of its active faults.
     fn apply_condition(&mut self, node: usize) -> Result<(), SimulationError> {
         let condition = self.faults.get_condition(node);
+        self.hosts[node].set_time(self.now_us);
         let previous = mem::replace(&mut self.hosts[node].condition, condition);
         let (now, unix_time_s) = (self.get_instant(node), self.get_unix_time_s(node));
         match &mut self.hosts[node].node {
@@ -114,8 +117,10 @@ impl Simulator<'_> {
         let (lines, other_lines) =
             self.blocked_lines.iter().partition(|&&line| self.scenario.workload[line].node == node);
         self.blocked_lines = other_lines;
-        lines.into_iter().try_for_each(|line| self.perform_action(line))?;
-        self.set_timeout(node, self.now_us);
+        lines
+            .into_iter()
+            .try_for_each(|line| self.drive_host(node, |host, environment| host.perform_action(environment, line)))?;
+        self.expire_timeout(node);
         Ok(())
     }
 

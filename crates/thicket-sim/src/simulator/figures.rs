@@ -7,7 +7,7 @@ use std::fmt;
 use serde::Serialize;
 use thicket_core::{BitClass, Node, TreeStatus};
 
-use super::delay::{CAUSE_NAMES, DelaySum};
+use super::observer::{CAUSE_NAMES, DelaySum};
 use super::utilization::AirtimeSample;
 use super::{ProtocolTotals, Simulator};
 use crate::report::{NamedAmount, ProtocolDetails, Tree, format_load, get_actual_link, get_budget_share};
@@ -61,13 +61,14 @@ pub struct TailLink {
 impl Simulator<'_> {
     /// Attributes the time of each later delivery that takes more than `threshold_us` to the links of its path.
     pub fn set_late_threshold(&mut self, threshold_us: u64) {
-        self.delays.late_threshold_us = threshold_us;
+        self.update_observer().paths.delays.late_threshold_us = threshold_us;
     }
 
     /// Returns the part of a report that the nodes and the delay tracer supply, with utilization over `interval`.
-    pub(super) fn compute_details(&self, interval: &AirtimeSample) -> ProtocolDetails {
-        let totals = self.compute_totals();
-        let (tail, tail_by_link) = self.delays.sum_tail();
+    pub(super) fn compute_details(&mut self, interval: &AirtimeSample) -> ProtocolDetails {
+        self.update_observer();
+        let (totals, paths) = (self.compute_totals(), &self.observer.as_ref().expect("no batch is running").paths);
+        let (tail, tail_by_link) = paths.delays.sum_tail();
         let mut tail_by_link: Vec<_> = tail_by_link.into_iter().collect();
         tail_by_link.sort_by_key(|(_, sum)| Reverse(sum.delay.get_total_us()));
         tail_by_link.truncate(MAX_REPORTED_LINKS);
@@ -92,7 +93,7 @@ impl Simulator<'_> {
             datagram_bits: totals.list_datagram_bits(),
             tail_delay_by_cause_s: list_mean_delays(&tail),
             tail_delay_by_link_s: tail_links.iter().map(get_tail_delay).collect(),
-            healthy_path_check_count: self.healthy_paths.check_count,
+            healthy_path_check_count: paths.healthy_paths.check_count,
             counters: totals.list_counters(),
             cluster: None,
             simulator: Some(SimulatorFigures {
@@ -101,10 +102,10 @@ impl Simulator<'_> {
                 text_bits_per_crossing: get_mean_bits(BitClass::Text, totals.sent_messages),
                 frame_header_bytes: frame_classes.map(|class| get_mean_bits(class, totals.sent_frames) / 8.0).sum(),
                 busiest_transmitter: interval.find_busiest_transmitter(self.scenario),
-                mean_delay_s: list_mean_delays(&self.delays.all_deliveries),
+                mean_delay_s: list_mean_delays(&paths.delays.all_deliveries),
                 tail_delay_s: list_mean_delays(&tail),
                 tail_links,
-                late_delays_us: self.delays.late_delays_us.clone(),
+                late_delays_us: paths.delays.late_delays_us.clone(),
             }),
         }
     }

@@ -2,12 +2,13 @@
 
 use std::ops::Range;
 
-use crate::scenario::{Fault, FaultKind, MICROSECONDS_PER_SECOND, NodeFault, Scenario};
+use crate::scenario::{Fault, FaultKind, Link, MICROSECONDS_PER_SECOND, NodeFault, Scenario};
 
 /// The bound is checked again this long after a fault has ended, or after a permanent one has started. It is promised
 /// once the trees have been stable for 300 s, but a link can take longer to regain its rate.
 pub(super) const RECOVERY_TIME_US: u64 = 900 * MICROSECONDS_PER_SECOND;
 
+#[derive(Clone)]
 struct Period {
     time_us: Range<u64>,
     /// The first send time to which the bound applies.
@@ -15,8 +16,8 @@ struct Period {
 }
 
 /// The default value has no period.
-#[derive(Default)]
-pub(super) struct HealthyPeriods {
+#[derive(Clone, Default)]
+pub struct HealthyPeriods {
     /// Disjoint, in order of time.
     periods: Vec<Period>,
     /// When a permanent fault starts on each link.
@@ -24,7 +25,11 @@ pub(super) struct HealthyPeriods {
 }
 
 impl HealthyPeriods {
+    /// There is no period with nets, or without an eligible link.
     pub(super) fn new(scenario: &Scenario, recovery_time_us: u64) -> Self {
+        if !scenario.nets.is_empty() || !scenario.links.iter().any(|link| is_eligible(scenario, link)) {
+            return Self::default();
+        }
         let mut link_ends_us = vec![u64::MAX; scenario.links.len()];
         let mut outages_us = Vec::from_iter(scenario.faults.iter().filter_map(find_outage_us));
         outages_us.sort_by_key(|outage_us| outage_us.start);
@@ -59,9 +64,8 @@ impl HealthyPeriods {
         self.find_start_us(time_us).is_some()
     }
 
-    /// Returns whether a period contains any time from `start_us` to `end_us`, inclusive.
-    pub(super) fn overlaps_interval(&self, start_us: u64, end_us: u64) -> bool {
-        self.find_next_period(start_us).is_some_and(|period| period.time_us.start <= end_us)
+    pub(super) fn is_empty(&self) -> bool {
+        self.periods.is_empty()
     }
 
     /// Returns whether the bound applies at all times from `start_us` to `end_us`, inclusive.
@@ -86,4 +90,14 @@ fn find_outage_us(fault: &Fault) -> Option<Range<u64>> {
         FaultKind::Partition { .. } | FaultKind::Node { .. } => u64::MAX,
     };
     Some(start_us..fault.get_end_us().unwrap_or(permanent_end_us))
+}
+
+/// Returns whether `link` loses no frame and has no budget below its line rate.
+pub(super) fn is_eligible(scenario: &Scenario, link: &Link) -> bool {
+    let nodes = link.get_ends().map(|node| &scenario.nodes[node]);
+    let mut modems = nodes.into_iter().filter_map(|node| Some(&node.modems[node.find_modem(link)?]));
+    link.loss + link.bit_error_rate + link.corrupt == 0.0
+        && link.fade.is_none()
+        && link.budget.is_none()
+        && modems.all(|modem| modem.budget.is_none())
 }

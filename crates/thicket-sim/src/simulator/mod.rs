@@ -1,58 +1,52 @@
 //! Runs a scenario in virtual time: the production protocol core on disks in memory, behind the link model.
 //!
-//! The same scenario and options give the same records. Times are in microseconds.
+//! The same scenario and options give the same records, on any number of threads. Times are in microseconds.
 
-mod clock;
-mod delay;
 mod disk;
 mod driver;
 mod faults;
 mod figures;
 mod gaps;
-mod healthy_path;
 mod healthy_periods;
+mod host;
 mod nets;
-mod observations;
-mod receiver_wait;
-mod rooms;
+mod observer;
 mod roster;
 mod status_checks;
 mod text;
 mod totals;
-mod tree_history;
 mod utilization;
+mod windows;
 
-use std::cell::Cell;
 use std::collections::VecDeque;
 use std::path::Path;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rustc_hash::FxHashMap;
-use thicket_core::{Config, ConfigError, DEFAULT_TREE_COUNT, Event, Instant, LinkId, MessageId, Node, Status};
+use thicket_core::{Config, ConfigError, DEFAULT_TREE_COUNT, Event, Instant, Node, Status};
 
 use crate::checker::{CheckResult, Checker, CheckerOptions};
 use crate::event_queue::EventQueue;
-use crate::fault_schedule::{FaultSchedule, NodeCondition};
+use crate::fault_schedule::FaultSchedule;
 use crate::input::FileError;
 use crate::link_model::{Arrival, LinkModel};
 use crate::node_config::build_node_configs;
 use crate::recorder::Recorder;
 use crate::report::{Driver, Report, RunInfo};
 use crate::scenario::{Fault, MICROSECONDS_PER_SECOND, Scenario, ValidationError};
-use clock::NodeClock;
-use delay::DelayTracer;
 pub use disk::Disk;
-
 pub use figures::{SimulatorFigures, TailLink, add_to_trees};
-use healthy_path::HealthyPathChecker;
-use nets::{StationLink, replace_nets_by_links};
-use observations::Observation;
+use healthy_periods::{HealthyPeriods, RECOVERY_TIME_US};
+use host::{Environment, Host, HostRooms, MAX_EVENTS_PER_SECOND, NodeClock, ScenarioRooms};
+use nets::replace_nets_by_links;
+use observer::{Observation, Observer, PathObserver, RecordObserver};
 use status_checks::StatusChecker;
 use text::TextCache;
 pub use totals::ProtocolTotals;
 pub use utilization::AirtimeSample;
+use windows::Windows;
 
 /// The interval at which [`Simulator::run_to_end`] tests whether the run is complete.
 const COMPLETION_POLL_INTERVAL_US: u64 = 10 * MICROSECONDS_PER_SECOND;
@@ -93,54 +87,33 @@ pub enum SimulationError {
     Config(#[from] ConfigError),
     #[error(transparent)]
     File(#[from] FileError),
-    #[error("busy loop: node={node} had {event_count} timeouts and transmissions in the second before t_ms={time_ms}")]
-    BusyLoop { node: String, event_count: u32, time_ms: u64 },
-}
-
-/// The machine of one node.
-struct Host {
-    config: Config,
-    /// The scenario's index of each entry of `config.links`.
-    link_indexes: Vec<usize>,
-    /// The scenario's index of each of the node's nets.
-    net_indexes: Vec<usize>,
-    /// With [`SimulatorOptions::has_links_on_nets`], the entries of `config.links` after those of `link_indexes`.
-    station_links: Vec<StationLink>,
-    clock: NodeClock,
-    /// `None` while the node is stopped.
-    node: Option<Node<Disk>>,
-    /// The disk of a stopped node. A running node owns the contents.
-    detached_disk: Disk,
-    condition: NodeCondition,
-    /// Datagrams that arrived during a pause.
-    socket_buffer: Vec<Arrival>,
-    /// The IDs and the messages of the last frames that had any, newest first.
-    sent_messages: VecDeque<(u64, Vec<MessageId>)>,
-    /// The node's latest [`Node::poll_timeout`].
-    timeout_us: u64,
-    /// The time of this node's valid entry in [`Simulator::timers`]; at most `timeout_us`.
-    timer_entry_us: u64,
-    /// A second of virtual time, and the number of timeouts and transmissions in it.
-    activity: (u64, u32),
-}
-
-impl Host {
-    /// `link` is an index in the scenario's links.
-    fn get_link_id(&self, link: usize) -> LinkId {
-        LinkId(self.link_indexes.partition_point(|&index| index < link))
-    }
+    #[error("cannot start the simulator's threads")]
+    Threads(#[from] rayon::ThreadPoolBuildError),
+    #[error(
+        "busy loop: node={node} had over {MAX_EVENTS_PER_SECOND} timeouts and transmissions in the second before t_ms={time_ms}"
+    )]
+    BusyLoop { node: String, time_ms: u64 },
 }
 
 /// At equal times, events occur in the order of the variants.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum EventSource {
     Fault,
-    Arrival,
+    Link,
     Timer,
     RoomReview,
     Action,
     ClientTimeout,
     StatusSample,
+}
+
+/// Events occur in ascending order of their keys.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct EventKey {
+    time_us: u64,
+    source: EventSource,
+    /// The rank in the link model, the node of a wakeup, or the line of an action.
+    rank: u64,
 }
 
 type ArrivalFilter<'a> = Box<dyn FnMut(&mut Arrival) -> bool + 'a>;
@@ -151,29 +124,27 @@ pub struct Simulator<'a> {
     scenario: &'a Scenario,
     options: SimulatorOptions,
     now_us: u64,
-    /// The time of the current event, shared with the disks.
-    disk_clock_us: Rc<Cell<u64>>,
     hosts: Vec<Host>,
+    environment: Environment<'a>,
+    windows: Windows,
     links: LinkModel,
     faults: FaultSchedule<'a>,
     /// Disks for `restore_node`, by fault index and node.
     snapshots: FxHashMap<(usize, usize), Disk>,
-    /// Nodes, ranked by index.
-    timers: EventQueue<usize>,
+    wakeups: EventQueue<(EventSource, u16)>,
+    /// By node, its valid entry in `wakeups`, which is not later than [`Host::get_wakeup`].
+    wakeup_entries: Vec<Option<(u64, EventSource)>>,
     /// The workload lines that are not yet sent.
     remaining_lines: std::ops::Range<usize>,
     /// Workload lines that wait for a paused node, oldest first.
     blocked_lines: VecDeque<usize>,
-    rooms: rooms::RoomDriver<'a>,
-    text: TextCache<'a>,
-    /// The text form of each message ID, so that it is formatted once.
-    id_strings: FxHashMap<MessageId, Box<str>>,
-    /// The unrecorded observations with their times. Empty unless `is_batching`.
+    /// `None` while other threads use it.
+    observer: Option<Box<Observer<'a>>>,
+    /// The unrecorded observations with their times.
     observations: Vec<(u64, Observation)>,
-    is_batching: bool,
-    recorder: Recorder<'a>,
-    delays: DelayTracer,
-    healthy_paths: HealthyPathChecker<'a>,
+    /// Empty. It retains the allocation of the previous batch.
+    spare_observations: Vec<(u64, Observation)>,
+    is_interrupted: bool,
     status_checker: StatusChecker,
     /// Draws the seed of each node start.
     seed_rng: Xoshiro256PlusPlus,
@@ -198,54 +169,55 @@ impl<'a> Simulator<'a> {
         scenario.validate()?;
         let mut configs = build_node_configs(scenario, options.tree_count, options.redundancy, options.seed)?;
         if options.ignores_load {
-            configs.iter_mut().for_each(|config| std::sync::Arc::make_mut(&mut config.federation).ignores_load = true);
+            configs.iter_mut().for_each(|config| Arc::make_mut(&mut config.federation).ignores_load = true);
         }
         configs.iter_mut().for_each(override_config);
-        let healthy_paths = HealthyPathChecker::new(scenario, configs[0].federation.clone(), options.redundancy);
-        let (mut empty_disk, disk_clock_us) = (Disk::default(), Rc::new(Cell::new(0)));
-        empty_disk.clock_us = scenario.faults.iter().any(Fault::is_disk_loss).then(|| disk_clock_us.clone());
-        let mut seed_rng = Xoshiro256PlusPlus::seed_from_u64(!options.seed);
         let links = LinkModel::new(scenario, options.seed);
-        let net_indexes = (0..scenario.nodes.len()).map(|node| links.get_media().list_nets(node));
-        let media = scenario.list_links_by_node().into_iter().zip(net_indexes);
-        let hosts = configs.into_iter().zip(media).map(|(mut config, (link_indexes, net_indexes))| Host {
-            station_links: match options.has_links_on_nets {
-                true => replace_nets_by_links(&mut config, &net_indexes),
-                false => Vec::new(),
-            },
-            config,
-            link_indexes,
-            net_indexes,
-            clock: if scenario.nets.is_empty() { NodeClock::default() } else { NodeClock::draw(&mut seed_rng) },
-            node: None,
-            detached_disk: empty_disk.clone(),
-            condition: NodeCondition::default(),
-            socket_buffer: Vec::new(),
-            sent_messages: VecDeque::new(),
-            timeout_us: u64::MAX,
-            timer_entry_us: u64::MAX,
-            activity: (0, 0),
+        let environment = Environment {
+            scenario,
+            media: links.get_media().clone(),
+            text: Arc::new(TextCache::new(scenario, options.raw_text)?),
+            rooms: ScenarioRooms::new(scenario),
+            healthy_periods: HealthyPeriods::new(scenario, RECOVERY_TIME_US),
+            previous_sequences: Default::default(),
+        };
+        let recorder = Recorder::new(scenario, CheckerOptions { redundancy: options.redundancy, has_frames: true });
+        let observer = Observer {
+            records: RecordObserver::new(&environment, recorder),
+            paths: PathObserver::new(&environment, configs[0].federation.clone(), options.redundancy),
+        };
+        let mut empty_disk = Disk::default();
+        empty_disk.has_recent_insertions = scenario.faults.iter().any(Fault::is_disk_loss);
+        let mut seed_rng = Xoshiro256PlusPlus::seed_from_u64(!options.seed);
+        let parts = configs.into_iter().zip(scenario.list_links_by_node()).zip(HostRooms::build_all(scenario));
+        let hosts = parts.enumerate().map(|(node, ((config, link_indexes), rooms))| {
+            let clock = if scenario.nets.is_empty() { NodeClock::default() } else { NodeClock::draw(&mut seed_rng) };
+            let mut host = Host::new(node, config, clock, empty_disk.clone());
+            (host.link_indexes, host.net_indexes, host.rooms) =
+                (link_indexes, environment.media.list_nets(node), rooms);
+            if options.has_links_on_nets {
+                host.station_links = replace_nets_by_links(&mut host.config, &host.net_indexes);
+            }
+            host
         });
         let mut simulator = Self {
             scenario,
             options,
             now_us: 0,
-            disk_clock_us,
             hosts: hosts.collect(),
+            environment,
+            windows: Windows::default(),
             links,
             faults: FaultSchedule::new(scenario),
             snapshots: FxHashMap::default(),
-            timers: EventQueue::default(),
+            wakeups: EventQueue::default(),
+            wakeup_entries: vec![None; scenario.nodes.len()],
             remaining_lines: 0..scenario.get_actions().len(),
             blocked_lines: VecDeque::new(),
-            rooms: rooms::RoomDriver::new(scenario),
-            text: TextCache::new(scenario, options.raw_text)?,
-            id_strings: FxHashMap::default(),
+            observer: Some(Box::new(observer)),
             observations: Vec::new(),
-            is_batching: false,
-            recorder: Recorder::new(scenario, CheckerOptions { redundancy: options.redundancy, has_frames: true }),
-            delays: DelayTracer::new(scenario),
-            healthy_paths,
+            spare_observations: Vec::new(),
+            is_interrupted: false,
             status_checker: StatusChecker::default(),
             seed_rng,
             stopped_totals: ProtocolTotals::default(),
@@ -260,14 +232,24 @@ impl<'a> Simulator<'a> {
 
     /// Writes later records to `history.jsonl` in `output_directory`, and to `frames.jsonl` if `is_tracing`.
     pub fn create_files(&mut self, output_directory: &Path, is_tracing: bool) -> Result<(), FileError> {
-        self.recorder.create_files(output_directory, is_tracing)
+        self.update_observer().records.recorder.create_files(output_directory, is_tracing)
     }
 
     /// Calls `filter` with each datagram that reaches a node. It may edit the datagram, or return `false` to drop it.
     pub fn set_arrival_filter(&mut self, filter: impl FnMut(&mut Arrival) -> bool + 'a) {
         // The filter may drop frames, so no path counts as healthy.
-        self.healthy_paths.periods = Default::default();
+        self.set_healthy_periods(HealthyPeriods::default());
         self.arrival_filter = Some(Box::new(filter));
+    }
+
+    /// Checks the healthy-path bound from `recovery_time_us` after each fault. Call it before the run.
+    pub fn set_recovery_time(&mut self, recovery_time_us: u64) {
+        self.set_healthy_periods(HealthyPeriods::new(self.scenario, recovery_time_us));
+    }
+
+    fn set_healthy_periods(&mut self, periods: HealthyPeriods) {
+        self.update_observer().paths.healthy_paths.periods = periods.clone();
+        self.environment.healthy_periods = periods;
     }
 
     /// Calls `filter` with each event of a node, and records the events that it returns instead. A test can use this to
@@ -288,35 +270,31 @@ impl<'a> Simulator<'a> {
         mut predicate: impl FnMut(&mut Self) -> bool,
     ) -> Result<bool, SimulationError> {
         while !predicate(self) {
-            let Some((time_us, source)) = self.find_next_event().filter(|&(time_us, _)| time_us <= deadline_us) else {
+            let Some(key) = self.find_next_event().filter(|key| key.time_us <= deadline_us) else {
                 self.now_us = self.now_us.max(deadline_us);
                 return Ok(false);
             };
-            self.now_us = time_us;
-            self.disk_clock_us.set(time_us);
-            match source {
-                EventSource::Fault => self.process_fault_step()?,
-                EventSource::Arrival => self.process_arrival()?,
-                EventSource::Timer => self.process_timer()?,
-                EventSource::RoomReview => self.process_room_review()?,
-                EventSource::Action => self.process_action()?,
-                EventSource::ClientTimeout => self.process_client_timeout(),
-                EventSource::StatusSample => self.check_statuses(),
-            }
+            self.process_event(key)?;
         }
         Ok(true)
     }
 
-    /// Runs until the scenario's deadline, or until [`Self::is_complete`]. Calls `observe` every 10 s of virtual time.
+    /// Runs until the scenario's deadline, [`Self::is_complete`] or [`Self::interrupt_run`].
+    /// Calls `observe` every 10 s of virtual time.
     pub fn run_to_end(&mut self, mut observe: impl FnMut(&mut Self)) -> Result<(), SimulationError> {
         let deadline_us = self.scenario.get_deadline_us();
         loop {
             self.run_batch(deadline_us.min(self.now_us + COMPLETION_POLL_INTERVAL_US))?;
             observe(self);
-            if self.now_us >= deadline_us || self.is_complete() {
+            if self.now_us >= deadline_us || self.is_interrupted || self.is_complete() {
                 return Ok(());
             }
         }
+    }
+
+    /// Ends [`Self::run_to_end`] early. A reply or a delivery that is outstanding then is no violation.
+    pub fn interrupt_run(&mut self) {
+        self.is_interrupted = true;
     }
 
     /// Calls [`Self::run_to_end`] and [`Self::finish`], and builds the report. `rate_scale` is only reported.
@@ -329,7 +307,8 @@ impl<'a> Simulator<'a> {
         let (scenario, counters) = (self.scenario, self.links.collect_counters());
         let details = self.compute_details(&AirtimeSample::from_traffic_period(scenario, &counters));
         let SimulatorOptions { seed, redundancy, .. } = self.options;
-        let run = RunInfo { driver: Driver::Simulator, seed, rate_scale, redundancy, end_time_us: self.now_us };
+        let (end_time_us, is_interrupted) = (self.now_us, self.is_interrupted);
+        let run = RunInfo { driver: Driver::Simulator, seed, rate_scale, redundancy, end_time_us, is_interrupted };
         Ok(Report::new(scenario, run, self.finish()?, &counters, details))
     }
 
@@ -350,7 +329,7 @@ impl<'a> Simulator<'a> {
 
     /// Returns the monotonic clock of `node`, which differs from the virtual time in a scenario with nets.
     pub fn get_instant(&self, node: usize) -> Instant {
-        self.hosts[node].clock.get_instant(self.now_us)
+        self.hosts[node].clock.get_instant(self.now_us.max(self.hosts[node].now_us))
     }
 
     /// Returns `None` while the node is stopped.
@@ -364,11 +343,7 @@ impl<'a> Simulator<'a> {
         node: usize,
         operation: impl FnOnce(&mut Node<Disk>, Instant) -> Output,
     ) -> Result<Option<Output>, SimulationError> {
-        let host = &mut self.hosts[node];
-        let Some(core) = host.node.as_mut().filter(|_| !host.condition.is_paused) else { return Ok(None) };
-        let output = operation(core, host.clock.get_instant(self.now_us));
-        self.flush_node(node)?;
-        Ok(Some(output))
+        self.drive_host(node, |host, environment| host.call_node(environment, operation))
     }
 
     /// Returns `None` while the node is stopped.
@@ -398,27 +373,17 @@ impl<'a> Simulator<'a> {
     }
 
     pub fn get_checker_mut(&mut self) -> &mut Checker<'a> {
-        self.recorder.get_checker_mut()
+        self.update_observer().records.recorder.get_checker_mut()
     }
 
     /// Runs the final checks and closes the files.
-    pub fn finish(mut self) -> Result<CheckResult, FileError> {
-        self.fail_delayed_sends();
-        self.recorder.finish()
-    }
-
-    fn find_next_event(&self) -> Option<(u64, EventSource)> {
-        let get_action_us = |line: usize| self.scenario.workload[line].at_us;
-        let client_timeout_us = self.blocked_lines.front().map(|&line| get_action_us(line) + driver::CLIENT_TIMEOUT_US);
-        let candidates = [
-            (self.faults.poll_timeout(), EventSource::Fault),
-            (self.links.poll_timeout(), EventSource::Arrival),
-            (self.timers.peek().map(|(time_us, _)| time_us), EventSource::Timer),
-            (self.remaining_lines.clone().next().map(get_action_us), EventSource::Action),
-            (self.rooms.poll_timeout(), EventSource::RoomReview),
-            (client_timeout_us, EventSource::ClientTimeout),
-            (self.status_checker.next_sample_us, EventSource::StatusSample),
-        ];
-        candidates.into_iter().filter_map(|(time_us, source)| Some((time_us?, source))).min()
+    pub fn finish(mut self) -> Result<CheckResult, SimulationError> {
+        if !self.is_interrupted {
+            (0..self.hosts.len()).try_for_each(|node| self.drive_host(node, |host, _| host.fail_delayed_sends()))?;
+        }
+        self.update_observer();
+        let mut result = self.observer.take().expect("no batch is running").records.recorder.finish()?;
+        result.violations.retain(|violation| !(self.is_interrupted && violation.kind.needs_complete_run()));
+        Ok(result)
     }
 }

@@ -4,11 +4,11 @@ use std::mem;
 use std::time::Duration;
 
 use thicket_config::LinkConfig;
-use thicket_core::{Config, LinkId, MIN_MTU_BYTES, MessageId, ModemConfig, NetId, NetTransmit, Transmit};
+use thicket_core::{Config, MIN_MTU_BYTES, MessageId, ModemConfig, NetTransmit, Transmit};
 
-use super::observations::Observation;
-use super::{Host, Simulator};
-use crate::link_model::{Arrival, ChannelAccess};
+use super::Simulator;
+use super::observer::Observation;
+use crate::link_model::ChannelAccess;
 use crate::scenario::Medium;
 
 /// In the baseline, the first byte of a datagram is the receiver's index among the stations. The sender's is free.
@@ -19,8 +19,8 @@ const BASELINE_TURNAROUND: Duration = Duration::from_millis(400);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct StationLink {
     /// An index in the scenario's nets.
-    net: usize,
-    peer: usize,
+    pub net: usize,
+    pub peer: usize,
 }
 
 /// Replaces each net of `config` by a shared modem with a link to every other station, and returns those links.
@@ -52,12 +52,6 @@ pub(super) fn replace_nets_by_links(config: &mut Config, net_indexes: &[usize]) 
     station_links
 }
 
-impl Host {
-    fn find_station_link(&self, link: StationLink) -> Option<LinkId> {
-        Some(LinkId(self.link_indexes.len() + self.station_links.iter().position(|&other| other == link)?))
-    }
-}
-
 impl Simulator<'_> {
     /// Sets the modems of a node that starts, as the server does.
     pub(super) fn configure_modems(&mut self, node: usize) {
@@ -69,40 +63,31 @@ impl Simulator<'_> {
         }
     }
 
-    /// Returns the messages that the receiver decoded, or `None` if it dropped the datagram.
-    pub(super) fn handle_net_datagram(&mut self, net: usize, arrival: &Arrival) -> Option<Vec<MessageId>> {
-        let (now, host) = (self.get_instant(arrival.to), &mut self.hosts[arrival.to]);
-        if !self.options.has_links_on_nets {
-            let net_id = NetId(host.net_indexes.partition_point(|&index| index < net));
-            return host.node.as_mut()?.handle_net_datagram(now, net_id, &arrival.datagram);
-        }
-        let address = self.links.get_media().nets[net].find_station(arrival.to)? as u8;
-        let link = host.find_station_link(StationLink { net, peer: arrival.from })?;
-        host.node.as_mut()?.handle_datagram(now, link, arrival.datagram.strip_prefix(&[address])?)
+    pub(super) fn offer_net_frame(&mut self, from: usize, transmit: NetTransmit) {
+        let NetTransmit { net, datagram, messages, .. } = transmit;
+        self.offer_to_modem(self.hosts[from].net_indexes[net.0], from, datagram, messages, None);
     }
 
-    pub(super) fn offer_net_frame(&mut self, node: usize, transmit: NetTransmit) {
-        let net = self.hosts[node].net_indexes[transmit.net.0];
-        for &id in &transmit.messages {
-            for index in 0..self.links.get_media().nets[net].stations.len() {
-                let to = self.links.get_media().nets[net].stations[index];
-                self.add_observation(Observation::MessageOffer { id, to, serialization_us: None });
-            }
-        }
-        self.offer_to_modem(net, node, transmit.datagram, transmit.messages);
-    }
-
-    pub(super) fn offer_station_frame(&mut self, node: usize, link: StationLink, transmit: Transmit) {
+    pub(super) fn offer_station_frame(&mut self, from: usize, link: StationLink, transmit: Transmit) {
         let address = self.links.get_media().nets[link.net].find_station(link.peer).expect("a peer is a station") as u8;
-        for id in transmit.messages {
-            self.add_observation(Observation::MessageOffer { id, to: link.peer, serialization_us: None });
-        }
-        self.offer_to_modem(link.net, node, [&[address], &transmit.datagram[..]].concat(), Vec::new());
+        self.offer_to_modem(
+            link.net,
+            from,
+            [&[address], &transmit.datagram[..]].concat(),
+            transmit.messages,
+            Some(link.peer),
+        );
     }
 
-    fn offer_to_modem(&mut self, net: usize, from: usize, datagram: Vec<u8>, unasked: Vec<MessageId>) {
-        let medium = Medium::Net(net);
-        self.add_observation(Observation::FrameOffer { medium, from, bytes: datagram.len(), unasked });
-        self.links.offer_frame(self.now_us, medium, from, datagram);
+    fn offer_to_modem(
+        &mut self,
+        net: usize,
+        from: usize,
+        datagram: Vec<u8>,
+        messages: Vec<MessageId>,
+        peer: Option<usize>,
+    ) {
+        self.add_observation(Observation::NetOffer { net, from, bytes: datagram.len(), messages, peer });
+        self.links.offer_frame(self.now_us, Medium::Net(net), from, datagram);
     }
 }

@@ -20,7 +20,7 @@ const CACHE_VARIABLE: &str = "THICKET_TEXT_CACHE";
 type CodedBodies = FxHashMap<String, (Payload, u32)>;
 
 /// A model is an index in `models`, or `None` for the built-in one.
-pub(super) struct TextCache<'a> {
+pub struct TextCache<'a> {
     is_raw: bool,
     models: Vec<Model>,
     /// Indexed by node.

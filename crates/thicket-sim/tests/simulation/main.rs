@@ -31,5 +31,6 @@ mod spreading;
 mod status_accuracy;
 mod support;
 mod surveys;
+mod threads;
 mod tree_reports;
 mod urgent_only;

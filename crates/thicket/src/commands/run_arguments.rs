@@ -62,6 +62,7 @@ impl RunArguments {
         }
         print_line!("report: {}", self.output_directory.join(HTML_FILE_NAME).display())?;
         anyhow::ensure!(report.check.violations.is_empty(), "the run violated a promise");
+        anyhow::ensure!(!report.run.is_interrupted, "the run was interrupted");
         Ok(())
     }
 }

@@ -1,6 +1,11 @@
 //! `thicket sim`: runs in virtual time.
 
+use std::num::NonZero;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use clap::{Args, Subcommand};
+use signal_hook::consts::{SIGINT, SIGTERM};
 use thicket_sim::progress::create_progress_bar;
 use thicket_sim::scenario::MICROSECONDS_PER_SECOND;
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
@@ -29,6 +34,9 @@ pub struct SimRunArguments {
     /// Run the point-to-point protocol between the stations of each net, to measure what the net protocol gains
     #[arg(long = "links-on-nets")]
     pub(super) has_links_on_nets: bool,
+    /// The number of threads, which changes no result [default: the number of cores]
+    #[arg(long = "jobs", value_name = "N")]
+    pub(super) thread_count: Option<NonZero<usize>>,
 }
 
 impl Command {
@@ -41,7 +49,8 @@ impl Command {
 }
 
 pub(super) fn run_scenario(arguments: SimRunArguments) -> anyhow::Result<()> {
-    let SimRunArguments { run, raw_text, ignores_load, has_links_on_nets } = arguments;
+    let SimRunArguments { run, raw_text, ignores_load, has_links_on_nets, thread_count } = arguments;
+    rayon::ThreadPoolBuilder::new().num_threads(thread_count.map_or(0, NonZero::get)).build_global()?;
     let scenario = run.load_scenario()?;
     let progress = create_progress_bar(scenario.get_duration_us() / MICROSECONDS_PER_SECOND, "s");
     let options = SimulatorOptions {
@@ -54,7 +63,13 @@ pub(super) fn run_scenario(arguments: SimRunArguments) -> anyhow::Result<()> {
     };
     let mut simulator = Simulator::new(&scenario, options)?;
     simulator.create_files(&run.output_directory, run.is_tracing)?;
+    simulator.set_thread_count(rayon::current_num_threads())?;
+    let is_interrupted = listen_for_interrupt()?;
+    progress.reset();
     let report = simulator.run_to_report(run.rate_scale, |simulator| {
+        if is_interrupted.load(Ordering::Relaxed) {
+            simulator.interrupt_run();
+        }
         progress.set_position(simulator.get_time_us() / MICROSECONDS_PER_SECOND);
         if simulator.get_time_us() > scenario.get_duration_us() {
             progress.set_message("draining");
@@ -62,4 +77,14 @@ pub(super) fn run_scenario(arguments: SimRunArguments) -> anyhow::Result<()> {
     })?;
     drop(progress);
     run.publish_report(&report)
+}
+
+/// Returns a flag that the first SIGINT or SIGTERM sets. The second signal ends the process.
+fn listen_for_interrupt() -> std::io::Result<Arc<AtomicBool>> {
+    let is_interrupted = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register_conditional_default(signal, is_interrupted.clone())?;
+        signal_hook::flag::register(signal, is_interrupted.clone())?;
+    }
+    Ok(is_interrupted)
 }

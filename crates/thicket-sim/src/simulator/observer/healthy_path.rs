@@ -9,15 +9,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use thicket_core::{Federation, LinkId, MessageId};
+use thicket_core::{Federation, MessageId};
 
-use super::Simulator;
-use super::healthy_periods::{HealthyPeriods, RECOVERY_TIME_US};
+use super::Reception;
 use super::receiver_wait::ReceiverWaits;
 use super::tree_history::TreeHistory;
-use crate::checker::ViolationKind;
-use crate::link_model::{Arrival, LinkCounters, compute_serialization_us};
+use crate::link_model::{Arrival, compute_serialization_us};
 use crate::scenario::{Link, MICROSECONDS_PER_SECOND, Scenario, convert_seconds_to_us};
+use crate::simulator::healthy_periods::{HealthyPeriods, is_eligible};
 
 /// The share of the line rate at which a node paces its frames.
 const PACING_SHARE: f64 = 0.995;
@@ -45,10 +44,9 @@ struct Transmitter {
     idle_intervals: VecDeque<Range<u64>>,
 }
 
-pub(super) struct HealthyPathChecker<'a> {
+pub struct HealthyPathChecker<'a> {
     scenario: &'a Scenario,
-    /// Empty with nets or without an eligible link.
-    pub(super) periods: HealthyPeriods,
+    pub periods: HealthyPeriods,
     is_link_eligible: Vec<bool>,
     /// Like [`Transmitter::paced_until_us`], by link and direction.
     paced_until_us: Vec<[u64; 2]>,
@@ -59,21 +57,20 @@ pub(super) struct HealthyPathChecker<'a> {
     /// The arrival time and the airtime of the latest frames on each half-duplex link, by link and sender, newest first.
     turns: FxHashMap<(usize, usize), VecDeque<(u64, u64)>>,
     pub(super) trees: TreeHistory<'a>,
-    pub(super) check_count: u64,
+    pub check_count: u64,
 }
 
 impl<'a> HealthyPathChecker<'a> {
-    pub(super) fn new(scenario: &'a Scenario, federation: Arc<Federation>, redundancy: usize) -> Self {
-        let is_link_eligible: Vec<_> = scenario.links.iter().map(|link| is_eligible(scenario, link)).collect();
-        let is_checked = is_link_eligible.contains(&true) && scenario.nets.is_empty();
+    pub(super) fn new(
+        scenario: &'a Scenario,
+        periods: HealthyPeriods,
+        federation: Arc<Federation>,
+        redundancy: usize,
+    ) -> Self {
         Self {
             scenario,
-            periods: if is_checked {
-                HealthyPeriods::new(scenario, RECOVERY_TIME_US)
-            } else {
-                HealthyPeriods::default()
-            },
-            is_link_eligible,
+            periods,
+            is_link_eligible: scenario.links.iter().map(|link| is_eligible(scenario, link)).collect(),
             paced_until_us: vec![[0; 2]; scenario.links.len()],
             receiver_waits: ReceiverWaits::new(scenario),
             transmitters: FxHashMap::default(),
@@ -92,9 +89,6 @@ impl<'a> HealthyPathChecker<'a> {
         wire_bytes: u64,
         frame_interval_s: f64,
     ) {
-        if !self.periods.contains_time(now_us) {
-            return;
-        }
         let link = &self.scenario.links[link_index];
         let transmitter_bps = self.get_transmitter_bps(link, from);
         // The margin accumulates over consecutive frames, and the sender may pause for all of it at once.
@@ -134,17 +128,17 @@ impl<'a> HealthyPathChecker<'a> {
         get_turnaround_us(link) + u64::from(link.preamble_ms) * 1000 + compute_paced_us(wire_bytes, bps)
     }
 
-    /// `counters` are those of the arrival's link.
-    pub(super) fn record_arrival(&mut self, arrival: &Arrival, counters: &[LinkCounters; 2]) {
+    pub(super) fn record_reception(&mut self, reception: &Reception) {
+        let Reception { ref arrival, datagram_bytes, overflow_count, .. } = *reception;
         self.receiver_waits.record_arrival(arrival);
         let link = &self.scenario.links[arrival.link];
         let direction = link.get_direction(arrival.from);
         let overflows = &mut self.overflows[arrival.link][direction];
-        if overflows.0 != counters[direction].overflow_frames {
-            *overflows = (counters[direction].overflow_frames, arrival.time_us);
+        if overflows.0 != overflow_count {
+            *overflows = (overflow_count, arrival.time_us);
         }
         if link.half_duplex.is_some() && !arrival.is_duplicate {
-            let airtime_us = self.compute_airtime_us(link, arrival.from, link.get_wire_bytes(arrival.datagram.len()));
+            let airtime_us = self.compute_airtime_us(link, arrival.from, link.get_wire_bytes(datagram_bytes));
             let turn_us = ((airtime_us + get_turnaround_us(link)) as f64 * PEER_TURN_FACTOR) as u64;
             let turns = self.turns.entry((arrival.link, arrival.from)).or_default();
             turns.truncate(MAX_TURNS - 1);
@@ -153,11 +147,9 @@ impl<'a> HealthyPathChecker<'a> {
     }
 
     /// Records when the last frame that `from` offered on `link` really ends. It may have waited for a half-duplex peer.
-    pub(super) fn record_transmission_end(&mut self, now_us: u64, link: usize, from: usize, end_us: u64) {
-        if self.periods.contains_time(now_us) {
-            let transmitter = self.transmitters.entry(self.get_transmitter_id(link, from)).or_default();
-            transmitter.busy_until_us = transmitter.busy_until_us.max(end_us);
-        }
+    pub(super) fn record_transmission_end(&mut self, link: usize, from: usize, end_us: u64) {
+        let transmitter = self.transmitters.entry(self.get_transmitter_id(link, from)).or_default();
+        transmitter.busy_until_us = transmitter.busy_until_us.max(end_us);
     }
 
     /// Returns the time allowed for a hop that lasted for `hop_us` and ended with `arrival`, or `None` if its link was
@@ -213,16 +205,6 @@ fn get_turnaround_us(link: &Link) -> u64 {
     link.half_duplex.map_or(0, |half_duplex| u64::from(half_duplex.turnaround_ms) * 1000)
 }
 
-/// Returns whether `link` loses no frame and has no budget below its line rate.
-fn is_eligible(scenario: &Scenario, link: &Link) -> bool {
-    let nodes = link.get_ends().map(|node| &scenario.nodes[node]);
-    let mut modems = nodes.into_iter().filter_map(|node| Some(&node.modems[node.find_modem(link)?]));
-    link.loss + link.bit_error_rate + link.corrupt == 0.0
-        && link.fade.is_none()
-        && link.budget.is_none()
-        && modems.all(|modem| modem.budget.is_none())
-}
-
 /// A delivery whose every hop was healthy.
 pub(super) struct HealthyDelivery {
     pub(super) sent_us: u64,
@@ -232,57 +214,34 @@ pub(super) struct HealthyDelivery {
     pub(super) path: Vec<usize>,
 }
 
-impl Simulator<'_> {
-    /// Checks the bound from `recovery_time_us` after each fault. Call it before the run, and not for a scenario with nets.
-    pub fn set_recovery_time(&mut self, recovery_time_us: u64) {
-        self.healthy_paths.periods = HealthyPeriods::new(self.scenario, recovery_time_us);
+impl HealthyPathChecker<'_> {
+    /// Describes the violation if `node` takes a working session as failed, which would exempt its paths from the bound.
+    pub(super) fn check_assumed_failure(&self, now_us: u64, link: usize, node: usize) -> Option<String> {
+        let is_working = self.periods.is_link_healthy(link, now_us, now_us)
+            && self.is_link_eligible[link]
+            && !self.receiver_waits.is_congested(now_us, link);
+        let (node, link) = (&self.scenario.nodes[node].name, &self.scenario.links[link].name);
+        is_working.then(|| format!("t_ms={} node={node} takes working link={link} as unresponsive", now_us / 1000))
     }
 
-    /// Records the changes of `node` that make a path through it unhealthy.
-    pub(super) fn record_tree_changes(&mut self, node: usize) {
-        let (host, checker) = (&self.hosts[node], &mut self.healthy_paths);
-        let (Some(core), Some(start_us)) = (&host.node, checker.periods.find_start_us(self.now_us)) else { return };
-        checker.trees.resume_observation(start_us, node);
-        checker.trees.record_node(self.now_us, node, host, core);
-    }
-
-    /// Checks that `node` does not take a working session as failed, which would exempt its paths from the bound.
-    pub(super) fn check_failure_verdict(&mut self, node: usize, link_id: LinkId) {
-        let (checker, link) = (&self.healthy_paths, self.hosts[node].link_indexes[link_id.0]);
-        let is_peer_responsive =
-            |node: usize| self.get_node(node)?.is_peer_responsive(self.hosts[node].get_link_id(link));
-        if checker.periods.is_link_healthy(link, self.now_us, self.now_us)
-            && checker.is_link_eligible[link]
-            && is_peer_responsive(node) == Some(false)
-            && is_peer_responsive(self.scenario.links[link].get_peer(node)).is_some()
-            && !checker.receiver_waits.is_congested(self.now_us, link)
-        {
-            let (node, link) = (&self.scenario.nodes[node].name, &self.scenario.links[link].name);
-            let example = format!("t_ms={} node={node} takes working link={link} as unresponsive", self.now_us / 1000);
-            self.get_checker_mut().report_violation(ViolationKind::HealthyPathExceeded, example);
-        }
-    }
-
-    pub(super) fn check_healthy_delivery(&mut self, id: MessageId, delivery: HealthyDelivery) {
+    /// Describes the violation if the bound applies to `delivery`, and is exceeded.
+    pub(super) fn check_delivery(&mut self, now_us: u64, id: MessageId, delivery: HealthyDelivery) -> Option<String> {
         let HealthyDelivery { sent_us, elapsed_us, bound_us, path } = delivery;
-        let checker = &mut self.healthy_paths;
-        if !checker.periods.is_interval_healthy(sent_us, self.now_us)
-            || !path.iter().all(|&node| checker.trees.is_settled(node, id, sent_us))
+        if !self.periods.is_interval_healthy(sent_us, now_us)
+            || !path.iter().all(|&node| self.trees.is_settled(node, id, sent_us))
         {
-            return;
+            return None;
         }
-        let start_us =
-            checker.trees.find_reversal_end_us(id, &path).max(checker.trees.find_departure_end_us(id, &path));
+        let start_us = self.trees.find_reversal_end_us(id, &path).max(self.trees.find_departure_end_us(id, &path));
         let bound_us = bound_us + start_us.map_or(0, |start_us| start_us.saturating_sub(sent_us));
-        checker.check_count += 1;
-        if elapsed_us > bound_us {
+        self.check_count += 1;
+        (elapsed_us > bound_us).then(|| {
             let names: Vec<_> = path.iter().rev().map(|&node| self.scenario.nodes[node].name.as_str()).collect();
             let [sent_ms, elapsed_ms, bound_ms] = [sent_us, elapsed_us, bound_us].map(|time_us| time_us / 1000);
-            let example = format!(
+            format!(
                 "message_id={id} t_ms={sent_ms} elapsed_ms={elapsed_ms} bound_ms={bound_ms} path={}",
                 names.join(",")
-            );
-            self.get_checker_mut().report_violation(ViolationKind::HealthyPathExceeded, example);
-        }
+            )
+        })
     }
 }

@@ -13,14 +13,14 @@ use crate::link_model::Arrival;
 use crate::scenario::{ActionKind, Scenario};
 
 /// The names of the entries of [`Delay`].
-pub(super) const CAUSE_NAMES: [&str; 5] = ["propagation", "serialization", "queueing", "loss recovery", "order"];
+pub const CAUSE_NAMES: [&str; 5] = ["propagation", "serialization", "queueing", "loss recovery", "order"];
 
 /// Microseconds by cause.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Delay(pub(super) [u64; CAUSE_NAMES.len()]);
+pub struct Delay(pub [u64; CAUSE_NAMES.len()]);
 
 impl Delay {
-    pub(super) fn get_total_us(&self) -> u64 {
+    pub fn get_total_us(&self) -> u64 {
         self.0.iter().sum()
     }
 
@@ -31,9 +31,9 @@ impl Delay {
 
 /// The sum of the delays of `count` deliveries.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct DelaySum {
-    pub(super) delay: Delay,
-    pub(super) count: u64,
+pub struct DelaySum {
+    pub delay: Delay,
+    pub count: u64,
 }
 
 impl DelaySum {
@@ -79,8 +79,6 @@ struct Trace {
     sent_us: u64,
     /// Another message of the origin was in transit shortly before, so a wait for order counts as queueing.
     has_recent_predecessor: bool,
-    /// The origin's previous message of the workload. The send times of the records after it are unknown.
-    previous_sequence: u32,
     /// The other members that have not shown the message. The trace is dropped when none is left.
     waiting_member_count: usize,
     attempts: FxHashMap<usize, Attempts>,
@@ -95,22 +93,22 @@ struct SlowDelivery {
     path: Vec<Hop>,
 }
 
-pub(super) struct DelayTracer {
+pub struct DelayTracer {
     traces: FxHashMap<MessageId, Trace>,
-    /// For each origin, when a client or a relay last sent any of its messages, and its last sequence number.
-    last_sends: Vec<(u64, u32)>,
+    /// For each origin, when a client or a relay last sent any of its messages.
+    last_sends_us: Vec<u64>,
     /// By origin and sequence number: when any node last sent that message.
     last_offers_us: Vec<Vec<u64>>,
     /// When a node last stored a directory record of a log, and the lowest sequence number that it stored then.
     record_arrivals: FxHashMap<(usize, LogId), (u64, Reverse<u32>)>,
-    pub(super) all_deliveries: DelaySum,
+    pub all_deliveries: DelaySum,
     /// At most `slow_capacity` of the slowest deliveries.
     slow_deliveries: BinaryHeap<Reverse<SlowDelivery>>,
     /// 1% of the deliveries that occur if no send is refused.
     slow_capacity: usize,
-    pub(super) late_threshold_us: u64,
+    pub late_threshold_us: u64,
     /// By receiver and link, the time that the deliveries slower than `late_threshold_us` spent there.
-    pub(super) late_delays_us: BTreeMap<(usize, usize), u64>,
+    pub late_delays_us: BTreeMap<(usize, usize), u64>,
 }
 
 impl DelayTracer {
@@ -121,7 +119,7 @@ impl DelayTracer {
         });
         Self {
             traces: FxHashMap::default(),
-            last_sends: vec![(0, 0); scenario.nodes.len()],
+            last_sends_us: vec![0; scenario.nodes.len()],
             last_offers_us: vec![Vec::new(); scenario.nodes.len()],
             record_arrivals: FxHashMap::default(),
             all_deliveries: DelaySum::default(),
@@ -134,7 +132,7 @@ impl DelayTracer {
 
     pub(super) fn record_send(&mut self, id: MessageId, sent_us: u64, saved_us: u64, member_count: usize) {
         let origin = usize::from(id.log.origin.0);
-        let (previous_us, previous_sequence) = std::mem::replace(&mut self.last_sends[origin], (sent_us, id.sequence));
+        let previous_us = std::mem::replace(&mut self.last_sends_us[origin], sent_us);
         let has_recent_predecessor = previous_us + SETTLING_TIME_US > sent_us;
         if member_count > 1 {
             let holder = Holder {
@@ -152,7 +150,6 @@ impl DelayTracer {
                 Trace {
                     sent_us,
                     has_recent_predecessor,
-                    previous_sequence,
                     waiting_member_count,
                     attempts: FxHashMap::default(),
                     holders,
@@ -163,7 +160,7 @@ impl DelayTracer {
 
     /// `serialization_us` is `None` if the frame is known to be lost.
     pub(super) fn record_offer(&mut self, now_us: u64, id: MessageId, to: usize, serialization_us: Option<u64>) {
-        self.last_sends[usize::from(id.log.origin.0)].0 = now_us;
+        self.last_sends_us[usize::from(id.log.origin.0)] = now_us;
         let (offers_us, sequence) = (&mut self.last_offers_us[usize::from(id.log.origin.0)], id.sequence as usize);
         offers_us.resize(offers_us.len().max(sequence + 1), 0);
         offers_us[sequence] = now_us;
@@ -173,13 +170,7 @@ impl DelayTracer {
         attempts.has_loss |= serialization_us.is_none();
     }
 
-    /// Lists the records that precede message `id`: the first of its log, and those since the previous message.
-    pub(super) fn list_preceding_records(&self, id: MessageId) -> impl Iterator<Item = MessageId> {
-        let start = self.traces.get(&id).map_or(id.sequence, |trace| trace.previous_sequence + 1);
-        iter::once(0).chain(start..id.sequence).map(move |sequence| MessageId { sequence, ..id })
-    }
-
-    /// `can_show_log` is whether the receiver has its own history, and all of [`Self::list_preceding_records`].
+    /// `can_show_log` is whether the receiver has its own history, and the records that precede the message.
     pub(super) fn record_arrival(
         &mut self,
         now_us: u64,
@@ -269,7 +260,7 @@ impl DelayTracer {
     }
 
     /// Returns the sum over the slowest 1% of deliveries, and its parts by (link, sender).
-    pub(super) fn sum_tail(&self) -> (DelaySum, BTreeMap<(usize, usize), DelaySum>) {
+    pub fn sum_tail(&self) -> (DelaySum, BTreeMap<(usize, usize), DelaySum>) {
         let mut slowest_first: Vec<_> = self.slow_deliveries.iter().collect();
         slowest_first.sort_unstable();
         let (mut total, mut by_link) = (DelaySum::default(), BTreeMap::<_, DelaySum>::new());

@@ -14,7 +14,7 @@ const MAX_OFFSET_US: u64 = 86_400 * MICROSECONDS_PER_SECOND;
 
 /// Converts between virtual time and what a node reads. The default has no offset, drift or error.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct NodeClock {
+pub struct NodeClock {
     /// In parts per billion of the true rate, or `None` for an exact clock.
     rate_ppb: Option<u64>,
     wall_error_s: f64,
@@ -24,7 +24,7 @@ pub(super) struct NodeClock {
 
 impl NodeClock {
     /// Draws a drift and an error of the wall clock.
-    pub(super) fn draw(rng: &mut impl RngExt) -> Self {
+    pub fn draw(rng: &mut impl RngExt) -> Self {
         Self {
             rate_ppb: Some(rng.random_range(EXACT_RATE_PPB - MAX_DRIFT_PPB..=EXACT_RATE_PPB + MAX_DRIFT_PPB)),
             wall_error_s: rng.random_range(-MAX_WALL_ERROR_S..=MAX_WALL_ERROR_S),
@@ -33,18 +33,18 @@ impl NodeClock {
     }
 
     /// Draws a new offset for the monotonic clock, unless the clock is exact.
-    pub(super) fn restart(&mut self, now_us: u64, rng: &mut impl RngExt) {
+    pub fn restart(&mut self, now_us: u64, rng: &mut impl RngExt) {
         if self.rate_ppb.is_some() {
             self.start_us = (now_us, rng.random_range(0..MAX_OFFSET_US));
         }
     }
 
-    pub(super) fn get_instant(&self, now_us: u64) -> Instant {
+    pub fn get_instant(&self, now_us: u64) -> Instant {
         Instant::from_micros(self.start_us.1 + self.scale_duration(now_us - self.start_us.0))
     }
 
     /// Returns the first virtual time at which the monotonic clock reads `instant` or later.
-    pub(super) fn find_time_us(&self, instant: Instant) -> u64 {
+    pub fn find_time_us(&self, instant: Instant) -> u64 {
         let Some(rate_ppb) = self.rate_ppb.filter(|_| instant != Instant::NEVER) else { return instant.as_micros() };
         let elapsed_us = u128::from(instant.as_micros().saturating_sub(self.start_us.1));
         let true_elapsed_us = (elapsed_us * u128::from(EXACT_RATE_PPB)).div_ceil(rate_ppb.into());
@@ -52,7 +52,7 @@ impl NodeClock {
     }
 
     /// `step_s` is the sum of the active `clock_jump` faults.
-    pub(super) fn get_unix_time_s(&self, now_us: u64, step_s: f64) -> u64 {
+    pub fn get_unix_time_s(&self, now_us: u64, step_s: f64) -> u64 {
         (START_UNIX_TIME_S + convert_us_to_seconds(self.scale_duration(now_us)) + self.wall_error_s + step_s) as u64
     }
 

@@ -3,10 +3,11 @@
 use std::iter;
 use std::sync::Arc;
 
+use fixedbitset::FixedBitSet;
 use rustc_hash::{FxHashMap, FxHashSet};
-use thicket_core::{Federation, LinkId, LogId, MAX_TREE_COUNT, MessageId, Node, Placement, ServerId};
+use smallvec::SmallVec;
+use thicket_core::{Federation, LinkId, LogId, MAX_TREE_COUNT, MessageId, Placement, ServerId};
 
-use super::{Disk, Host};
 use crate::link_model::Arrival;
 use crate::scenario::{MICROSECONDS_PER_SECOND, Scenario};
 
@@ -14,6 +15,24 @@ use crate::scenario::{MICROSECONDS_PER_SECOND, Scenario};
 pub(super) const SETTLING_TIME_US: u64 = 300 * MICROSECONDS_PER_SECOND;
 /// The same while control records are pending.
 const MAX_SETTLING_TIME_US: u64 = 900 * MICROSECONDS_PER_SECOND;
+
+/// A node after a commit.
+pub struct TreeSample {
+    /// Every tree, or none if no tree has changed since the previous sample.
+    pub changed_trees: Vec<TreeLinks>,
+    /// By tree, the rooms of the node's subtree.
+    pub room_counts: SmallVec<[u32; 16]>,
+    /// The bit set of the trees with a link on which control records are unacknowledged.
+    pub pending_trees: u32,
+}
+
+pub struct TreeLinks {
+    /// An index in the scenario's links.
+    pub parent_link: Option<usize>,
+    pub children: Vec<LinkId>,
+    /// The indexes of the servers in the node's subtree.
+    pub subtree: FixedBitSet,
+}
 
 /// The latest observation of one node in one tree.
 #[derive(Clone, Default)]
@@ -31,7 +50,7 @@ struct TreeNode {
     rooms_changed_us: u64,
     /// When a node of the subtree last gained a child.
     child_added_us: u64,
-    room_count: usize,
+    room_count: u32,
     /// For each origin of the tree that has been in the node's subtree: when the node learned that it left, if it has.
     departures_us: FxHashMap<ServerId, Option<u64>>,
 }
@@ -42,7 +61,6 @@ pub(super) struct TreeHistory<'a> {
     tree_nodes: Vec<Vec<TreeNode>>,
     federation: Arc<Federation>,
     redundancy: usize,
-    tree_revisions: Vec<u64>,
     /// The placement of each log with a message, and from when its messages are checked.
     logs: FxHashMap<LogId, (Placement, u64)>,
     /// Each origin that has sent, with the tree offset of each of its logs.
@@ -61,7 +79,6 @@ impl<'a> TreeHistory<'a> {
             ],
             federation,
             redundancy,
-            tree_revisions: vec![0; scenario.nodes.len()],
             logs: FxHashMap::default(),
             tree_offsets: FxHashSet::default(),
             observed_us: vec![0; scenario.nodes.len()],
@@ -174,26 +191,22 @@ impl<'a> TreeHistory<'a> {
         if self.observed_us[node] >= start_us {
             return;
         }
-        // A restart resets the node's revision.
-        self.tree_revisions[node] = u64::MAX;
         for observed in &mut self.tree_nodes[node] {
             (observed.links_changed_us, observed.parent_changed_us) = (start_us, start_us);
             (observed.settled_us, observed.rooms_changed_us) = (start_us + SETTLING_TIME_US, start_us);
         }
     }
 
-    pub(super) fn record_node(&mut self, now_us: u64, node: usize, host: &Host, core: &Node<Disk>) {
-        let previous_revision = std::mem::replace(&mut self.tree_revisions[node], core.get_tree_revision());
-        let trees = if previous_revision == self.tree_revisions[node] { Vec::new() } else { core.list_trees() };
-        for (index, tree) in trees.into_iter().enumerate() {
+    pub(super) fn record_node(&mut self, now_us: u64, node: usize, sample: &TreeSample) {
+        for (index, tree) in sample.changed_trees.iter().enumerate() {
             let observed = &mut self.tree_nodes[node][index];
             let has_new_child = tree.children.iter().any(|child| !observed.children.contains(child));
-            let parent_link = tree.parent.map(|link| host.link_indexes[link.0]);
+            let parent_link = tree.parent_link;
             if parent_link != observed.parent_link {
                 observed.parent_changed_us = now_us;
             }
             if parent_link != observed.parent_link || tree.children != observed.children {
-                (observed.parent_link, observed.children) = (parent_link, tree.children);
+                (observed.parent_link, observed.children) = (parent_link, tree.children.clone());
                 (observed.links_changed_us, observed.settled_us) = (now_us, now_us + SETTLING_TIME_US);
             }
             let default_offsets = (0..self.scenario.nodes.len() as u16).map(|server| (ServerId(server), 0));
@@ -201,7 +214,7 @@ impl<'a> TreeHistory<'a> {
                 (0..self.redundancy).any(|replica| self.federation.get_log_tree(server, offset, replica) == index)
             };
             for (origin, _) in default_offsets.chain(self.tree_offsets.iter().copied()).filter(uses_tree) {
-                if core.is_in_subtree(index, origin) {
+                if tree.subtree.contains(origin.0.into()) {
                     observed.departures_us.insert(origin, None);
                 } else if let Some(departure_us) = observed.departures_us.get_mut(&origin) {
                     departure_us.get_or_insert(now_us);
@@ -211,8 +224,7 @@ impl<'a> TreeHistory<'a> {
                 self.set_ancestor_times(now_us, node, index, |observed| &mut observed.child_added_us);
             }
         }
-        for (index, observed) in self.tree_nodes[node].iter_mut().enumerate().take(self.federation.get_tree_count()) {
-            let room_count = core.count_subtree_rooms(index);
+        for (observed, &room_count) in self.tree_nodes[node].iter_mut().zip(&sample.room_counts) {
             if std::mem::replace(&mut observed.room_count, room_count) < room_count
                 && now_us < observed.child_added_us + MAX_SETTLING_TIME_US
             {
@@ -220,15 +232,14 @@ impl<'a> TreeHistory<'a> {
             }
         }
         let previous_us = std::mem::replace(&mut self.observed_us[node], now_us);
-        for observed in self.tree_nodes[node].iter_mut().filter(|observed| observed.settled_us >= previous_us) {
+        let tree_nodes = self.tree_nodes[node].iter_mut().enumerate();
+        for (index, observed) in tree_nodes.filter(|(_, observed)| observed.settled_us >= previous_us) {
             // Records that are pending at the end of the settling time extend it until none is pending.
             if observed.has_pending_records {
                 observed.settled_us =
                     now_us.clamp(observed.settled_us, observed.links_changed_us + MAX_SETTLING_TIME_US);
             }
-            let parent = observed.parent_link.map(|link| host.get_link_id(link));
-            observed.has_pending_records =
-                parent.iter().chain(&observed.children).any(|&link| core.has_pending_records(link));
+            observed.has_pending_records = sample.pending_trees >> index & 1 == 1;
         }
     }
 }
