@@ -25,7 +25,7 @@ fn known_issue_leaf_is_up_to_date_while_a_long_message_leaves_a_busy_shared_mode
 #[test]
 #[should_panic(expected = "without correction")]
 fn known_issue_invitee_lacks_a_correction_if_its_inviter_loses_its_disk_during_the_invitation() {
-    assert_recorded_seeds_pass(400_302_079..400_302_080, FuzzMode::Rooms);
+    crate::support::assert_recorded_scenario_passes(400_302_079, FuzzMode::Rooms, 0..30);
 }
 
 #[test]

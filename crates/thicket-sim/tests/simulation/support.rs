@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use thicket_core::{Event, Gap, LinkStatus, MessageId, TimelineEntry};
 use thicket_sim::checker::CheckResult;
-use thicket_sim::fuzz::{CaseId, FuzzMode, GeneratorVersion, run_cases, run_to_convergence};
+use thicket_sim::fuzz::{CaseId, FuzzCase, FuzzMode, GeneratorVersion, run_cases, run_to_convergence};
 use thicket_sim::scenario::{
     Action, ActionKind, Fault, FaultKind, Link, Node, NodeFault, NodeSelector, Priority, Room, Scenario,
     convert_seconds_to_us, convert_us_to_seconds,
@@ -221,6 +221,16 @@ pub fn get_recorded_case(seed: u64, mode: FuzzMode) -> CaseId {
 /// Like [`assert_seeds_pass`], for the cases of [`get_recorded_case`].
 pub fn assert_recorded_seeds_pass(seeds: Range<u64>, mode: FuzzMode) {
     assert_cases_pass(seeds.map(move |seed| get_recorded_case(seed, mode)));
+}
+
+/// Runs the topology, workload and faults of a recorded case with the keys, delays and losses of each of `link_seeds`,
+/// and panics at the first failure. Unlike a single seed, this keeps showing a bug after a change of timing.
+pub fn assert_recorded_scenario_passes(seed: u64, mode: FuzzMode, link_seeds: Range<u64>) {
+    let mut case = FuzzCase::from_id(get_recorded_case(seed, mode));
+    for link_seed in link_seeds {
+        case.options.seed = link_seed;
+        case.run_case(None).unwrap_or_else(|failure| panic!("link_seed={link_seed}: {failure}"));
+    }
 }
 
 fn assert_cases_pass(cases: impl Iterator<Item = CaseId> + Send + 'static) {
