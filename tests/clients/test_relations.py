@@ -52,11 +52,13 @@ async def test_js_sdk_acknowledges_a_corrected_order_through_its_notice(colleagu
     notice = "[Correction: react here with ✅ to acknowledge it] go south"
     await client.wait_for_messages(["go south | edited from go north", notice])
     await client.send_request("react", notice, "✅")
-    await client.wait_for_messages(["go south | edited from go north | ✅ @jean:hq", notice])
+    await client.wait_for_messages(["go south | edited from go north", f"{notice} | ✅ @jean:hq"])
+    author_client = await open_sdk_client(amina)
+    await author_client.wait_for_messages(["go south | edited from go north | ✅ @jean:hq", notice])
     assert amina.call_api(f"rooms/operations/messages/{correction_id}")["acknowledgements"]["local_users"] == ["jean"]
     assert await client.send_request("react", "go north", "👍") == 409
     post_relation(amina, order_id, "withdrawal")
-    await client.wait_for_messages(["(redacted)", "(redacted)"])
+    await author_client.wait_for_messages(["(redacted) | ✅ @jean:hq", "(redacted)", "(redacted)"])
 
 
 async def test_page_and_js_sdk_exchange_relations_across_a_cut(start_federation, open_page, open_sdk_client):

@@ -10,6 +10,7 @@ mod http;
 pub mod keys;
 mod links;
 mod matrix;
+mod ntfy;
 pub mod operator;
 pub mod problems;
 pub mod provision;

@@ -1,6 +1,7 @@
 //! The native HTTP API. `docs/manual/api.md` describes it, and `/v1/openapi.json` specifies it.
 
 mod account;
+mod alerts;
 mod events;
 mod history;
 mod messages;
@@ -48,6 +49,7 @@ pub(crate) fn build_router(service: Arc<Service>) -> Router {
         users::list_routes(),
         user_lists::list_routes(),
         account::list_routes(),
+        alerts::list_routes(),
         rooms::list_routes(),
         messages::list_routes(),
         relations::list_routes(),

@@ -1,6 +1,7 @@
 //! The `[client]` section.
 
 use std::net::{IpAddr, SocketAddr};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -32,6 +33,9 @@ pub struct ClientConfig {
     /// The reverse proxies whose `X-Forwarded-For` header gives a client's address.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub trusted_proxies: Vec<IpAddr>,
+    /// A program and its arguments, which is run when urgent messages arrive.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub on_urgent: Vec<String>,
     pub tls: Option<TlsConfig>,
 }
 
@@ -59,6 +63,21 @@ impl ClientConfig {
     pub(super) fn check_files(&self, problems: &mut Problems) {
         problems.record_error("client.service_token_file", self.load_service_tokens());
         problems.record_error("client.tls", self.load_tls());
+        problems.record_error("client.on_urgent", self.check_urgent_command());
+    }
+
+    /// A wrong path would otherwise be noticed only at the first order.
+    fn check_urgent_command(&self) -> Result<()> {
+        let Some(program) = self.on_urgent.first() else { return Ok(()) };
+        ensure!(Path::new(program).is_absolute(), "the program is {program:?}, but must be an absolute path");
+        let metadata = std::fs::metadata(program).with_context(|| {
+            format!("cannot find the program {program:?}; each argument must be a separate element of the list")
+        })?;
+        ensure!(
+            metadata.is_file() && metadata.mode() & 0o111 != 0,
+            "the program {program:?} is not an executable file"
+        );
+        Ok(())
     }
 
     pub(crate) fn load_service_tokens(&self) -> Result<Vec<String>> {

@@ -41,7 +41,8 @@ pub(crate) async fn start_client_apis(
     let (service, follow_node) = Service::start(context).await?;
     let set_header = |name, value| SetResponseHeaderLayer::if_not_present(name, HeaderValue::from_static(value));
     let application = crate::api::build_router(service.clone())
-        .merge(crate::matrix::build_router(service))
+        .merge(crate::matrix::build_router(service.clone()))
+        .merge(crate::ntfy::build_router(service))
         .merge(crate::web::build_router())
         .route("/health", get(async || "ok\n"))
         .layer((
@@ -62,10 +63,10 @@ pub(crate) async fn serve_router(
     let application =
         router.layer(RequestBodyDeadlineLayer::new(IO_TIMEOUT)).into_make_service_with_connect_info::<SocketAddr>();
     let (handle, tcp_acceptor) = (Handle::new(), LimitingAcceptor::new(IO_TIMEOUT));
-    let mut server = Server::<SocketAddr>::from_listener(listener)
-        .acceptor(tcp_acceptor.clone())
-        .handle(handle.clone())
-        .http1_only();
+    let mut server =
+        Server::<SocketAddr>::from_listener(listener).acceptor(tcp_acceptor.clone()).handle(handle.clone());
+    // `http1_only` would also turn off WebSocket upgrades. The limits on connections assume one request each, so HTTP/2 gets none.
+    server.http_builder().http2().max_concurrent_streams(0);
     server
         .http_builder()
         .http1()

@@ -113,7 +113,11 @@ impl Authenticator {
         Ok(messages.into_iter().filter(|message| session.has_joined(message.room_id)).collect())
     }
 
-    async fn load_session(self: &Arc<Self>, token_hash: TokenHash, acting_user: Option<Arc<str>>) -> Result<Session> {
+    pub(super) async fn load_session(
+        self: &Arc<Self>,
+        token_hash: TokenHash,
+        acting_user: Option<Arc<str>>,
+    ) -> Result<Session> {
         let session = self.database.run_lookup(self, move |authenticator, connection| {
             let (table, directory_version) = authenticator.rooms.get_table();
             let access_version =

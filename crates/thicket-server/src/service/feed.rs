@@ -201,6 +201,11 @@ impl Feed {
         self.state.borrow().end
     }
 
+    /// Returns a receiver that is notified of each new row, notice and change of access.
+    pub fn subscribe_changes(&self) -> watch::Receiver<impl Send + Sync + use<>> {
+        self.state.subscribe()
+    }
+
     /// Returns the entries in memory after `position`, oldest first.
     pub(super) fn list_recent_entries(&self, position: u64) -> Vec<Arc<Entry>> {
         let entries = &self.state.borrow().entries;

@@ -4,6 +4,7 @@
 
 mod account_data;
 mod acknowledgements;
+mod alerts;
 mod authentication;
 mod coding;
 mod database;
@@ -44,6 +45,8 @@ use std::time::Duration;
 
 use account_data::AccountData;
 use acknowledgements::Acknowledgements;
+use alerts::Alerts;
+pub(crate) use alerts::{Alert, AlertKind, Replay, Subscription, TopicView};
 use authentication::Authenticator;
 use coding::Coder;
 use database::Database;
@@ -106,6 +109,7 @@ pub(crate) struct Service {
     pub sender: Sender,
     pub deliveries: Deliveries,
     pub acknowledgements: Arc<Acknowledgements>,
+    pub alerts: Arc<Alerts>,
     pub account_data: AccountData,
     pub user_lists: Arc<UserLists>,
     pub known_users: Arc<KnownUsers>,
@@ -171,6 +175,14 @@ impl Service {
                 rooms.clone(),
                 history.clone(),
             )),
+            alerts: Arc::new(Alerts::new(
+                context.clone(),
+                database.clone(),
+                rooms.clone(),
+                authenticator.clone(),
+                history.clone(),
+                feed.clone(),
+            )),
             account_data: AccountData::new(database.clone(), feed.clone()),
             profiles: Profiles::new(context.server_id, database.clone()),
             user_lists,
@@ -187,6 +199,7 @@ impl Service {
             let indexer = service.context.shutdown.run_until_cancelled(indexer::maintain_index(&service));
             tokio::join!(
                 follower::follow_node(service.clone(), events),
+                Box::pin(service.alerts.run_until_shutdown()),
                 service.save_periodically(),
                 indexer,
                 service.user_lists.run_until_shutdown()

@@ -1,8 +1,11 @@
 //! The web page, served from the binary.
 
+mod translations;
+
 use axum::Router;
 use axum::http::header;
 use axum::routing::get;
+pub(crate) use translations::{LANGUAGES, format_text};
 
 /// The page loads only its own files, and only the literal templates of lit-html become markup.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
@@ -49,6 +52,7 @@ const ASSETS: &[(&str, &str)] = &include_assets![
     "vendor/lit-html/lit-html.js",
     "views/account.js",
     "views/acknowledgements.js",
+    "views/alerts.js",
     "views/application.js",
     "views/banners.js",
     "views/camps.js",

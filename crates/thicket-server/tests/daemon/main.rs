@@ -1,6 +1,9 @@
 //! Tests of whole servers in this process, with real sockets and databases.
 
 mod accounts;
+mod alert_client;
+mod alert_recovery;
+mod alerts;
 mod camps;
 mod client;
 mod client_limits;

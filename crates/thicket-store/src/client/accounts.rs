@@ -74,7 +74,8 @@ pub fn insert_token(connection: &Connection, hash: &[u8], user: &str, device: &D
     let Device { id, name, created_at_ms, last_used_at_ms } = device;
     delete_tokens(connection, user, Some(id))?;
     let values = params![hash, user, id, name, created_at_ms, last_used_at_ms];
-    connection.execute("INSERT INTO tokens VALUES (?, ?, ?, ?, ?, ?)", values).map(drop)
+    let sql = "INSERT INTO tokens (hash, user, device, device_name, created_at_ms, last_used_at_ms) VALUES (?, ?, ?, ?, ?, ?)";
+    connection.execute(sql, values).map(drop)
 }
 
 /// Returns the user and the device of a token.

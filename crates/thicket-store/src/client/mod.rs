@@ -1,6 +1,7 @@
 //! Queries on the tables of the client APIs.
 
 pub mod accounts;
+pub mod alerts;
 pub mod deliveries;
 pub mod heard_servers;
 pub mod messages;

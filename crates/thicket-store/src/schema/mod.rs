@@ -40,7 +40,7 @@ const MIGRATIONS: [&[&str]; 4] = [
         include_str!("version_4/repair.sql"),
         include_str!("version_4/restore.sql"),
     ],
-    &[include_str!("version_5/reactions.sql")],
+    &[include_str!("version_5/reactions.sql"), include_str!("version_5/alerts.sql")],
 ];
 
 /// Stored in SQLite's `user_version`.

@@ -46,6 +46,10 @@ impl ApiArguments {
         Ok(settings.tls_config(tls.build()).timeout_global(Some(REQUEST_TIMEOUT)).build().into())
     }
 
+    pub fn get_url(&self) -> &str {
+        &self.url
+    }
+
     /// Returns the URL of the path with `segments` below `/v1`.
     pub fn build_url(&self, segments: &[&str]) -> String {
         let base_url = format!("{}/v1", self.url.trim_end_matches('/'));

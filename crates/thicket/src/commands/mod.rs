@@ -1,5 +1,6 @@
 //! One module for each subcommand.
 
+mod alert;
 mod api_client;
 mod backup;
 mod camps;
@@ -60,6 +61,9 @@ pub enum Command {
     Search(search::SearchCommand),
     /// Print the messages of a room or a period as CSV
     Export(search::ExportCommand),
+    /// Set up and test the alerts that wake a phone
+    #[command(subcommand)]
+    Alert(alert::Command),
     /// Add, disable and reset users, and manage their tokens
     #[command(subcommand)]
     User(user::Command),
@@ -106,6 +110,7 @@ impl Command {
             Self::Tail(command) => command.run(),
             Self::Search(command) => command.run(),
             Self::Export(command) => command.run(),
+            Self::Alert(command) => command.run(),
             Self::User(command) => command.run(),
             Self::Room(command) => command.run(),
             Self::Plan(command) => command.run(),

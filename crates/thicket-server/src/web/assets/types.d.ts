@@ -32,6 +32,15 @@ interface Device {
   current: boolean;
 }
 
+interface AlertTopic {
+  topic: string;
+  url: string;
+  app_link: string;
+  qr_code: string[];
+  language: string;
+  connected: boolean;
+}
+
 interface UserList {
   users: UserAddress[];
   state: "complete" | "truncated" | "fetching" | "outdated";

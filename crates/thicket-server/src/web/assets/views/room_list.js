@@ -5,6 +5,7 @@ import { getRoomLink, getSelectedRoom, store } from "../model/store.js";
 import { signOut } from "../session.js";
 import { getText } from "../strings.js";
 import { openAccountDialog } from "./account.js";
+import { openAlertsDialog } from "./alerts.js";
 import { openCampsDialog } from "./camps.js";
 import { formatUnreadCount, renderLanguageMenu, renderPresence } from "./common.js";
 import { openCreateDialog, openDirectDialog } from "./room_dialogs.js";
@@ -54,6 +55,7 @@ export function renderRoomList() {
       <button id="show-search" @click=${openSearchDialog}>${getText("search.title")}</button>
       <button id="show-camps" @click=${openCampsDialog}>${getText("camps.title")}</button>
       <button id="show-account" @click=${() => openAccountDialog()}>${getText("account.title")}</button>
+      <button id="show-alerts" @click=${openAlertsDialog}>${getText("alert.title")}</button>
       ${renderLanguageMenu()}
     </footer>
   </nav>`;

@@ -1,0 +1,36 @@
+//! The page's strings, for the text that the server writes to a user.
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
+use serde_json::Value;
+
+use super::ASSETS;
+
+/// The first is the default.
+pub(crate) const LANGUAGES: [&str; 4] = ["en", "fr", "es", "ar"];
+const RIGHT_TO_LEFT_LANGUAGE: &str = "ar";
+
+static STRINGS: LazyLock<HashMap<&str, Value>> = LazyLock::new(|| {
+    let parse_asset = |&(path, content): &(&'static str, &str)| {
+        let language = path.strip_prefix("strings/")?.strip_suffix(".json")?;
+        Some((language, content.parse().expect("a file of strings is JSON")))
+    };
+    ASSETS.iter().filter_map(parse_asset).collect()
+});
+
+/// Returns the string `key`, which has no plural forms, with each `{name}` replaced by that one of `parameters`.
+pub(crate) fn format_text(language: &str, key: &str, parameters: &[(&str, &str)]) -> String {
+    let find_template = |language| STRINGS.get(language)?[key].as_str();
+    let mut parts = find_template(language).or_else(|| find_template(LANGUAGES[0])).unwrap_or(key).split('{');
+    let mut text = parts.next().unwrap_or_default().to_owned();
+    for (name, rest) in parts.filter_map(|part| part.split_once('}')) {
+        let value = parameters.iter().find(|parameter| parameter.0 == name).map_or("", |parameter| parameter.1);
+        // The isolation marks keep a Latin name from reordering the right-to-left sentence around it.
+        text += &match language {
+            RIGHT_TO_LEFT_LANGUAGE => format!("\u{2068}{value}\u{2069}{rest}"),
+            _ => format!("{value}{rest}"),
+        };
+    }
+    text
+}

@@ -1,0 +1,133 @@
+//! Alerts and `client.on_urgent` across restarts and lost disks.
+
+use serde_json::{Value, json};
+use thicket_server::Server;
+use thicket_server::testing::InjectedFaults;
+
+use crate::alert_client::*;
+use crate::client::*;
+use crate::federation::build_chain;
+use crate::rooms::create_room;
+use crate::support::*;
+
+const INPUT_FILE: &str = "urgent.jsonl";
+
+async fn start_with_command(deployment: &Deployment, camp: &str) -> Server {
+    let mut config = deployment.load_config(camp);
+    let path = deployment.get_path(INPUT_FILE).display().to_string();
+    config.client.on_urgent = vec!["/usr/bin/env".to_owned(), "tee".to_owned(), "-a".to_owned(), path];
+    Server::start(config).await.unwrap()
+}
+
+/// Returns the body of each line that the command has had, or the line itself, once the last is `last_body`.
+async fn wait_for_command_input(deployment: &Deployment, last_body: &str) -> Value {
+    let mut bodies = Vec::new();
+    wait_until("the command", async || {
+        let text = std::fs::read_to_string(deployment.get_path(INPUT_FILE)).unwrap_or_default();
+        let lines = text.lines().filter_map(|line| line.parse::<Value>().ok());
+        bodies = lines.map(|line| line.pointer("/message/body").cloned().unwrap_or(line)).collect();
+        bodies.last() == Some(&json!(last_body))
+    })
+    .await;
+    json!(bodies)
+}
+
+#[tokio::test]
+async fn client_misses_no_alert_across_a_restart_and_gets_none_twice() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let [amina, jean] = ["amina", "jean"].map(|name| Client::add_user(&server, name));
+    let topic = enable_alerts(&jean).await;
+    let mut stream = AlertStream::open(&jean, &topic, "").await;
+    amina.send_text("operations", "@jean first").await;
+    let first_id = get_string(&stream.read_alert(false).await.unwrap(), "id");
+    drop(stream);
+    jean.wait_for_reply("/v1/me/alerts", |topic| topic["connected"] == false).await;
+    amina.send_text("operations", "@jean second").await;
+    server.stop().await.unwrap();
+
+    let server = deployment.start_server("hq").await;
+    let [amina, jean] = [amina, jean].map(|client| Client::new(&server, &client.token));
+    poll_texts_until(&jean, &topic, &["@jean second"]).await;
+    amina.send_urgent_text("third").await;
+    for query in [String::new(), format!("since={first_id}")] {
+        let mut stream = AlertStream::open(&jean, &topic, &query).await;
+        assert_eq!([stream.read_text().await, stream.read_text().await], ["@jean second", "third"], "{query}");
+    }
+}
+
+#[tokio::test]
+async fn refill_after_a_lost_disk_alerts_nobody_but_a_later_order_with_a_wrong_clock_does() {
+    let deployment = Deployment::new(&build_chain(""));
+    let [hq, relay, field] = crate::federation::start_chain_servers(&deployment).await;
+    let amina = Client::add_user(&hq, "amina");
+    inject_faults(&hq, InjectedFaults { clock_offset_s: -3600.0, ..Default::default() }).await;
+    amina.send_urgent_text("old order").await;
+    wait_for_texts(&field, &["old order"]).await;
+    for server in [relay, field] {
+        server.stop().await.unwrap();
+    }
+    std::fs::remove_dir_all(deployment.load_config("field").data_directory).unwrap();
+
+    let field = start_with_command(&deployment, "field").await;
+    let jean = Client::add_user(&field, "jean");
+    let topic = enable_alerts(&jean).await;
+    inject_faults(&hq, InjectedFaults::default()).await;
+    amina.send_urgent_text("during the refill").await;
+    let _relay = deployment.start_server("relay").await;
+    jean.wait_for_bodies("operations", &["old order", "during the refill"]).await;
+    let is_refilling = || field.get_context().readers.read(thicket_store::client::alerts::is_refilling).unwrap();
+    wait_until("the end of the refill", async || !is_refilling()).await;
+    inject_faults(&hq, InjectedFaults { clock_offset_s: -3600.0, ..Default::default() }).await;
+    amina.send_urgent_text("wrong clock").await;
+    assert_eq!(poll_texts_until(&jean, &topic, &["wrong clock"]).await, ["during the refill", "wrong clock"]);
+    assert_eq!(wait_for_command_input(&deployment, "wrong clock").await, json!(["during the refill", "wrong clock"]));
+}
+
+#[tokio::test]
+async fn command_gets_each_urgent_message_as_data_and_no_private_text() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let amina = Client::add_user(&server, "amina");
+    amina.send_urgent_text("before the command").await;
+    server.stop().await.unwrap();
+
+    let server = start_with_command(&deployment, "hq").await;
+    let amina = Client::new(&server, &amina.token);
+    let text = "$(true); `true` \"quoted\"\n--help";
+    amina.send_text("operations", "normal").await;
+    amina.send_text(&create_room(&amina, json!({"name": "ward", "urgent": true})).await, "patient Okoro").await;
+    amina.send_urgent_text(text).await;
+    assert_eq!(wait_for_command_input(&deployment, text).await, json!([{"private": true}, text]));
+}
+
+#[tokio::test]
+async fn server_refuses_a_command_that_it_could_not_run() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    for (program, expected) in
+        [("siren", "absolute path"), ("/bin/echo hello", "separate element"), ("/", "not an executable")]
+    {
+        let mut config = deployment.load_config("hq");
+        config.client.on_urgent = vec![program.to_owned()];
+        assert_contains(Server::start(config).await.err().unwrap(), &["client.on_urgent", expected]);
+    }
+}
+
+#[tokio::test]
+async fn read_alerts_and_those_of_revoked_topics_are_deleted() {
+    let mut deployment = Deployment::new(SINGLE_CAMP);
+    deployment.time_scale = 300.0;
+    let server = deployment.start_server("hq").await;
+    let [amina, jean, omar] = ["amina", "jean", "omar"].map(|name| Client::add_user(&server, name));
+    let (topic, _) = (enable_alerts(&jean).await, enable_alerts(&omar).await);
+    let id = amina.send_urgent_text("read").await;
+    amina.send_urgent_text("unread").await;
+    poll_texts_until(&jean, &topic, &["read", "unread"]).await;
+    jean.call_api("PUT /v1/rooms/operations/read", json!({"message_ids": [id]})).await;
+    omar.call_api("POST /v1/logout", json!({})).await;
+    let sql = "SELECT (SELECT count(*) FROM alerts), (SELECT count(*) FROM topic_progress)";
+    let count_rows =
+        || server.get_context().readers.read(|connection| connection.query_row(sql, [], |row| row.try_into()));
+    wait_until("the deletion", async || count_rows().ok() == Some((1, 1))).await;
+    assert_eq!(poll_texts_until(&jean, &topic, &[]).await, ["unread"]);
+}

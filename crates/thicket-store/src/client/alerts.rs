@@ -1,0 +1,224 @@
+//! The topics of devices, their alerts, and the timeline rows that can cause one.
+
+use rusqlite::{Connection, OptionalExtension, Result, Row, params};
+use thicket_core::{MessageId, RoomId};
+
+use super::accounts::advance_access_version;
+use crate::rows::{decode_id, encode_log};
+use crate::timeline::{clamp_integer, get_last_position};
+
+/// A topic keeps this many of its last unread alerts.
+pub const MAX_TOPIC_ALERT_COUNT: u32 = 1000;
+
+#[derive(Clone, Debug)]
+pub struct Topic {
+    pub id: i64,
+    pub token_hash: [u8; 32],
+    pub user: String,
+    pub language: String,
+    pub base_url: String,
+    /// Only later rows of the timeline alert this topic.
+    pub start_position: u64,
+    pub sent_alert_id: i64,
+}
+
+const TOPIC_QUERY: &str = "SELECT topic_id, hash, user, topic_language, topic_base_url, ifnull(start_position, 0),
+    ifnull(sent_alert_id, 0) FROM tokens LEFT JOIN topic_progress USING (topic_id) WHERE topic_hash NOT NULL";
+
+fn decode_topic(row: &Row<'_>) -> Result<Topic> {
+    let (id, token_hash, user, language, base_url, start_position, sent_alert_id): (_, _, _, _, _, i64, _) =
+        row.try_into()?;
+    Ok(Topic { id, token_hash, user, language, base_url, start_position: start_position as u64, sent_alert_id })
+}
+
+pub fn list_topics(connection: &Connection) -> Result<Vec<Topic>> {
+    connection.prepare_cached(TOPIC_QUERY)?.query_map([], decode_topic)?.collect()
+}
+
+pub fn find_topic(connection: &Connection, topic_hash: &[u8]) -> Result<Option<Topic>> {
+    connection
+        .prepare_cached(&format!("{TOPIC_QUERY} AND topic_hash = ?"))?
+        .query_row([topic_hash], decode_topic)
+        .optional()
+}
+
+pub fn find_token_topic(connection: &Connection, token_hash: &[u8]) -> Result<Option<Topic>> {
+    connection.prepare_cached(&format!("{TOPIC_QUERY} AND hash = ?"))?.query_row([token_hash], decode_topic).optional()
+}
+
+/// Gives the token a topic with `id` and `topic_hash` unless it has one, and sets that topic's language and URL.
+pub fn put_topic(
+    connection: &Connection,
+    token_hash: &[u8],
+    (id, topic_hash): (i64, &[u8]),
+    (language, base_url): (&str, &str),
+) -> Result<()> {
+    let sql = "UPDATE tokens SET topic_id = ?, topic_hash = ? WHERE hash = ? AND topic_id ISNULL";
+    if connection.execute(sql, params![id, topic_hash, token_hash])? == 1 {
+        let start_position = clamp_integer(get_last_position(connection)?);
+        connection
+            .execute("INSERT INTO topic_progress (topic_id, start_position) VALUES (?, ?)", [id, start_position])?;
+    }
+    let sql = "UPDATE tokens SET topic_language = ?, topic_base_url = ? WHERE hash = ?";
+    connection.execute(sql, params![language, base_url, token_hash]).map(drop)
+}
+
+pub fn delete_topic(connection: &Connection, token_hash: &[u8]) -> Result<()> {
+    let sql = "UPDATE tokens SET topic_id = NULL, topic_hash = NULL, topic_language = NULL, topic_base_url = NULL
+               WHERE hash = ?";
+    connection.execute(sql, [token_hash])?;
+    advance_access_version(connection)
+}
+
+pub fn record_sent_alert(connection: &Connection, topic_id: i64, alert_id: i64) -> Result<()> {
+    let sql = "INSERT INTO topic_progress (topic_id, sent_alert_id) VALUES (?1, ?2)
+               ON CONFLICT DO UPDATE SET sent_alert_id = max(sent_alert_id, ?2)";
+    connection.prepare_cached(sql)?.execute([topic_id, alert_id]).map(drop)
+}
+
+/// A message or a preview that is neither history nor part of a refill.
+#[derive(Clone, Debug)]
+pub struct Arrival {
+    pub id: MessageId,
+    pub position: u64,
+    pub room: RoomId,
+    pub user: String,
+}
+
+/// Lists the urgent or the normal arrivals after `start` and up to `end`. An urgent message arrives with its preview. That
+/// row is deleted once the message is shown, so for urgent arrivals `end` must be the end of the timeline.
+pub fn list_arrivals(connection: &Connection, start: u64, end: u64, is_urgent: bool) -> Result<Vec<Arrival>> {
+    let mut statement = connection.prepare_cached(
+        "SELECT log, sequence, position, timeline.room, user FROM timeline CROSS JOIN messages ON messages.id = timeline.message
+         WHERE position > ?1 AND position <= ?2 AND +timeline.is_urgent = ?3 AND has_text AND delivery != 2
+             AND iif(?3, ifnull(preview_position, position) > ?1, delivery != 3)
+             AND NOT EXISTS (SELECT 1 FROM refill WHERE sent_minute < start_minute AND position <= ifnull(end_position, position))
+         ORDER BY position",
+    )?;
+    let decode_arrival = |row: &Row<'_>| {
+        let (position, room) = (row.get::<_, i64>(2)? as u64, RoomId(row.get::<_, i64>(3)? as u64));
+        Ok(Arrival { id: decode_id(row)?, position, room, user: row.get(4)? })
+    };
+    statement.query_map(params![clamp_integer(start), clamp_integer(end), is_urgent], decode_arrival)?.collect()
+}
+
+pub fn is_refilling(connection: &Connection) -> Result<bool> {
+    connection.prepare_cached("SELECT 1 FROM refill WHERE end_position ISNULL")?.exists([])
+}
+
+/// Has no effect while the server recovers its own messages.
+pub fn finish_refill(connection: &Connection) -> Result<()> {
+    let sql =
+        "UPDATE refill SET end_position = ? WHERE end_position ISNULL AND NOT (SELECT expects_rollback FROM recovery)";
+    connection.execute(sql, [clamp_integer(get_last_position(connection)?)]).map(drop)
+}
+
+pub fn find_cursor(connection: &Connection, reader: &str) -> Result<Option<u64>> {
+    let mut statement = connection.prepare_cached("SELECT position FROM alert_cursors WHERE reader = ?")?;
+    statement.query_row([reader], |row| Ok(row.get::<_, i64>(0)? as u64)).optional()
+}
+
+pub fn put_cursor(connection: &Connection, reader: &str, position: u64) -> Result<()> {
+    let mut statement = connection.prepare_cached("REPLACE INTO alert_cursors VALUES (?, ?)")?;
+    statement.execute(params![reader, clamp_integer(position)]).map(drop)
+}
+
+pub fn delete_cursor(connection: &Connection, reader: &str) -> Result<()> {
+    connection.execute("DELETE FROM alert_cursors WHERE reader = ?", [reader]).map(drop)
+}
+
+/// The values are stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AlertKind {
+    Test = 0,
+    Urgent = 1,
+    Direct = 2,
+    Mention = 3,
+}
+
+/// Returns the highest ID ever assigned to an alert, or 0.
+pub fn get_last_alert_id(connection: &Connection) -> Result<i64> {
+    let mut statement =
+        connection.prepare_cached("SELECT ifnull(max(seq), 0) FROM sqlite_sequence WHERE name = 'alerts'")?;
+    statement.query_row([], |row| row.get(0))
+}
+
+/// Does nothing if the topic has an alert for `message`. A test replaces the topic's earlier one.
+pub fn insert_alert(
+    connection: &Connection,
+    topic_id: i64,
+    kind: AlertKind,
+    message: Option<MessageId>,
+    unix_time_ms: u64,
+) -> Result<()> {
+    if message.is_none() {
+        connection.execute("DELETE FROM alerts WHERE topic_id = ? AND log ISNULL", [topic_id])?;
+    }
+    let (time_ms, log) = (clamp_integer(unix_time_ms), message.map(|id| encode_log(id.log)));
+    let id = time_ms.max(get_last_alert_id(connection)? + 1);
+    let values = params![id, topic_id, kind as u8, log, message.map(|id| id.sequence), time_ms];
+    connection
+        .prepare_cached("INSERT INTO alerts VALUES (?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING")?
+        .execute(values)
+        .map(drop)
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct AlertRow {
+    pub id: i64,
+    pub kind: AlertKind,
+    pub created_at_ms: u64,
+    /// The room and the position of its message or of that message's preview. `None` for a test.
+    pub target: Option<(RoomId, u64)>,
+}
+
+/// Selects the alerts of the topic `?1` that are tests, or whose message has its text and is unread for the user `?2`.
+const PENDING_ALERTS: &str = "alerts INDEXED BY alerts_by_topic LEFT JOIN messages USING (log, sequence)
+    LEFT JOIN timeline ON position = ifnull(timeline_position, (
+        SELECT position FROM timeline INDEXED BY timeline_previews WHERE delivery = 3 AND message = messages.id))
+    WHERE topic_id = ?1 AND (alerts.log ISNULL OR has_text AND position >= ifnull((
+        SELECT end_position FROM read_ranges WHERE user = ?2 AND room = timeline.room AND start_position <= position
+        ORDER BY start_position DESC LIMIT 1), 0))";
+
+/// Returns the first `limit` pending alerts of `topic` after `after_id`.
+pub fn list_pending_alerts(connection: &Connection, topic: &Topic, after_id: i64, limit: u32) -> Result<Vec<AlertRow>> {
+    let mut statement = connection.prepare_cached(&format!(
+        "SELECT alerts.id, alerts.kind, created_at_ms, timeline.room, position FROM {PENDING_ALERTS} AND alerts.id > ?3
+         ORDER BY alerts.id"
+    ))?;
+    let decode_alert = |row: &Row<'_>| {
+        let (id, code, created_at_ms, room, position): (_, u8, i64, Option<i64>, Option<i64>) = row.try_into()?;
+        let kinds = [AlertKind::Test, AlertKind::Urgent, AlertKind::Direct, AlertKind::Mention];
+        let kind = *kinds.get(usize::from(code)).ok_or(rusqlite::Error::IntegralValueOutOfRange(1, code.into()))?;
+        let target = room.zip(position).map(|(room, position)| (RoomId(room as u64), position as u64));
+        Ok(AlertRow { id, kind, created_at_ms: created_at_ms as u64, target })
+    };
+    statement.query_map(params![topic.id, topic.user, after_id], decode_alert)?.take(limit as usize).collect()
+}
+
+/// Lists the alerts of `topic` that are not among its last [`MAX_TOPIC_ALERT_COUNT`] pending ones, and those from before
+/// `expiry_ms` that are not urgent.
+pub fn list_obsolete_alerts(connection: &Connection, topic: &Topic, expiry_ms: u64) -> Result<Vec<i64>> {
+    let mut statement = connection.prepare_cached(&format!(
+        "SELECT id FROM alerts WHERE topic_id = ?1 AND id NOT IN (
+             SELECT alerts.id FROM {PENDING_ALERTS} AND (alerts.kind = 1 OR created_at_ms >= ?3)
+             ORDER BY alerts.id DESC LIMIT {MAX_TOPIC_ALERT_COUNT})"
+    ))?;
+    statement.query_map(params![topic.id, topic.user, clamp_integer(expiry_ms)], |row| row.get(0))?.collect()
+}
+
+pub fn delete_alerts(connection: &Connection, ids: &[i64]) -> Result<()> {
+    let mut statement = connection.prepare_cached("DELETE FROM alerts WHERE id = ?")?;
+    ids.iter().try_for_each(|id| statement.execute([id]).map(drop))
+}
+
+/// Lists the revoked topics that still have rows.
+pub fn list_revoked_topics(connection: &Connection) -> Result<Vec<i64>> {
+    let sql = "SELECT topic_id FROM topic_progress UNION SELECT DISTINCT topic_id FROM alerts EXCEPT SELECT topic_id FROM tokens";
+    connection.prepare_cached(sql)?.query_map([], |row| row.get(0))?.collect()
+}
+
+pub fn delete_topic_rows(connection: &Connection, topic_id: i64) -> Result<()> {
+    connection.execute("DELETE FROM alerts WHERE topic_id = ?", [topic_id])?;
+    connection.execute("DELETE FROM topic_progress WHERE topic_id = ?", [topic_id]).map(drop)
+}
