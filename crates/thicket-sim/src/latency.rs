@@ -22,6 +22,11 @@ pub struct LatencySummary {
     pub max: Option<f64>,
 }
 
+/// Returns how many of `receiver_count` receivers are the first 90%. The others are the last ones.
+pub(crate) fn count_first_receivers(receiver_count: usize) -> usize {
+    (9 * receiver_count).div_ceil(10)
+}
+
 impl LatencyHistogram {
     /// `latency_s` is infinite for a message that was never delivered.
     pub fn add_sample(&mut self, latency_s: f64) {

@@ -22,6 +22,7 @@ const CPU_WINDOW_S: f64 = 60.0;
 struct CpuReading {
     time_s: f64,
     cpu_s: f64,
+    core_wait_s: f64,
 }
 
 struct RunningProcess {
@@ -80,7 +81,7 @@ impl ManagedNode {
             None => {
                 let process = ServerProcess::spawn(&self.executable, &self.files)?;
                 self.client.start_stream(self.cursor.clone());
-                let reading = CpuReading { time_s: convert_us_to_seconds(now_us), cpu_s: 0.0 };
+                let reading = CpuReading { time_s: convert_us_to_seconds(now_us), cpu_s: 0.0, core_wait_s: 0.0 };
                 self.running.insert(RunningProcess { process, last_reading: reading, window_start: reading })
             }
         };
@@ -122,10 +123,14 @@ impl ManagedNode {
         let Some(RunningProcess { process, last_reading, window_start }) = &mut self.running else { return Ok(()) };
         process.check_running().with_context(|| format!("node {:?} exited without a fault", self.name))?;
         let Some(sample) = process.sample_resources() else { return Ok(()) };
-        let reading = CpuReading { time_s: convert_us_to_seconds(now_us), cpu_s: sample.cpu_s };
+        let reading =
+            CpuReading { time_s: convert_us_to_seconds(now_us), cpu_s: sample.cpu_s, core_wait_s: sample.core_wait_s };
         let mut usage = NodeUsage {
             peak_private_bytes: sample.private_bytes,
             cpu_s: reading.cpu_s - last_reading.cpu_s,
+            // The sum falls when a thread exits.
+            core_wait_s: (reading.core_wait_s - last_reading.core_wait_s).max(0.0),
+            disk_wait_s: if sample.is_on_disk { reading.time_s - last_reading.time_s } else { 0.0 },
             uptime_s: reading.time_s - last_reading.time_s,
             peak_cpu_percent: 0.0,
         };

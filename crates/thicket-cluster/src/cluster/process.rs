@@ -20,6 +20,10 @@ pub struct ResourceSample {
     pub private_bytes: u64,
     /// User and system time since the process started.
     pub cpu_s: f64,
+    /// The time for which the present threads have been runnable without a core.
+    pub core_wait_s: f64,
+    /// A thread is in an uninterruptible wait, as during `fsync`.
+    pub is_on_disk: bool,
 }
 
 /// Dropping it kills and reaps the process.
@@ -80,7 +84,21 @@ impl ServerProcess {
         let time_fields = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
         let tick_count: u64 = time_fields.map(|field| field.parse::<u64>().ok()).sum::<Option<_>>()?;
         let ticks_per_s = sysconf(SysconfVar::CLK_TCK).ok()??;
-        Some(ResourceSample { private_bytes: private_kib * 1024, cpu_s: tick_count as f64 / ticks_per_s as f64 })
+        let (mut core_wait_ns, mut is_on_disk) = (0, false);
+        for thread in fs::read_dir(format!("/proc/{}/task", self.child.id())).ok()?.flatten() {
+            let read_field = |name: &str, index| {
+                let text = fs::read_to_string(thread.path().join(name)).ok()?;
+                text.rsplit(')').next()?.split_whitespace().nth(index).map(str::to_owned)
+            };
+            core_wait_ns += read_field("schedstat", 1).and_then(|field| field.parse::<u64>().ok()).unwrap_or(0);
+            is_on_disk |= read_field("stat", 0).is_some_and(|state| state == "D");
+        }
+        Some(ResourceSample {
+            private_bytes: private_kib * 1024,
+            cpu_s: tick_count as f64 / ticks_per_s as f64,
+            core_wait_s: core_wait_ns as f64 / 1e9,
+            is_on_disk,
+        })
     }
 }
 

@@ -67,12 +67,18 @@ pub struct Bounds {
     pub floor_histogram: LatencyHistogram,
 }
 
-pub(super) struct SizedMessage {
-    sent_s: f64,
-    pub(super) origin: usize,
-    pub(super) room: usize,
-    pub(super) priority: Priority,
-    pub(super) bits: f64,
+impl MessageSize {
+    pub(crate) fn compute_bits(&self, body_bytes: usize) -> f64 {
+        self.header_bits + self.bits_per_byte * body_bytes as f64
+    }
+}
+
+pub(crate) struct SizedMessage {
+    pub sent_s: f64,
+    pub origin: usize,
+    pub room: usize,
+    pub priority: Priority,
+    pub bits: f64,
 }
 
 impl Bounds {
@@ -125,14 +131,14 @@ impl Bounds {
 fn list_messages(scenario: &Scenario, size: MessageSize) -> Vec<SizedMessage> {
     let messages = scenario.get_actions().iter().filter_map(|action| {
         let ActionKind::Message { room, priority, ref body } = action.kind else { return None };
-        let bits = size.header_bits + size.bits_per_byte * body.len() as f64;
+        let bits = size.compute_bits(body.len());
         Some(SizedMessage { sent_s: convert_us_to_seconds(action.at_us), origin: action.node, room, priority, bits })
     });
     messages.collect()
 }
 
 /// Returns `scenario` without its workload, and with the link values that faults impose throughout the traffic.
-fn apply_lasting_degradations(scenario: &Scenario) -> Scenario {
+pub(super) fn apply_lasting_degradations(scenario: &Scenario) -> Scenario {
     let period_us = scenario.get_traffic_period_us();
     let is_lasting = |fault: &Fault| {
         fault.get_start_us() <= period_us.start && fault.get_end_us().is_none_or(|end_us| end_us >= period_us.end)
@@ -177,7 +183,7 @@ fn build_payload_network(scenario: &Scenario) -> Network<'_> {
     network
 }
 
-fn compute_efficiency(link: &Link) -> f64 {
+pub(super) fn compute_efficiency(link: &Link) -> f64 {
     let wire_bytes = link.get_wire_bytes(link.mtu_bytes as usize);
     (1.0 - link.loss) * f64::from(link.mtu_bytes - FRAME_HEADER_BYTES) / wire_bytes as f64
 }

@@ -83,7 +83,7 @@ impl PathSampler<'_> {
     }
 }
 
-fn draw_hop_delay(link: &Link, payload_bits: f64, rng: &mut Xoshiro256PlusPlus) -> [f64; 2] {
+pub(super) fn draw_hop_delay(link: &Link, payload_bits: f64, rng: &mut Xoshiro256PlusPlus) -> [f64; 2] {
     let wire_bits = payload_bits + 8.0 * f64::from(link.frame_overhead_bytes);
     let (frame_s, latency_s) = (wire_bits / f64::from(link.bps), f64::from(link.latency_ms) / 1000.0);
     let success_probability = (1.0 - link.loss) * (1.0 - link.bit_error_rate).powf(wire_bits);

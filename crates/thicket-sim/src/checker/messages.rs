@@ -23,8 +23,9 @@ impl Content {
 }
 
 /// A workload message.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct SentMessage {
+    pub(super) body_bytes: u32,
     pub(super) content: Content,
     pub(super) sent_s: f64,
     /// Later than `sent_s` only for a send that waited for a join, or for the end of a pause.
@@ -49,6 +50,7 @@ impl SentMessage {
         let user_crc32 = crc32fast::hash(action.user.as_bytes());
         Some(Self {
             content: Content { origin: action.node, room, user_crc32, body_crc32: compute_body_crc32(body) },
+            body_bytes: body.len() as u32,
             sent_s: convert_us_to_seconds(action.at_us),
             saved_s: convert_us_to_seconds(action.at_us),
             is_urgent: priority == Priority::Urgent,

@@ -7,6 +7,7 @@ mod deliveries;
 mod faults;
 mod fragments;
 mod frames;
+mod limit;
 mod messages;
 mod nets;
 mod replies;
@@ -30,7 +31,8 @@ pub use fragments::Fragment;
 use frames::{FrameChecker, Observation};
 use messages::{Content, MessageTable};
 use replies::{Reply, ReplyChecker};
-pub use result::{CheckResult, FrameFigures, LatencyFigures, ReplyCounts, ServerFigures, WindowFigures};
+pub use result::{CheckResult, FrameFigures, LatencyFigures, ReplyCounts, ServerFigures, SpreadFigures, WindowFigures};
+pub(crate) use timing::find_rejoin_time;
 use timing::{TimingRecorder, UndeliveredCause};
 use violation::ViolationLog;
 pub use violation::{Promise, Violation, ViolationKind};
@@ -58,6 +60,16 @@ struct Context<'a> {
 }
 
 impl<'a> Context<'a> {
+    fn new(scenario: &'a Scenario) -> Self {
+        Self {
+            scenario,
+            actions: scenario.get_actions(),
+            faults: FaultTimeline::new(scenario),
+            messages: MessageTable::default(),
+            violations: ViolationLog::default(),
+        }
+    }
+
     /// Lists the nodes at which `message` is due, or nothing if its send is unknown.
     fn list_receivers(&self, message: usize) -> impl Iterator<Item = usize> + use<'a> {
         let rooms = &self.scenario.rooms;
@@ -98,13 +110,7 @@ pub struct Checker<'a> {
 impl<'a> Checker<'a> {
     /// `scenario` must already have the run's rate scale.
     pub fn new(scenario: &'a Scenario, options: CheckerOptions) -> Self {
-        let context = Context {
-            scenario,
-            actions: scenario.get_actions(),
-            faults: FaultTimeline::new(scenario),
-            messages: MessageTable::default(),
-            violations: ViolationLog::default(),
-        };
+        let context = Context::new(scenario);
         Self {
             replies: ReplyChecker::new(&context),
             deliveries: DeliveryChecker::new(&context),
@@ -241,7 +247,10 @@ impl<'a> Checker<'a> {
                 bystander,
             }
         });
+        let mut sends = Vec::from_iter(context.messages.iter_acknowledged().map(|(_, send)| *send));
+        sends.sort_by_key(|send| send.ack_index);
         CheckResult {
+            sends,
             violations: context.violations.0.into_values().collect(),
             replies: replies.totals,
             hint_shown,

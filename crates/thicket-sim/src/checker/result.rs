@@ -3,6 +3,7 @@
 use serde::Serialize;
 
 use super::Violation;
+use super::messages::SentMessage;
 use crate::latency::{LatencyHistogram, LatencySummary};
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -31,6 +32,9 @@ pub struct CheckResult {
     pub all_histogram: LatencyHistogram,
     #[serde(skip)]
     pub urgent_histogram: LatencyHistogram,
+    /// The acknowledged messages, in send order.
+    #[serde(skip)]
+    pub(super) sends: Vec<SentMessage>,
 }
 
 impl CheckResult {
@@ -89,6 +93,14 @@ pub struct LatencyFigures {
     /// The name of the receiving server with the highest p99.
     pub worst_server: Option<String>,
     pub worst_server_p99_s: Option<f64>,
+    /// The same for the bystander pairs, among the servers that keep their disks.
+    pub worst_bystander_server: Option<String>,
+    pub worst_server_bystander_p99_s: Option<f64>,
+    pub spread: SpreadFigures,
+    pub bystander_spread: SpreadFigures,
+    /// The pairs after the first 90% of their message's receivers, and those of them that are no bystanders.
+    pub last_pair_count: u64,
+    pub last_affected_pair_count: u64,
     pub worst_window_bystander_p99_s: Option<f64>,
     /// The longest time from the end of an outage to the delivery of a message that it delayed.
     pub longest_catch_up_s: Option<f64>,
@@ -96,6 +108,17 @@ pub struct LatencyFigures {
     /// Indexed by the receiving node.
     #[serde(skip)]
     pub by_server: Vec<LatencySummary>,
+    /// Indexed by the receiving node, and empty for one that loses its disk.
+    #[serde(skip)]
+    pub bystander_by_server: Vec<LatencySummary>,
+}
+
+/// The distributions over messages of the seconds until half of the receivers, 90% of them and the last one show it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct SpreadFigures {
+    pub half: LatencySummary,
+    pub ninety_percent: LatencySummary,
+    pub last: LatencySummary,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

@@ -6,9 +6,9 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 
 use super::messages::SentMessage;
-use super::{Context, LatencyFigures, ReplyCounts, ServerFigures, WINDOW_S, get_window_index};
+use super::{Context, LatencyFigures, ReplyCounts, ServerFigures, SpreadFigures, WINDOW_S, get_window_index};
 use crate::analysis::{Demand, PLANNED_MESSAGE_BITS};
-use crate::latency::LatencyHistogram;
+use crate::latency::{LatencyHistogram, LatencySummary, count_first_receivers};
 use crate::scenario::{Priority, convert_us_to_seconds};
 
 /// Above this many messages, those that every member has shown are aggregated and their times are freed.
@@ -18,10 +18,10 @@ const TRANSITION_S: f64 = 120.0;
 
 /// Absolute times, infinite until the event occurs.
 #[derive(Clone, Copy)]
-struct PairTimes {
-    shown_s: f64,
+pub(super) struct PairTimes {
+    pub shown_s: f64,
     /// The earlier of the times of `deliver` and `held`.
-    visible_s: f64,
+    pub visible_s: f64,
 }
 
 const NOT_SHOWN: PairTimes = PairTimes { shown_s: f64::INFINITY, visible_s: f64::INFINITY };
@@ -123,12 +123,32 @@ pub(super) struct WindowHistograms {
 #[derive(Clone, Default)]
 struct ServerSamples {
     outgoing: LatencyHistogram,
+    bystander: LatencyHistogram,
     with_path: LatencyHistogram,
     urgent_with_path: LatencyHistogram,
     /// The undelivered pairs that count against this receiver, and those of them for which it had no path.
     undelivered_count: u64,
     unreachable_count: u64,
     outgoing_undelivered_count: u64,
+}
+
+/// The histograms behind [`SpreadFigures`].
+#[derive(Default)]
+struct SpreadHistograms([LatencyHistogram; 3]);
+
+impl SpreadHistograms {
+    /// `latencies_s` are those of one message's receivers, in ascending order.
+    fn add_message(&mut self, latencies_s: &[f64]) {
+        let counts = [latencies_s.len().div_ceil(2), count_first_receivers(latencies_s.len()), latencies_s.len()];
+        for (histogram, count) in self.0.iter_mut().zip(counts).filter(|(_, count)| *count > 0) {
+            histogram.add_sample(latencies_s[count - 1]);
+        }
+    }
+
+    fn compute_figures(&self) -> SpreadFigures {
+        let [half, ninety_percent, last] = self.0.each_ref().map(LatencyHistogram::compute_summary);
+        SpreadFigures { half, ninety_percent, last }
+    }
 }
 
 /// The histograms behind [`LatencyFigures`].
@@ -147,11 +167,15 @@ pub(super) struct LatencyAggregate {
     servers: Vec<ServerSamples>,
     pub(super) by_window: BTreeMap<u64, WindowHistograms>,
     longest_catch_up_s: f64,
+    spread: SpreadHistograms,
+    bystander_spread: SpreadHistograms,
+    last_pair_count: u64,
+    last_affected_pair_count: u64,
 }
 
 impl LatencyAggregate {
     /// Computes the outages for the mean load of the messages acknowledged so far.
-    fn new(context: &Context) -> Self {
+    pub(super) fn new(context: &Context) -> Self {
         let iter_sends = || context.messages.iter_acknowledged().map(|(_, send)| send);
         let first_s = iter_sends().map(|send| send.sent_s).fold(f64::INFINITY, f64::min);
         let span_s = iter_sends().map(|send| send.sent_s - first_s).fold(1.0, f64::max);
@@ -168,7 +192,7 @@ impl LatencyAggregate {
         }
     }
 
-    fn add_message(
+    pub(super) fn add_message(
         &mut self,
         context: &Context,
         message: usize,
@@ -182,6 +206,8 @@ impl LatencyAggregate {
             |outage: &Range<f64>| (outage.start - TRANSITION_S..outage.end + WINDOW_S as f64).contains(&sent_s);
         let has_path = |node: usize| !self.disconnections_by_node[node].iter().any(is_affected_by);
         let window = self.by_window.entry(get_window_index(sent_s)).or_default();
+        // Each latency, and whether its pair is a bystander.
+        let mut samples = Vec::with_capacity(times.len());
         for (node, pair) in context.list_receivers(message).zip(times) {
             if node == origin {
                 continue;
@@ -211,9 +237,11 @@ impl LatencyAggregate {
                 self.servers[node].urgent_with_path.add_samples(latency_s, send.is_urgent.into());
             }
             let node_rejoin_s = find_rejoin_time(&self.outages_by_node[node], sent_s);
+            samples.push((latency_s, origin_rejoin_s.or(node_rejoin_s).is_none()));
             match origin_rejoin_s.into_iter().chain(node_rejoin_s).reduce(f64::max) {
                 None => {
                     self.bystander.add_sample(latency_s);
+                    self.servers[node].bystander.add_sample(latency_s);
                     window.bystander.add_sample(latency_s);
                 }
                 Some(rejoin_s) if sent_s < rejoin_s && rejoin_s.is_finite() => {
@@ -224,6 +252,14 @@ impl LatencyAggregate {
                 Some(_) => self.live_to_rejoined.add_sample(preview_latency_s),
             }
         }
+        samples.sort_by(|x, y| x.0.total_cmp(&y.0));
+        for (_, is_bystander) in &samples[count_first_receivers(samples.len())..] {
+            self.last_pair_count += 1;
+            self.last_affected_pair_count += u64::from(!is_bystander);
+        }
+        self.spread.add_message(&Vec::from_iter(samples.iter().map(|sample| sample.0)));
+        let bystander_samples = samples.iter().filter(|(_, is_bystander)| *is_bystander);
+        self.bystander_spread.add_message(&Vec::from_iter(bystander_samples.map(|sample| sample.0)));
     }
 
     /// `replies` is indexed by node.
@@ -251,9 +287,17 @@ impl LatencyAggregate {
 
     pub(super) fn compute_figures(&self, context: &Context) -> LatencyFigures {
         let by_server: Vec<_> = self.by_server.iter().map(LatencyHistogram::compute_summary).collect();
-        let get_p99 = |node: usize| by_server[node].p99.unwrap_or(f64::INFINITY);
-        let measured_servers = (0..by_server.len()).filter(|&node| by_server[node].count > 0);
-        let worst_server = measured_servers.max_by(|&x, &y| get_p99(x).total_cmp(&get_p99(y)));
+        let summarize_bystanders =
+            |(node, samples): (usize, &ServerSamples)| match context.faults.has_lost_disk(node, f64::INFINITY) {
+                true => LatencySummary::default(),
+                false => samples.bystander.compute_summary(),
+            };
+        let bystander_by_server: Vec<_> = self.servers.iter().enumerate().map(summarize_bystanders).collect();
+        let [worst_server, worst_bystander_server] = [&by_server, &bystander_by_server].map(|summaries| {
+            let get_p99 = |node: usize| summaries[node].p99.unwrap_or(f64::INFINITY);
+            let measured_servers = (0..summaries.len()).filter(|&node| summaries[node].count > 0);
+            measured_servers.max_by(|&x, &y| get_p99(x).total_cmp(&get_p99(y)))
+        });
         let window_summaries = self.by_window.values().map(|window| window.bystander.compute_summary());
         let window_p99s =
             window_summaries.filter(|summary| summary.count > 0).map(|summary| summary.p99.unwrap_or(f64::INFINITY));
@@ -266,6 +310,13 @@ impl LatencyAggregate {
             live_from_rejoined: self.live_from_rejoined.compute_summary(),
             worst_server: worst_server.map(|node| context.scenario.nodes[node].name.clone()),
             worst_server_p99_s: worst_server.and_then(|node| by_server[node].p99),
+            worst_bystander_server: worst_bystander_server.map(|node| context.scenario.nodes[node].name.clone()),
+            worst_server_bystander_p99_s: worst_bystander_server.and_then(|node| bystander_by_server[node].p99),
+            spread: self.spread.compute_figures(),
+            bystander_spread: self.bystander_spread.compute_figures(),
+            last_pair_count: self.last_pair_count,
+            last_affected_pair_count: self.last_affected_pair_count,
+            bystander_by_server,
             worst_window_bystander_p99_s: window_p99s.reduce(f64::max).filter(|p99| p99.is_finite()),
             longest_catch_up_s: Some(self.longest_catch_up_s.round()).filter(|seconds| seconds.is_finite()),
             nodes_with_outages: self.outages_by_node.iter().filter(|outages| !outages.is_empty()).count(),
@@ -276,7 +327,7 @@ impl LatencyAggregate {
 
 /// Returns the end of the last outage that affects a message sent at `sent_s`. A node counts as catching up for as
 /// long as its outage lasted, and at least for one window.
-fn find_rejoin_time(outages: &[Range<f64>], sent_s: f64) -> Option<f64> {
+pub(crate) fn find_rejoin_time(outages: &[Range<f64>], sent_s: f64) -> Option<f64> {
     let affects_message = |outage: &&Range<f64>| {
         let catch_up_s = (outage.end - outage.start).max(WINDOW_S as f64);
         (outage.start - TRANSITION_S..=outage.end + catch_up_s).contains(&sent_s)

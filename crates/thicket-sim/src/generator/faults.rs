@@ -30,6 +30,7 @@ pub(super) fn generate_faults(
         }
         Preset::NetsRejoin => return generate_station_outages(scenario, interval_s, rng),
         Preset::Rejoin => return generate_partitions(scenario, districts, interval_s),
+        Preset::MixedFaults => return generate_mixed_faults(districts, interval_s, rng),
         Preset::Chaos => (40, 900.0),
         Preset::Week => (600, 7200.0),
         _ => return Vec::new(),
@@ -59,6 +60,32 @@ fn generate_relay_deaths(targets: impl IntoIterator<Item = NodeSelector>, interv
         kind: FaultKind::Node { node, fault: NodeFault::Kill },
     };
     (1u32..).zip(durations_s).zip(targets).map(build_fault).collect()
+}
+
+/// For an hour of traffic: a quarter of the camps are off for 20 minutes, and so is the first hub of every twelfth
+/// district. Then a tenth of all servers lose power for a minute, and then one camp in 200 loses its disk.
+fn generate_mixed_faults(districts: &[District], interval_s: &Range<f64>, rng: &mut Random) -> Vec<Fault> {
+    let minute_s = (interval_s.end - interval_s.start) / 60.0;
+    let build_fault = |node: usize, fault, start_minute: f64, minute_count: f64| Fault {
+        at_s: (interval_s.start + start_minute * minute_s).floor(),
+        duration_s: Some((minute_count * minute_s).ceil()),
+        kind: FaultKind::Node { node: NodeSelector::Index(node), fault },
+    };
+    let nodes: Vec<_> = districts.iter().flat_map(|district| &district.nodes).copied().collect();
+    let mut camps: Vec<_> =
+        districts.iter().flat_map(|district| &district.nodes[district.get_hubs().len()..]).copied().collect();
+    camps.shuffle(rng);
+    let (stopped_camps, other_camps) = camps.split_at(camps.len() / 4);
+    let mut faults = Vec::from_iter(
+        stopped_camps.iter().map(|&camp| build_fault(camp, NodeFault::Kill, f64::from(rng.random_range(5..13)), 20.0)),
+    );
+    faults.extend(
+        districts.iter().step_by(12).map(|district| build_fault(district.get_hubs()[0], NodeFault::Kill, 15.0, 20.0)),
+    );
+    faults.extend(nodes.sample(rng, nodes.len() / 10).map(|&node| build_fault(node, NodeFault::Kill, 36.0, 1.0)));
+    faults.extend(other_camps.iter().step_by(150).map(|&camp| build_fault(camp, NodeFault::Wipe, 45.0, 1.0)));
+    faults.sort_by(|x, y| x.at_s.total_cmp(&y.at_s));
+    faults
 }
 
 /// Kills a tenth of the camps whose only medium is one net, all at once.

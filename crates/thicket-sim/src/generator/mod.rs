@@ -25,10 +25,13 @@ const DEMO_WARMUP_S: f64 = 60.0;
 const DRAIN_S: f64 = 86_400.0;
 const REFERENCE_NODE_COUNT: usize = 300;
 const REFERENCE_MESSAGES_PER_S: f64 = 5.0;
-const MAX_NODE_COUNT: usize = 3000;
+/// Gives 25 messages/s at 2,500 servers.
+const MIXED_RATE_FACTOR: f64 = 0.6;
+const MAX_NODE_COUNT: usize = 5000;
 /// Limits the memory of a generated workload to a few gigabytes.
 const MAX_ACTION_COUNT: f64 = 40e6;
 const MAX_DURATION_S: f64 = 366.0 * 86_400.0;
+const ALERT_SENDER_COUNT: usize = 5;
 /// 60 bytes.
 const FAN_OUT_BODY: &str = "All camps: report casualty counts to operations before 1800.";
 
@@ -53,6 +56,10 @@ pub enum Preset {
     NetsRejoin,
     /// Nets, with five times the peak rate for a third of the run
     NetsOverload,
+    /// A third each of the districts on HF links, nets and metered terminals, and an alert room of all servers
+    Mixed,
+    /// Mixed; a quarter of the camps are off for 20 minutes, hubs die, disks are lost and a tenth lose power
+    MixedFaults,
     /// One 60-byte message to a 200-server room, from a camp with a single 100 bps modem
     FanOut,
     /// The busiest relay is killed four times, twice permanently
@@ -104,6 +111,10 @@ impl Preset {
         matches!(self, Self::Nets | Self::NetsRelayDeath | Self::NetsRejoin | Self::NetsOverload)
     }
 
+    fn is_mixed(self) -> bool {
+        matches!(self, Self::Mixed | Self::MixedFaults)
+    }
+
     fn get_warmup_s(self) -> f64 {
         if self == Self::Demo { DEMO_WARMUP_S } else { WARMUP_S }
     }
@@ -111,6 +122,7 @@ impl Preset {
     fn get_default_rate(self, node_count: usize) -> f64 {
         match self {
             Self::Demo => 0.2,
+            Self::Mixed | Self::MixedFaults => MIXED_RATE_FACTOR * compute_peak_rate(node_count),
             Self::Radio => compute_peak_rate(node_count) / 2.0,
             _ => compute_peak_rate(node_count),
         }
@@ -132,6 +144,7 @@ pub fn generate_scenario(options: &GeneratorOptions) -> Result<Scenario, Validat
     match preset {
         Preset::Uplink => topology::add_uplinks(&mut scenario, false, &mut rng),
         Preset::AnyToAny => topology::add_uplinks(&mut scenario, true, &mut rng),
+        _ if preset.is_mixed() => topology::add_mixed_districts(&mut scenario, &districts, &mut rng),
         _ if preset.has_nets() => topology::add_district_nets(&mut scenario, &districts, &mut rng),
         _ => topology::add_district_links(&mut scenario, &districts, &mut rng),
     }
@@ -197,6 +210,10 @@ fn populate_scenario(
     }
     if has_generated_rooms && !matches!(preset, Preset::Idle | Preset::FanOut | Preset::Jitter | Preset::Demo) {
         rooms::defer_small_rooms(&mut scenario);
+    }
+    if has_generated_rooms && preset.is_mixed() {
+        let hubs = Vec::from_iter(districts.iter().take(ALERT_SENDER_COUNT).map(|district| district.get_hubs()[0]));
+        traffic.add_alert_room(&mut scenario, &hubs, &options.corpus, rng);
     }
     scenario.validate()?;
     Ok(scenario)

@@ -8,7 +8,7 @@ use rand_distr::{Distribution, StandardNormal, UnitDisc};
 use rustc_hash::FxHashSet;
 
 use super::Random;
-use crate::scenario::{Fade, HalfDuplex, Link, Modem, Net, Node, Scenario};
+use crate::scenario::{Budget, Fade, HalfDuplex, Link, Modem, Net, Node, Scenario};
 
 pub(super) const MAX_SATELLITE_BPS: u32 = 2000;
 const NODES_PER_DISTRICT: usize = 24;
@@ -33,6 +33,11 @@ const HUB_NETS: [(u32, f64); 3] = [(1200, 0.45), (600, 0.72), (300, 0.9)];
 const OUTLYING_NET_BPS: u32 = 150;
 /// Two camps of a net that are further apart than this are hidden from each other.
 const MAX_AUDIBLE_DISTANCE: f64 = 0.62;
+
+/// The rate of the links between the first hubs of mixed districts.
+const TRUNK_BPS: u32 = 32_000;
+const TERMINAL_RATES_BPS: [u32; 4] = [300, 600, 1200, 2000];
+const TERMINAL_BUDGET: Budget = Budget { bytes: 2_000_000, window_s: 86_400.0 };
 
 /// Camps in one area. The first ones are its hubs, which have satellite terminals.
 pub(super) struct District {
@@ -65,38 +70,60 @@ pub(super) fn add_district_links(scenario: &mut Scenario, districts: &[District]
     let sites = place_sites(districts, rng);
     let mut builder = LinkBuilder::new(&mut scenario.links, rng);
     builder.add_backbone(districts);
-    for district in districts {
-        // Each camp first links to the nearest site that is already connected.
-        for (index, &camp) in district.nodes.iter().enumerate().skip(district.get_hubs().len()) {
-            let peer = sort_by_distance(&sites, camp, district.nodes[..index].to_vec())[0];
-            builder.add_hf_link(camp, peer, &sites);
-        }
+    builder.add_hf_mesh(districts.iter(), &sites);
+}
+
+/// Puts the districts in turn on HF links, on nets and on metered terminals, and joins their first hubs by fast trunks.
+pub(super) fn add_mixed_districts(scenario: &mut Scenario, districts: &[District], rng: &mut Random) {
+    let sites = place_sites(districts, rng);
+    let mut builder = LinkBuilder::new(&mut scenario.links, rng);
+    let mut trunk_hubs: Vec<_> = districts.iter().map(|district| district.get_hubs()[0]).collect();
+    builder.add_satellite_ring(&trunk_hubs, &[TRUNK_BPS]);
+    for _ in 0..2 {
+        trunk_hubs.shuffle(builder.rng);
+        builder.add_satellite_ring(&trunk_hubs, &[TRUNK_BPS]);
     }
-    for camp in 0..sites.len() {
-        for peer in
-            sort_by_distance(&sites, camp, (0..sites.len()).filter(|&peer| peer != camp).collect()).into_iter().take(6)
-        {
-            if builder.rng.random_bool(BACKUP_LINK_PROBABILITY) {
-                builder.add_hf_link(camp, peer, &sites);
+    builder.add_backbone(districts);
+    builder.add_hf_mesh(districts.iter().step_by(3), &sites);
+    for district in districts.iter().skip(2).step_by(3) {
+        let (hubs, camps) = district.nodes.split_at(district.get_hubs().len());
+        for &camp in camps {
+            let bps = *TERMINAL_RATES_BPS.choose(builder.rng).expect("the array is not empty");
+            let (modem, first_link) =
+                (Modem { name: "terminal".to_owned(), bps, budget: Some(TERMINAL_BUDGET) }, builder.links.len());
+            for hub in Vec::from_iter(hubs.sample(builder.rng, 2).copied()) {
+                builder.add_satellite_link(hub, camp, bps);
             }
+            builder.links[first_link..].iter_mut().for_each(|link| link.modem = Some(modem.name.clone()));
+            scenario.nodes[camp].modems.push(modem);
         }
     }
+    add_nets(scenario, districts.iter().skip(1).step_by(3), &sites, rng);
 }
 
 /// Joins the hubs by satellite, and puts each camp on a net. Every station of a net hears its two feeders.
 pub(super) fn add_district_nets(scenario: &mut Scenario, districts: &[District], rng: &mut Random) {
     let sites = place_sites(districts, rng);
     LinkBuilder::new(&mut scenario.links, rng).add_backbone(districts);
+    add_nets(scenario, districts.iter(), &sites, rng);
+}
+
+fn add_nets<'a>(
+    scenario: &mut Scenario,
+    districts: impl Iterator<Item = &'a District>,
+    sites: &[Site],
+    rng: &mut Random,
+) {
     for district in districts {
         let (hubs, camps) = district.nodes.split_at(district.get_hubs().len());
         let mut start = 0;
         for (index, (bps, share)) in HUB_NETS.into_iter().enumerate() {
             let end = (share * camps.len() as f64).ceil() as usize;
             let feeders: Vec<_> = hubs.iter().cycle().skip(index).take(hubs.len().min(2)).copied().collect();
-            add_net(scenario, &feeders, &camps[start..end], bps, &sites, rng);
+            add_net(scenario, &feeders, &camps[start..end], bps, sites, rng);
             start = end;
         }
-        add_net(scenario, &camps[..start.min(2)], &camps[start..], OUTLYING_NET_BPS, &sites, rng);
+        add_net(scenario, &camps[..start.min(2)], &camps[start..], OUTLYING_NET_BPS, sites, rng);
     }
 }
 
@@ -220,6 +247,28 @@ impl<'a> LinkBuilder<'a> {
         self.add_satellite_ring(&hubs, &[MAX_SATELLITE_BPS]);
         hubs.shuffle(self.rng);
         self.add_satellite_ring(&hubs, &[1200, MAX_SATELLITE_BPS]);
+    }
+
+    /// Connects the camps of each of `districts` to its hubs, and adds further links between nearby sites of them.
+    fn add_hf_mesh<'d>(&mut self, districts: impl Iterator<Item = &'d District>, sites: &[Site]) {
+        let mut nodes = Vec::new();
+        for district in districts {
+            // Each camp first links to the nearest site that is already connected.
+            for (index, &camp) in district.nodes.iter().enumerate().skip(district.get_hubs().len()) {
+                let peer = sort_by_distance(sites, camp, district.nodes[..index].to_vec())[0];
+                self.add_hf_link(camp, peer, sites);
+            }
+            nodes.extend(&district.nodes);
+        }
+        nodes.sort_unstable();
+        for &camp in &nodes {
+            let peers = sort_by_distance(sites, camp, nodes.iter().copied().filter(|&peer| peer != camp).collect());
+            for peer in peers.into_iter().take(6) {
+                if self.rng.random_bool(BACKUP_LINK_PROBABILITY) {
+                    self.add_hf_link(camp, peer, sites);
+                }
+            }
+        }
     }
 
     fn add_satellite_ring(&mut self, nodes: &[usize], rates_bps: &[u32]) {

@@ -28,6 +28,7 @@ const REPLY_PROBABILITY: f64 = 0.5;
 const MEAN_REPLY_DELAY_S: f64 = 30.0;
 const TYPING_BYTES_PER_S: f64 = 5.0;
 const MAX_TYPING_S: f64 = 30.0;
+const MEAN_ALERT_INTERVAL_S: f64 = 120.0;
 const SURGE_FACTOR: f64 = 5.0;
 /// Rooms with at least this many servers carry orders, so more of their messages are urgent.
 const LARGE_ROOM_SIZE: usize = 150;
@@ -95,6 +96,24 @@ impl TrafficModel {
         let Ok(node_distribution) = WeightedIndex::new(&activities) else { return Vec::new() };
         let messages = self.generate_messages(scenario, &plan.rooms, &activities, corpus, rng);
         self.add_presence(messages, activities.iter().sum::<f64>() as usize, |rng| rng.sample(&node_distribution), rng)
+    }
+
+    /// Adds a room of all nodes, in which `senders` post urgent messages.
+    pub(super) fn add_alert_room(
+        &self,
+        scenario: &mut Scenario,
+        senders: &[usize],
+        corpus: &[String],
+        rng: &mut Random,
+    ) {
+        let (room, mut bodies) = (scenario.rooms.len(), BodySource::new(corpus, rng));
+        scenario.rooms.push(Room::new("alerts".to_owned(), (0..scenario.nodes.len()).collect()));
+        for time_s in draw_poisson_times(1.0 / MEAN_ALERT_INTERVAL_S, &self.interval_s, rng) {
+            let kind = ActionKind::Message { room, priority: Priority::Urgent, body: bodies.draw_body(rng) };
+            let node = *senders.choose(rng).expect("there is a district");
+            scenario.workload.push(Action { at_us: truncate_time(time_s), node, user: draw_user(rng), kind });
+        }
+        scenario.workload.sort_by_key(|action| action.at_us);
     }
 
     /// Adds the presence changes of `staff_count` users to `actions`, and sorts them.

@@ -32,6 +32,10 @@ pub struct NodeUsage {
     /// The largest sample of resident anonymous memory.
     pub peak_private_bytes: u64,
     pub cpu_s: f64,
+    /// The time for which threads were runnable without a core.
+    pub core_wait_s: f64,
+    /// The part of `uptime_s` whose samples found a thread in an uninterruptible wait.
+    pub disk_wait_s: f64,
     /// The scenario time for which a process existed.
     pub uptime_s: f64,
     /// The largest use of one core in a minute of scenario time, or 0 if no process ran for that long.
@@ -42,6 +46,8 @@ impl NodeUsage {
     pub fn merge_usage(&mut self, other: &Self) {
         self.peak_private_bytes = self.peak_private_bytes.max(other.peak_private_bytes);
         self.cpu_s += other.cpu_s;
+        self.core_wait_s += other.core_wait_s;
+        self.disk_wait_s += other.disk_wait_s;
         self.uptime_s += other.uptime_s;
         self.peak_cpu_percent = self.peak_cpu_percent.max(other.peak_cpu_percent);
     }

@@ -12,6 +12,7 @@ mod page;
 mod plots;
 mod servers;
 mod summary;
+mod time_tables;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -21,7 +22,7 @@ use maud::Markup;
 use serde::Serialize;
 
 use crate::analysis::{Bounds, MessageSize, Resilience};
-use crate::checker::{CheckResult, Promise};
+use crate::checker::{CheckResult, LatencyFigures, Promise};
 use crate::input::FileError;
 use crate::link_model::{LinkCounters, MediaCounters};
 use crate::scenario::{Medium, Scenario};
@@ -126,6 +127,8 @@ pub struct Report<'a> {
     #[serde(flatten)]
     pub check: CheckResult,
     pub bounds: Bounds,
+    /// See [`CheckResult::compute_limit`].
+    pub limit: LatencyFigures,
     pub resilience: Resilience,
     pub protocol: ProtocolDetails,
     /// Busiest first.
@@ -148,14 +151,19 @@ impl<'a> Report<'a> {
         protocol: ProtocolDetails,
     ) -> Self {
         let links = rank_links(scenario, counters);
+        let (limit, (bounds, resilience)) = rayon::join(
+            || check.compute_limit(scenario),
+            || rayon::join(|| Bounds::new(scenario, MessageSize::default()), || Resilience::new(scenario)),
+        );
         Self {
             scenario,
             scenario_name: &scenario.name,
             run,
             verdicts: Promise::ALL.map(|promise| (promise, decide_verdict(promise, &run, &check, &protocol))).into(),
             check,
-            bounds: Bounds::new(scenario, MessageSize::default()),
-            resilience: Resilience::new(scenario),
+            bounds,
+            limit,
+            resilience,
             protocol,
             resources: rank_resources(scenario, counters, &links),
             links,

@@ -11,6 +11,7 @@ use super::format::{
 use super::map::render_map;
 use super::plots::{render_distribution, render_timeline};
 use super::servers::{rank_servers, render_faults, render_servers};
+use super::time_tables::render_time_tables;
 use super::{NamedAmount, Report, Verdict};
 use crate::analysis::FailurePoint;
 
@@ -31,7 +32,7 @@ pub(super) fn render_page(report: &Report, lead: Option<Markup>) -> Markup {
                 @if let Some(lead) = &lead { (lead) hr; }
                 (render_header(report))
                 (render_promises(report))
-                @if report.check.latency.all.count > 0 { (render_latency(report)) }
+                @if report.check.latency.all.count > 0 { (render_latency(report)) (render_time_tables(report)) }
                 @if !report.check.windows.is_empty() {
                     (render_servers(report))
                     section {

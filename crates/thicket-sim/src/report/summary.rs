@@ -6,6 +6,7 @@ use super::format::{
     describe_run, describe_undelivered, format_count, format_latency, format_load, format_names, format_percent,
     format_percentiles, list_latency_rows,
 };
+use super::time_tables::write_time_tables;
 use super::{Report, Resource, Verdict};
 use crate::analysis::{Bounds, CutLoad, Resilience};
 use crate::scenario::Medium;
@@ -26,9 +27,14 @@ impl fmt::Display for Report<'_> {
             }
             writeln!(formatter)?;
         }
+        write_time_tables(formatter, self)?;
         if let Some(name) = &latency.worst_server {
             let scope = if self.check.undelivered_count > 0 { " with a path" } else { "" };
             writeln!(formatter, "worst server{scope}: {name}, p99 {}", format_latency(latency.worst_server_p99_s, 1))?;
+        }
+        if let Some(name) = latency.worst_bystander_server.as_ref().filter(|_| latency.nodes_with_outages > 0) {
+            let p99 = format_latency(latency.worst_server_bystander_p99_s, 1);
+            writeln!(formatter, "worst server as a bystander: {name}, p99 {p99}")?;
         }
         let [saved, busy, urgent_busy, failed] =
             [replies.ack, replies.busy, replies.urgent_busy, replies.error].map(format_count);

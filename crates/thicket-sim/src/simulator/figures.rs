@@ -7,11 +7,10 @@ use std::fmt;
 use serde::Serialize;
 use thicket_core::{BitClass, Node, TreeStatus};
 
-use super::observer::{CAUSE_NAMES, DelaySum};
+use super::observer::{CAUSE_NAMES, DelaySum, DeliveryGroup};
 use super::utilization::AirtimeSample;
 use super::{ProtocolTotals, Simulator};
 use crate::report::{NamedAmount, ProtocolDetails, Tree, format_load, get_actual_link, get_budget_share};
-use crate::scenario::convert_us_to_seconds;
 
 const MAX_REPORTED_LINKS: usize = 30;
 const MAX_PRINTED_LINKS: usize = 10;
@@ -35,6 +34,14 @@ pub struct SimulatorFigures {
     pub tail_delay_s: Vec<NamedAmount>,
     /// The link directions on which the slowest 1% of deliveries spent the most time.
     pub tail_links: Vec<TailLink>,
+    /// The last two for the deliveries whose ends were neither stopped, partitioned nor catching up. Empty without faults.
+    pub bystander_tail_delay_s: Vec<NamedAmount>,
+    pub bystander_tail_links: Vec<TailLink>,
+    /// The mean seconds of the deliveries to the first 90% of each message's receivers, and to the others, by cause.
+    pub first_delay_s: Vec<NamedAmount>,
+    pub last_delay_s: Vec<NamedAmount>,
+    /// By cause, the share of the latter of which it is the largest part.
+    pub last_main_cause_shares: Vec<NamedAmount>,
     /// By receiver and link, the time spent there by the deliveries above [`Simulator::set_late_threshold`].
     #[serde(skip)]
     pub late_delays_us: BTreeMap<(usize, usize), u64>,
@@ -68,21 +75,10 @@ impl Simulator<'_> {
     pub(super) fn compute_details(&mut self, interval: &AirtimeSample) -> ProtocolDetails {
         self.update_observer();
         let (totals, paths) = (self.compute_totals(), &self.observer.as_ref().expect("no batch is running").paths);
-        let (tail, tail_by_link) = paths.delays.sum_tail();
-        let mut tail_by_link: Vec<_> = tail_by_link.into_iter().collect();
-        tail_by_link.sort_by_key(|(_, sum)| Reverse(sum.delay.get_total_us()));
-        tail_by_link.truncate(MAX_REPORTED_LINKS);
-        let build_tail_link = |((index, from), sum): ((usize, usize), DelaySum)| TailLink {
-            name: super::utilization::format_direction(self.scenario, index, from),
-            index,
-            bps: get_actual_link(self.scenario, index).bps,
-            loss: get_actual_link(self.scenario, index).loss,
-            budget_share: get_budget_share(&self.links.get_sender_counters(index, from)),
-            utilization: interval.compute_link_utilization(self.scenario, index, from),
-            tail_share: sum.count as f64 / tail.count as f64,
-            delay_s: list_mean_delays(&sum),
-        };
-        let tail_links: Vec<_> = tail_by_link.into_iter().map(build_tail_link).collect();
+        let sums = &paths.delays.sums;
+        let [(tail, tail_links), (bystander_tail, bystander_tail_links)] =
+            [&sums.all, &sums.bystanders].map(|group| self.describe_tail(group, interval));
+        let get_main_cause_share = |(name, count)| NamedAmount::new(name, count as f64 / sums.last.count.max(1) as f64);
 
         let get_mean_bits = |class, count: u64| totals.sent_bits.get(class) as f64 / count.max(1) as f64;
         let frame_classes = [BitClass::FrameHeader, BitClass::Acknowledgement].into_iter();
@@ -102,12 +98,40 @@ impl Simulator<'_> {
                 text_bits_per_crossing: get_mean_bits(BitClass::Text, totals.sent_messages),
                 frame_header_bytes: frame_classes.map(|class| get_mean_bits(class, totals.sent_frames) / 8.0).sum(),
                 busiest_transmitter: interval.find_busiest_transmitter(self.scenario),
-                mean_delay_s: list_mean_delays(&paths.delays.all_deliveries),
+                mean_delay_s: list_mean_delays(&sums.all.sum),
                 tail_delay_s: list_mean_delays(&tail),
                 tail_links,
+                bystander_tail_delay_s: list_mean_delays(&bystander_tail),
+                bystander_tail_links,
+                first_delay_s: list_mean_delays(&sums.first),
+                last_delay_s: list_mean_delays(&sums.last),
+                last_main_cause_shares: CAUSE_NAMES
+                    .into_iter()
+                    .zip(sums.last_main_cause_counts)
+                    .map(get_main_cause_share)
+                    .collect(),
                 late_delays_us: paths.delays.late_delays_us.clone(),
             }),
         }
+    }
+
+    /// Returns the sum over the slowest 1% of `group`, and the links on which those spent the most time.
+    fn describe_tail(&self, group: &DeliveryGroup, interval: &AirtimeSample) -> (DelaySum, Vec<TailLink>) {
+        let (tail, tail_by_link) = group.sum_tail();
+        let mut tail_by_link: Vec<_> = tail_by_link.into_iter().collect();
+        tail_by_link.sort_by_key(|(_, sum)| Reverse(sum.totals_ms.iter().sum::<u64>()));
+        tail_by_link.truncate(MAX_REPORTED_LINKS);
+        let build_tail_link = |((index, from), sum): ((usize, usize), DelaySum)| TailLink {
+            name: super::utilization::format_direction(self.scenario, index, from),
+            index,
+            bps: get_actual_link(self.scenario, index).bps,
+            loss: get_actual_link(self.scenario, index).loss,
+            budget_share: get_budget_share(&self.links.get_sender_counters(index, from)),
+            utilization: interval.compute_link_utilization(self.scenario, index, from),
+            tail_share: sum.count as f64 / tail.count as f64,
+            delay_s: list_mean_delays(&sum),
+        };
+        (tail, tail_by_link.into_iter().map(build_tail_link).collect())
     }
 
     /// Returns the current spanning trees of the running nodes.
@@ -136,7 +160,7 @@ pub fn add_to_trees(trees: &mut [Tree], node: usize, link_indexes: &[usize], sta
 }
 
 fn list_mean_delays(sum: &DelaySum) -> Vec<NamedAmount> {
-    let means_s = sum.delay.0.map(|total_us| convert_us_to_seconds(total_us / sum.count.max(1)));
+    let means_s = sum.totals_ms.map(|total_ms| total_ms as f64 / 1000.0 / sum.count.max(1) as f64);
     CAUSE_NAMES.into_iter().zip(means_s).map(|(name, mean_s)| NamedAmount::new(name, mean_s)).collect()
 }
 
@@ -182,17 +206,30 @@ impl fmt::Display for SimulatorFigures {
         }
         writeln!(formatter, "\n  total  {}  (mean seconds)", CAUSE_NAMES.join("  "))?;
         write_delay_row(formatter, &self.mean_delay_s, format_args!("all deliveries"))?;
-        write_delay_row(formatter, &self.tail_delay_s, format_args!("slowest 1%, of which"))?;
-        for TailLink { name, bps, loss, utilization, budget_share, tail_share, delay_s, .. } in
-            self.tail_links.iter().take(MAX_PRINTED_LINKS)
-        {
-            let ([share, loss], load) =
-                ([tail_share, loss].map(|fraction| 100.0 * fraction), format_load(*utilization, *budget_share));
-            let label = format_args!("{share:3.0}% on {name}: {bps} bps, {load}, {loss:.0}% loss");
-            write_delay_row(formatter, delay_s, label)?;
+        write_tail(formatter, "slowest 1%", &self.tail_delay_s, &self.tail_links)?;
+        if !self.bystander_tail_links.is_empty() {
+            write_tail(
+                formatter,
+                "slowest 1% of bystanders",
+                &self.bystander_tail_delay_s,
+                &self.bystander_tail_links,
+            )?;
         }
         Ok(())
     }
+}
+
+fn write_tail(formatter: &mut fmt::Formatter, title: &str, delay_s: &[NamedAmount], links: &[TailLink]) -> fmt::Result {
+    write_delay_row(formatter, delay_s, format_args!("{title}, of which"))?;
+    for TailLink { name, bps, loss, utilization, budget_share, tail_share, delay_s, .. } in
+        links.iter().take(MAX_PRINTED_LINKS)
+    {
+        let ([share, loss], load) =
+            ([tail_share, loss].map(|fraction| 100.0 * fraction), format_load(*utilization, *budget_share));
+        let label = format_args!("{share:3.0}% on {name}: {bps} bps, {load}, {loss:.0}% loss");
+        write_delay_row(formatter, delay_s, label)?;
+    }
+    Ok(())
 }
 
 fn write_delay_row(formatter: &mut fmt::Formatter, delay_s: &[NamedAmount], label: fmt::Arguments) -> fmt::Result {

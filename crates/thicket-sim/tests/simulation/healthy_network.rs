@@ -80,8 +80,8 @@ fn delay_of_single_message_is_propagation_and_serialization() {
     scenario.add_message(START_S, 0, &"x".repeat(60));
     let report = run_to_report(&scenario);
     let amounts: Vec<_> = report.protocol.tail_delay_by_cause_s.iter().map(|cause| cause.amount).collect();
-    let [propagation_s, serialization_s, _, recovery_s, order_s] = amounts[..] else { panic!("{amounts:?}") };
-    assert_eq!([propagation_s, recovery_s, order_s], [6.0, 0.0, 0.0]);
+    let [propagation_s, serialization_s, _, recovery_s, order_s, outage_s] = amounts[..] else { panic!("{amounts:?}") };
+    assert_eq!([propagation_s, recovery_s, order_s, outage_s], [6.0, 0.0, 0.0, 0.0]);
     assert!((3.0 * 4.8..3.0 * 8.0).contains(&serialization_s), "serialization_s is {serialization_s}");
     assert_at_most((amounts.iter().sum::<f64>() - report.check.latency.all.max.unwrap()).abs(), 0.1);
 }

@@ -32,5 +32,6 @@ mod status_accuracy;
 mod support;
 mod surveys;
 mod threads;
+mod time_tables;
 mod tree_reports;
 mod urgent_only;

@@ -4,6 +4,7 @@
 //! load their state into the CPU cache once for each batch.
 
 mod delay;
+mod delay_sums;
 mod healthy_path;
 mod paths;
 mod receiver_wait;
@@ -12,7 +13,7 @@ mod tree_history;
 
 use std::thread;
 
-pub(super) use delay::{CAUSE_NAMES, DelaySum};
+pub(super) use delay_sums::{CAUSE_NAMES, DelaySum, DeliveryGroup};
 pub(super) use paths::PathObserver;
 pub(super) use records::RecordObserver;
 use thicket_core::{Event, LogId, MessageId, Placement, RoomId};

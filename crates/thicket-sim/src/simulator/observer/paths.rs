@@ -7,6 +7,7 @@ use thicket_core::{Event, Federation, MessageId, MessageKind};
 use super::delay::DelayTracer;
 use super::healthy_path::HealthyPathChecker;
 use super::{LinkOffer, Observation};
+use crate::history::HistoryEvent;
 use crate::link_model::compute_serialization_us;
 use crate::scenario::{Media, Scenario};
 use crate::simulator::host::Environment;
@@ -14,7 +15,7 @@ use crate::simulator::host::Environment;
 pub struct PathObserver<'a> {
     scenario: &'a Scenario,
     media: Media,
-    pub delays: DelayTracer,
+    pub delays: DelayTracer<'a>,
     pub healthy_paths: HealthyPathChecker<'a>,
     /// Those of the last [`Observation::Reception`].
     blocked_ids: Vec<MessageId>,
@@ -52,6 +53,7 @@ impl<'a> PathObserver<'a> {
             Observation::LogUse { log, placement: Some(placement) } => {
                 self.healthy_paths.trees.record_send(now_us, log, placement)
             }
+            Observation::History(HistoryEvent::Fault { index, node }) => self.delays.record_fault(index, node),
             Observation::LinkOffer(ref offer) => self.record_link_offer(now_us, offer),
             Observation::NetOffer { net, ref messages, ref peer, .. } => {
                 let receivers = if peer.is_some() { peer.as_slice() } else { &self.media.nets[net].stations };
