@@ -172,18 +172,38 @@ impl Model {
         bit_count: usize,
         max_token_count: usize,
     ) -> Result<String, DecodeError> {
-        if bit_count > MAX_CODED_BITS {
-            return Err(DecodeError::CodeTooLong { bit_count });
+        self.decode_batch(&[(bytes, bit_count)], max_token_count).remove(0)
+    }
+
+    /// Returns the result of [`Self::decode_with_limit`] for each of `codes`, which are bytes and a bit count. The texts advance
+    /// together, and share each pass over the weights.
+    pub fn decode_batch(&self, codes: &[(&[u8], usize)], max_token_count: usize) -> Vec<Result<String, DecodeError>> {
+        let (sections, max_token_count) = (self.get_sections(), max_token_count.min(MAX_TOKEN_COUNT));
+        let (mut results, mut unfinished) = (vec![Ok(String::new()); codes.len()], Vec::new());
+        for (index, &(bytes, bit_count)) in codes.iter().enumerate() {
+            match start_decoder(bytes, bit_count) {
+                Ok((decoder, true)) => unfinished.push((index, decoder, Predictor::new(sections, &[]))),
+                Ok((decoder, false)) => results[index] = decode_raw_bytes(decoder),
+                Err(error) => results[index] = Err(error),
+            }
         }
-        if bit_count.div_ceil(8) > bytes.len() {
-            return Err(DecodeError::Truncated { bit_count, byte_count: bytes.len() });
-        }
-        let mut decoder = Decoder::new(bytes, bit_count);
-        let is_modelled = decoder.decode_bit(RAW_PROBABILITY);
-        if is_modelled {
-            self.decode_tokens(decoder, max_token_count.min(MAX_TOKEN_COUNT))
-        } else {
-            decode_raw_bytes(decoder)
+        loop {
+            unfinished.retain_mut(|(index, decoder, predictor)| {
+                results[*index] = match predictor.count_tokens() > max_token_count {
+                    true => Err(DecodeError::TextTooLong),
+                    false if decoder.check_end() => finish_text(predictor.get_text(), sections),
+                    false => return true,
+                };
+                false
+            });
+            if unfinished.is_empty() {
+                return results;
+            }
+            Predictor::prepare_tokens(unfinished.iter_mut().map(|(.., predictor)| predictor).collect());
+            for (_, decoder, predictor) in &mut unfinished {
+                predictor
+                    .code_token(|_, evidence| decoder.decode_bit(evidence.compute_probability(sections.mixer_weights)));
+            }
         }
     }
 
@@ -209,25 +229,28 @@ impl Model {
         }
         Some(encoder)
     }
+}
 
-    fn decode_tokens(&self, mut decoder: Decoder, max_token_count: usize) -> Result<String, DecodeError> {
-        let sections = self.get_sections();
-        let mut predictor = Predictor::new(sections, &[]);
-        let mut token_count = 0;
-        while !decoder.check_end() {
-            token_count += 1;
-            predictor
-                .code_token(|_, evidence| decoder.decode_bit(evidence.compute_probability(sections.mixer_weights)));
-            if token_count > max_token_count {
-                return Err(DecodeError::TextTooLong);
-            }
-        }
-        let text = restore_text(&String::from_utf8_lossy(predictor.get_text()), sections.version);
-        if text.len() > MAX_TEXT_BYTES {
-            return Err(DecodeError::TextTooLong);
-        }
-        parse_utf8(predictor.get_text()).map(|_| text)
+/// Returns a decoder that has read the first decision, and whether modelled tokens follow.
+fn start_decoder(bytes: &[u8], bit_count: usize) -> Result<(Decoder, bool), DecodeError> {
+    if bit_count > MAX_CODED_BITS {
+        return Err(DecodeError::CodeTooLong { bit_count });
     }
+    if bit_count.div_ceil(8) > bytes.len() {
+        return Err(DecodeError::Truncated { bit_count, byte_count: bytes.len() });
+    }
+    let mut decoder = Decoder::new(bytes, bit_count);
+    let is_modelled = decoder.decode_bit(RAW_PROBABILITY);
+    Ok((decoder, is_modelled))
+}
+
+/// Converts the bytes of all decoded tokens to the original text.
+fn finish_text(normalized: &[u8], sections: Sections) -> Result<String, DecodeError> {
+    let text = restore_text(&String::from_utf8_lossy(normalized), sections.version);
+    if text.len() > MAX_TEXT_BYTES {
+        return Err(DecodeError::TextTooLong);
+    }
+    parse_utf8(normalized).map(|_| text)
 }
 
 fn read_file(path: &Path) -> io::Result<MmapMut> {

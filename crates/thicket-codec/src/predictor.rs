@@ -47,6 +47,21 @@ impl<'a> Predictor<'a> {
         &self.text
     }
 
+    /// Runs the network for the next [`Self::code_token`] of each of `predictors`, which have one model and no known tokens.
+    pub(crate) fn prepare_tokens(mut predictors: Vec<&mut Self>) {
+        let texts = predictors.iter_mut().map(|predictor| (&mut predictor.network, &predictor.history[..]));
+        let logits = Network::compute_next_logits(texts.collect());
+        let logit_count = logits.len() / predictors.len();
+        for (predictor, logits) in predictors.into_iter().zip(logits.chunks(logit_count)) {
+            logits.clone_into(&mut predictor.logits);
+            predictor.used_logit_count = 0;
+        }
+    }
+
+    pub(crate) fn count_tokens(&self) -> usize {
+        self.history.len()
+    }
+
     /// Calls `code_bit(mask, evidence)` for each bit of the next token, most significant first, and returns the token.
     ///
     /// `code_bit` returns the value of the bit. The vocabulary is sorted, so each decision splits an alphabetic range.

@@ -26,6 +26,15 @@ proptest! {
     }
 
     #[test]
+    fn batch_decodes_each_code_as_if_it_were_alone(codes in vec((vec(any::<u8>(), 0..6), 0..=40usize), 0..7)) {
+        let codes = Vec::from_iter(codes.iter().map(|(bytes, bit_count)| (&bytes[..], *bit_count)));
+        for model in [Model::get_builtin(), Model::get_first_builtin()] {
+            let expected = codes.iter().map(|&(bytes, bit_count)| model.decode_with_limit(bytes, bit_count, 8));
+            prop_assert_eq!(model.decode_batch(&codes, 8), Vec::from_iter(expected));
+        }
+    }
+
+    #[test]
     fn bits_after_bit_count_are_ignored(text in "[a-z ]{0,20}", padding: u8) {
         let CodedText { mut bytes, bit_count } = assert_round_trip(&text);
         bytes.extend([padding; 9]);

@@ -43,6 +43,22 @@ impl<'a> Network<'a> {
             Self::Transformer(network) => network.compute_logits(tokens, steps),
         }
     }
+
+    /// Returns the logits of the next token of each of `texts`, which are networks of one model with their tokens so far. A
+    /// transformer reads its weights once for all of them.
+    pub(crate) fn compute_next_logits(texts: Vec<(&mut Self, &[Token])>) -> Vec<i32> {
+        let (mut logits, mut transformers, mut histories) = (Vec::new(), Vec::new(), Vec::new());
+        for (network, history) in texts {
+            match network {
+                Self::Lstm(network) => logits.extend(network.compute_logits(history, history.len()..history.len() + 1)),
+                Self::Transformer(network) => {
+                    transformers.push(&mut **network);
+                    histories.push(history);
+                }
+            }
+        }
+        if transformers.is_empty() { logits } else { Transformer::compute_next_logits(&mut transformers, &histories) }
+    }
 }
 
 fn build_error(defect: &'static str) -> FormatError {

@@ -72,9 +72,10 @@ struct Block<'a> {
     attention_output: Layer<'a>,
     hidden: Layer<'a>,
     hidden_output: Layer<'a>,
-    /// For each key head, the key and the value of each token in the context.
-    caches: [Vec<[Head; 2]>; KEY_HEADS],
 }
+
+/// For each key head of one block, the key and the value of each token in the context.
+type BlockCache = [Vec<[Head; 2]>; KEY_HEADS];
 
 impl<'a> Block<'a> {
     fn parse(section: &mut &'a [u8], width: usize, hidden_width: usize) -> Result<Self, FormatError> {
@@ -83,26 +84,26 @@ impl<'a> Block<'a> {
             attention_output: Layer::parse(section, width, width)?,
             hidden: Layer::parse(section, hidden_width, width)?,
             hidden_output: Layer::parse(section, width, hidden_width)?,
-            caches: Default::default(),
         })
     }
 
-    /// `states` has one vector for each step.
-    fn update_states(&mut self, states: &mut [i32], rotations: &[Rotation]) {
+    /// `states` has one vector for each step. The steps are successive ones of one text, or there is one for each of `texts`.
+    fn update_states(&self, states: &mut [i32], texts: &mut [&mut BlockCache], rotations: &[Rotation]) {
         let width = self.heads.column_count;
         let heads = self.heads.compute_outputs(&normalize_vectors(states, width));
         let mut attended = Vec::with_capacity(states.len());
-        for heads in heads.chunks(self.heads.row_count) {
-            let position = self.caches[0].len() % CONTEXT_TOKENS;
+        for (step, heads) in heads.chunks(self.heads.row_count).enumerate() {
+            let caches = &mut texts[step % texts.len()];
+            let position = caches[0].len() % CONTEXT_TOKENS;
             let (queries_and_keys, values) = heads.split_at(width + KEY_WIDTH);
             let mut rotated = normalize_vectors(queries_and_keys, HEAD_WIDTH);
             rotate_heads(rotated.as_chunks_mut().0, &rotations[position]);
             let (queries, keys) = rotated.as_chunks().0.split_at(width / HEAD_WIDTH);
-            for ((cache, &key), value) in self.caches.iter_mut().zip(keys).zip(values.as_chunks().0) {
+            for ((cache, &key), value) in caches.iter_mut().zip(keys).zip(values.as_chunks().0) {
                 cache.truncate(position);
                 cache.push([key, <[i32; HEAD_WIDTH]>::map(*value, clamp_activation)]);
             }
-            for (query, cache) in queries.iter().zip(self.caches.iter().cycle()) {
+            for (query, cache) in queries.iter().zip(caches.iter().cycle()) {
                 attended.extend(attend_to_cache(query, cache));
             }
         }
@@ -118,6 +119,8 @@ pub(crate) struct Transformer<'a> {
     pair_embedding: Embedding<'a>,
     blocks: Vec<Block<'a>>,
     output: Layer<'a>,
+    /// The state of the text, by block.
+    caches: Vec<BlockCache>,
 }
 
 impl<'a> Transformer<'a> {
@@ -136,22 +139,40 @@ impl<'a> Transformer<'a> {
             pair_embedding: Embedding::parse(section, pair_count, width / 2)?,
             blocks: (0..block_count).map(|_| Block::parse(section, width, hidden_width)).collect::<Result<_, _>>()?,
             output: Layer::parse(section, VOCABULARY_SIZE, width)?,
+            caches: vec![BlockCache::default(); block_count],
         })
     }
 
     pub(super) fn compute_logits(&mut self, tokens: &[Token], steps: Range<usize>) -> Vec<i32> {
+        let mut caches = [std::mem::take(&mut self.caches)];
+        let logits = self.compute_steps(&Vec::from_iter(steps.map(|step| &tokens[..step])), &mut caches);
+        [self.caches] = caches;
+        logits
+    }
+
+    /// Returns the logits of the token after each of `histories`, and advances each of `texts`, which have the same weights.
+    pub(super) fn compute_next_logits(texts: &mut [&mut Self], histories: &[&[Token]]) -> Vec<i32> {
+        let mut caches = Vec::from_iter(texts.iter_mut().map(|text| std::mem::take(&mut text.caches)));
+        let logits = texts[0].compute_steps(histories, &mut caches);
+        texts.iter_mut().zip(caches).for_each(|(text, caches)| text.caches = caches);
+        logits
+    }
+
+    /// Each of `histories` has the tokens before one step. `texts` is as in [`Block::update_states`].
+    fn compute_steps(&self, histories: &[&[Token]], texts: &mut [Vec<BlockCache>]) -> Vec<i32> {
         let width = self.output.column_count;
-        let mut states = vec![0; steps.len() * width];
-        for (step, state) in steps.zip(states.chunks_mut(width)) {
-            let pair = get_last_pair(&tokens[..step], VOCABULARY_SIZE);
+        let mut states = vec![0; histories.len() * width];
+        for (history, state) in histories.iter().zip(states.chunks_mut(width)) {
+            let pair = get_last_pair(history, VOCABULARY_SIZE);
             self.token_embedding.add_row(pair as usize % VOCABULARY_SIZE, state);
             for (half, multiplier) in state.chunks_mut(width / 2).zip(PAIR_HASH_MULTIPLIERS) {
                 self.pair_embedding
                     .add_row(compute_pair_index(pair, multiplier, self.pair_embedding.scales.len()), half);
             }
         }
-        for block in &mut self.blocks {
-            block.update_states(&mut states, self.rotations);
+        for (index, block) in self.blocks.iter().enumerate() {
+            let mut caches = Vec::from_iter(texts.iter_mut().map(|caches| &mut caches[index]));
+            block.update_states(&mut states, &mut caches, self.rotations);
         }
         self.output.compute_outputs(&normalize_vectors(&states, width))
     }
