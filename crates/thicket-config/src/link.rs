@@ -12,6 +12,9 @@ use super::{UdpConfig, is_default};
 
 pub const DEFAULT_FRAME_OVERHEAD_BYTES: u32 = 28;
 pub const DEFAULT_MTU_BYTES: u32 = 240;
+/// The number of frames in flight limits a fast link, so its frames are as long as fits the least MTU of IPv6, 1,280 bytes.
+const BROADBAND_MTU_BYTES: u32 = 1232;
+const MIN_BROADBAND_BPS: u32 = 64_000;
 
 /// At most `bytes` wire bytes are offered in any interval of `window_s`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -86,8 +89,8 @@ pub struct LinkConfig {
     pub jitter: f64,
     #[serde(default = "get_constant::<DEFAULT_FRAME_OVERHEAD_BYTES>")]
     pub frame_overhead_bytes: u32,
-    #[serde(default = "get_constant::<DEFAULT_MTU_BYTES>")]
-    pub mtu_bytes: u32,
+    /// See [`Self::get_mtu_bytes`].
+    pub mtu_bytes: Option<u32>,
     #[serde(default = "get_constant::<1>")]
     pub block_bytes: u32,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -110,7 +113,7 @@ impl LinkConfig {
             latency_ms,
             jitter: 0.0,
             frame_overhead_bytes: DEFAULT_FRAME_OVERHEAD_BYTES,
-            mtu_bytes: DEFAULT_MTU_BYTES,
+            mtu_bytes: None,
             block_bytes: 1,
             preamble_ms: 0,
             modem: None,
@@ -119,6 +122,15 @@ impl LinkConfig {
             udp: None,
             kiss: None,
         }
+    }
+
+    /// Returns whether the link is a UDP path whose rate no HF or narrowband modem has.
+    pub fn is_broadband(&self) -> bool {
+        self.udp.is_some() && self.bps >= MIN_BROADBAND_BPS
+    }
+
+    pub fn get_mtu_bytes(&self) -> u32 {
+        self.mtu_bytes.unwrap_or(if self.is_broadband() { BROADBAND_MTU_BYTES } else { DEFAULT_MTU_BYTES })
     }
 
     /// `modems` are those of the link's server.
@@ -137,7 +149,7 @@ impl LinkConfig {
             latency: Duration::from_millis(self.latency_ms.into()),
             jitter: self.jitter,
             frame_overhead_bytes: self.frame_overhead_bytes as usize,
-            mtu_bytes: self.mtu_bytes as usize,
+            mtu_bytes: self.get_mtu_bytes() as usize,
             block_bytes: self.block_bytes as usize,
             preamble: Duration::from_millis(self.preamble_ms.into()),
             turnaround: self.half_duplex.map(|half_duplex| Duration::from_millis(half_duplex.turnaround_ms.into())),

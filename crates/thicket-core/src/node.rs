@@ -145,6 +145,13 @@ impl<S: Storage + 'static> Node<S> {
         self.engine.as_mut().is_ok_and(|engine| engine.links[link].is_from_peer(datagram, &mut self.rng))
     }
 
+    /// Suspends both links if `datagram`, which `link` has rejected, is from the peer of `other`, and a budget is at stake.
+    pub fn check_crossed_links(&mut self, now: Instant, link: LinkId, other: LinkId, datagram: &[u8]) {
+        if let Ok(engine) = &mut self.engine {
+            engine.links.check_foreign_datagram(now, &self.config, [link, other], datagram, &mut self.rng);
+        }
+    }
+
     /// Returns a number that grows when [`Self::handle_datagram`] drops a frame of `link` that it had declared lost.
     pub fn count_late_frames(&self, link: LinkId) -> u64 {
         self.engine.as_ref().map_or(0, |engine| engine.links[link].counters.late_frames)

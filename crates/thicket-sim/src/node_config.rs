@@ -133,7 +133,7 @@ pub fn build_link_config(scenario: &Scenario, node: usize, link: &Link) -> LinkC
     LinkConfig {
         jitter: link.jitter,
         frame_overhead_bytes: link.frame_overhead_bytes,
-        mtu_bytes: link.mtu_bytes,
+        mtu_bytes: Some(link.mtu_bytes),
         block_bytes: link.block_bytes,
         preamble_ms: link.preamble_ms,
         modem: scenario.nodes[node].find_modem(link).and(link.modem.clone()),

@@ -243,6 +243,10 @@ impl SqliteStorage {
         self.unix_time_ms
     }
 
+    pub fn has_uncommitted_writes(&self) -> bool {
+        !self.connection.is_autocommit()
+    }
+
     /// Returns how many transactions were discarded. A write is durable if this is unchanged at the next commit.
     pub fn get_rollback_count(&self) -> u64 {
         self.rollback_count

@@ -125,7 +125,7 @@ impl Engine {
     }
 
     fn maintain_links(&mut self, now: Instant, store: &mut Store) {
-        for link in self.links.take_released_links() {
+        for link in self.links.take_released_links().into_iter().chain(self.links.list_suspended_sessions(now)) {
             self.end_session(now, link);
         }
         let unreachable = self.reachability.list_unreachable_servers();

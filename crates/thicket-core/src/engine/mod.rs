@@ -272,7 +272,7 @@ impl Engine {
     pub fn poll_transmit(&mut self, now: Instant, store: &mut Store) -> Option<Transmit> {
         loop {
             let (_, link) = self.find_next_sender(now).filter(|(send_at, _)| *send_at <= now)?;
-            if self.links[link].session.as_ref().is_some_and(|session| session.has_failed()) {
+            if self.links[link].has_failed(now) {
                 self.end_session(now, link);
                 self.timers.schedule(Timer::SelectPeers, now);
             } else if let Some(transmit) = self.build_datagram(now, store, link) {

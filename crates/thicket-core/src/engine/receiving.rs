@@ -11,6 +11,7 @@ use crate::wire::batch::BatchCoder;
 use crate::wire::bits::{BitReader, DecodeResult};
 use crate::wire::control::{Record, TreeRecord};
 use crate::wire::expiry::{EXPIRY_KIND, decode_expiry};
+use crate::wire::link_name::{LINK_NAME_KIND, LinkName};
 
 impl Engine {
     pub fn handle_datagram(
@@ -34,6 +35,7 @@ impl Engine {
                     is_resuming: self.forest.is_resuming(),
                 },
             );
+            self.links.announce_name(&self.config, link);
             self.links.return_peer_spending(now, link);
             self.links[link].announce_modem();
         }
@@ -117,6 +119,7 @@ impl Engine {
             (Record::Hello { wire_version, federation_digest, is_resuming }, false) => {
                 self.handle_hello(now, store, link, wire_version, federation_digest);
                 self.forest.resume_link(now, link, is_resuming);
+                self.forest.record_acknowledgement(link, 0, self.links.get_acknowledged_position(link));
             }
             (Record::Hello { .. }, true) | (_, false) => {}
             (Record::Optional { kind: EXPIRY_KIND, body }, _) => {
@@ -124,6 +127,11 @@ impl Engine {
                 match self.logs.find_log(log).filter(|&log| self.logs[log].is_own) {
                     Some(log) => self.replicator.handle_expiry(&build_view!(self, now, store), link, log, end),
                     None => self.logs.record_remote_expiry(log, end),
+                }
+            }
+            (Record::Optional { kind: LINK_NAME_KIND, body }, _) => {
+                if self.links.check_name(now, &self.config, link, LinkName::decode(&body)?) {
+                    self.forget_peer(now, link);
                 }
             }
             (Record::Optional { kind, body }, _) => self.handle_health_record(now, link, kind, &body)?,

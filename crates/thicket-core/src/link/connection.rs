@@ -14,7 +14,7 @@ use crate::link::medium::pacer::Pacer;
 use crate::link::medium::turns::Turns;
 use crate::link::recovery::receive_window::Rejection;
 use crate::link::session::cipher::{FrameCipher, derive_random_fraction};
-use crate::link::session::handshake::{HandshakeOutcome, Handshaker};
+use crate::link::session::handshake::{HandshakeOutcome, Handshaker, Initiation};
 use crate::link::tuning::*;
 use crate::message::{Payload, TYPICAL_MESSAGE_BITS};
 use crate::status::{BitClass, LinkCounters};
@@ -66,6 +66,9 @@ pub struct Link {
     pub(super) is_frame_expedited: bool,
     pub(super) dial_at: Instant,
     pub dial_count: u32,
+    /// When the session ends because the link is crossed, and until when it is not dialled; see `crossed_links`.
+    pub(super) suspend_at: Instant,
+    pub(super) resume_at: Instant,
     /// The peer's shared modem needs data to wait this long after a frame that was not full.
     pub frame_interval_s: f64,
     /// When that interval ends.
@@ -111,6 +114,8 @@ impl Link {
             is_frame_expedited: false,
             dial_at: now,
             dial_count: 0,
+            suspend_at: Instant::NEVER,
+            resume_at: now,
             frame_interval_s: 0.0,
             next_data_at: now,
             backlog_lead_s: 0.0,
@@ -165,7 +170,7 @@ impl Link {
                 return None;
             }
             Some(Err(Rejection::Replayed)) => HandshakeOutcome::Replayed,
-            None => self.handshaker.handle_datagram(now, datagram, rng),
+            None => self.handshaker.handle_datagram(now, datagram, self.session.is_some(), rng),
         };
         match outcome {
             HandshakeOutcome::Established(cipher) => {
@@ -200,6 +205,7 @@ impl Link {
         self.path.start_session(now);
         (self.session_started_at, self.expedited_position) = (now, 0);
         (self.dial_count, self.request_at, self.incompatibility) = (0, now, None);
+        (self.suspend_at, self.resume_at) = (Instant::NEVER, now);
         self.session = Some(Box::new(Session::new(now, cipher)));
     }
 
@@ -229,6 +235,14 @@ impl Link {
     /// Returns whether the link's next datagram is an initiation.
     pub(super) fn is_dialing(&self) -> bool {
         self.session.is_none() && !self.handshaker.has_response()
+    }
+
+    /// Returns whether the caller has to end the session. A fast link is dialled anew rather than probed ever more rarely.
+    pub fn has_failed(&self, now: Instant) -> bool {
+        self.session.as_ref().is_some_and(|session| {
+            let is_long_outage = || self.get_disconnected_s(now) > FAST_SESSION_TIMEOUT_S;
+            session.has_failed() || session.is_window_paced() && self.path.is_fast() && is_long_outage()
+        })
     }
 
     pub fn end_session(&mut self, now: Instant) {
@@ -303,7 +317,9 @@ impl Link {
 
     /// Shortens the wait for the next handshake attempt, because the node has traffic.
     pub fn expedite_dial(&mut self, now: Instant) {
-        self.dial_at = self.dial_at.min(now.add_seconds(self.path.get_dial_interval_s(self.dial_count, true)));
+        if self.session.is_none() {
+            self.dial_at = self.dial_at.min(now.add_seconds(self.path.get_dial_interval_s(self.dial_count, true)));
+        }
     }
 
     /// Returns since when, or from when, the link needs to send. `data_at` is since when data has been waiting.
@@ -319,7 +335,7 @@ impl Link {
         let data_at = data_at.max(self.next_data_at);
         match &self.session {
             _ if self.handshaker.has_response() => (served_at, Instant::NEVER),
-            None => (self.dial_at, Instant::NEVER),
+            None => (self.dial_at.max(self.resume_at), Instant::NEVER),
             Some(session) => {
                 let control_at = match session.control.can_send() {
                     false => Instant::NEVER,
@@ -354,6 +370,18 @@ impl Link {
         self.pacer.get_ready_time().max(self.turns.get_ready_time()).max(session_at.unwrap_or_default())
     }
 
+    /// Returns whether a recovery initiation precedes the probe that is due.
+    fn is_recovery_due(&self, now: Instant) -> bool {
+        let min_silence_s = match self.path.get_config().keep_alive {
+            Some(_) => 0.0,
+            None if self.path.is_fast() => 0.0,
+            // Only a UDP peer has an address that can change, and a radio has no airtime to spare.
+            None if self.path.is_half_duplex() => return false,
+            None => RECOVERY_SILENCE_S,
+        };
+        self.request_at.max(self.dial_at).max(self.resume_at) <= now && self.get_silence_s(now) > min_silence_s
+    }
+
     /// Returns the handshake message that is due, if any. `has_traffic` shortens the interval to the next attempt.
     pub fn build_handshake(&mut self, now: Instant, has_traffic: bool, rng: &mut ChaCha12Rng) -> Option<Vec<u8>> {
         let mut datagram = self.handshaker.take_response();
@@ -362,7 +390,15 @@ impl Link {
             let factors = if self.path.is_half_duplex() { HALF_DUPLEX_DIAL_FACTORS } else { INITIATOR_DIAL_FACTORS };
             self.dial_at = now.add_seconds(interval_s * rng.random_range(factors));
             self.dial_count += 1;
-            datagram = self.handshaker.build_initiation(rng, now.add_seconds(self.path.get_initiation_overlap_s()));
+            let response_deadline = now.add_seconds(self.path.get_initiation_overlap_s());
+            datagram = self.handshaker.build_initiation(rng, Initiation::Ordinary, response_deadline);
+        } else if datagram.is_none() && self.is_recovery_due(now) {
+            let (silence_s, is_behind_nat) = (self.get_silence_s(now), self.path.get_config().keep_alive.is_some());
+            let limit_s = self.path.get_dial_interval_s(u32::MAX, is_behind_nat).max(MIN_DIAL_BACKOFF_LIMIT_S);
+            let interval_s = if is_behind_nat { limit_s.min(silence_s / 2.0) } else { limit_s };
+            self.dial_at = now.add_seconds(interval_s.max(self.path.get_dial_interval_s(0, true)));
+            // It takes no precedence, since the peer's own initiation shows that the session is lost.
+            datagram = self.handshaker.build_initiation(rng, Initiation::Recovery, now);
         }
         datagram.inspect(|datagram| {
             self.last_fill = FrameFill::default();

@@ -5,6 +5,7 @@
 mod budgets;
 mod congestion;
 mod connection;
+mod crossed_links;
 mod ledger_indexes;
 mod medium;
 mod peer_selection;

@@ -275,6 +275,19 @@ pub const DIAL_BACKOFF_FACTOR: f64 = 1.3;
 pub const URGENT_DIAL_INTERVALS: f64 = 10.0;
 pub const IDLE_DIAL_INTERVALS: f64 = 100.0;
 pub const MIN_DIAL_BACKOFF_LIMIT_S: f64 = 45.0;
+/// A link without an allowance is *fast* from this rate. While it is down it is dialled or probed at least at this interval, which
+/// takes under 1% of it, so that a short contact is used from its start.
+pub const MIN_FAST_BPS: f64 = 64_000.0;
+pub const FAST_RETRY_INTERVAL_S: f64 = 1.5;
+/// Its session ends after an outage of this length, once the probes have used up the frame numbers.
+pub const FAST_SESSION_TIMEOUT_S: f64 = 15.0;
+/// Without a keep-alive interval, a silent session is accompanied by recovery initiations only after this long, since most are fades.
+pub const RECOVERY_SILENCE_S: f64 = 120.0;
+/// The session of a crossed link ends after this many response timeouts. The link is dialled again once the smaller allowance has
+/// regained these bits, which pay for ten such attempts, and not before the minimum.
+pub const CROSSED_SESSION_TIMEOUTS: f64 = 3.0;
+pub const CROSSED_RETRY_BITS: f64 = 32_000.0;
+pub const MIN_CROSSED_RETRY_S: f64 = 3600.0;
 /// In response timeouts; see `PathEstimate::get_initiation_overlap_s`.
 pub const MIN_INITIATION_OVERLAP_TIMEOUTS: f64 = 0.7;
 

@@ -2,7 +2,7 @@
 //!
 //! A node never grafts onto a server of its own subtree, and it leaves its parent if it finds itself in a child's
 //! subtree, so a loop is rare and short. A route to a root that the node has lost may be stale. It is used only if it
-//! is shorter than the lost one, or after the root has answered a `Verify` along it. An orphan that still has that
+//! is shorter than the lost one, if the root itself offers it, or after the root has answered a `Verify` along it. An orphan that still has that
 //! root also needs a feasible parent; see `feasibility`.
 
 use smallvec::SmallVec;
@@ -252,6 +252,7 @@ impl Forest {
                 && candidate.depth < tree.depth
                 && !self.has_outage(index, candidate.link)
                 || !tree.attachment.lost_roots.contains(&candidate.root.server)
+                || self.neighbors[&candidate.link].server == candidate.root.server
                 || tree.attachment.confirmations.iter().any(|(link, _)| *link == candidate.link)
         };
         let trusted_index = candidates.iter().position(|candidate| is_trusted(candidate) && !is_infeasible(candidate));

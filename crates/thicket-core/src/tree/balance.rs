@@ -119,6 +119,9 @@ impl Forest {
         relative_gain: f64,
         link: LinkId,
     ) -> Option<f64> {
+        if self.trees[index].parent.is_some_and(|parent| self.is_superior_link(loads, index, parent, link)) {
+            return None;
+        }
         let move_bits = MOVE_BITS_PER_LOG * self.estimate_tree_log_count();
         let relative_gain = if self.links[&link].is_half_duplex {
             MIN_RADIO_GAIN + RADIO_OVERLOAD_GAIN * self.delayed_share

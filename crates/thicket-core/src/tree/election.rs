@@ -58,6 +58,7 @@ pub(super) fn compare_roots(left: Option<Root>, right: Option<Root>, tree: usize
 impl Forest {
     /// Makes this node the root if it has been without one for long enough, or if it has twice the root's capacity.
     pub(super) fn run_election(&mut self, now: Instant, index: usize) {
+        self.reclaim_root(now, index);
         let planned_root = self.federation.get_layout().map(|layout| ServerId(layout.roots[index]));
         let capacity_class = if planned_root == Some(self.server) { PLANNED_ROOT_CLASS } else { self.capacity_class };
         let has_minority_messages = self.fetches_for_minority(index) && self.is_in_minority();

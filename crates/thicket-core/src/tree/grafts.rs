@@ -25,7 +25,9 @@ impl Forest {
     /// Records that the peer's frame `frame_number` acknowledges the records up to `acknowledged_position`.
     pub fn record_acknowledgement(&mut self, link: LinkId, frame_number: u64, acknowledged_position: u64) {
         let Some(neighbor) = self.neighbors.get_mut(&link) else { return };
-        neighbor.acknowledged_position = acknowledged_position;
+        if std::mem::replace(&mut neighbor.acknowledged_position, acknowledged_position) == 0 {
+            self.stale_trees |= self.former_trees.keys().fold(0, |trees, index| trees | 1 << index);
+        }
         for (index, history) in neighbor.grafts.iter_mut().enumerate() {
             if neighbor.unstable_grafts >> index & 1 == 1 {
                 history.record_acknowledgement(frame_number, acknowledged_position);
@@ -55,11 +57,16 @@ impl Forest {
             let rooms = shared_rooms
                 .map_or_else(|| Arc::new(interest.build_room_set(&self.federation)), |other| other.rooms.clone());
             let tree = &mut self.trees[index];
-            for link in tree.children.keys().copied().collect::<LinkList>() {
-                let mut other_rooms = local_interest.build_room_set(&self.federation);
-                let others = tree.children.iter().filter(|(other, _)| **other != link);
-                others.for_each(|(_, child)| other_rooms.union_with(&child.rooms));
-                tree.children.entry(link).or_default().other_rooms = other_rooms;
+            // Each child gets the union of those before it and of those after it, which is linear in their number.
+            let (mut earlier_rooms, mut later_rooms) =
+                (local_interest.build_room_set(&self.federation), RoomSet::default());
+            for child in tree.children.values_mut() {
+                child.other_rooms.clone_from(&earlier_rooms);
+                earlier_rooms.union_with(&child.rooms);
+            }
+            for child in tree.children.values_mut().rev() {
+                child.other_rooms.union_with(&later_rooms);
+                later_rooms.union_with(&child.rooms);
             }
             tree.interest = interest;
             if tree.rooms != rooms {

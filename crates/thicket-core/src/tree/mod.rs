@@ -27,6 +27,7 @@ mod profile;
 mod resume;
 mod returning;
 mod stalls;
+mod superior_links;
 #[cfg(test)]
 mod tests;
 mod traffic;
@@ -168,6 +169,8 @@ pub struct Forest {
     absences_suspended_at: Option<Instant>,
     probation: probation::Probation,
     resumption: Option<resume::Resumption>,
+    /// By tree: its saved state, if this node was its root before it restarted alone and has had no root since.
+    former_trees: BTreeMap<usize, SavedTree>,
     /// The servers that have not been retired.
     server_count: usize,
     traffic: TrafficEstimate,
@@ -216,6 +219,7 @@ impl Forest {
             absences_suspended_at: None,
             probation: Default::default(),
             resumption: None,
+            former_trees: BTreeMap::new(),
             server_count: config.federation.get_founder_count(),
             traffic: TrafficEstimate::new(config),
             stale_trees: ALL_TREES,
@@ -275,6 +279,7 @@ impl Forest {
             return;
         }
         self.leave_stalled_parents(now);
+        self.move_to_superior_links(now);
         let (stale_trees, mut updated_trees) = (std::mem::take(&mut self.stale_trees), Vec::new());
         for index in 0..self.trees.len() {
             if stale_trees >> index & 1 == 1 || self.trees[index].attachment.check_at <= now {

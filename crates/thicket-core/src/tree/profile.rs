@@ -19,6 +19,10 @@ pub struct LinkProfile {
     pub is_half_duplex: bool,
     /// Whether this node's allowance paces its normal messages on the link.
     pub is_paced: bool,
+    /// Whether an allowance applies at either end.
+    pub is_metered: bool,
+    /// Whether the link is free, and so fast that control records cost it nothing.
+    pub is_fast: bool,
     /// This node's modem, if other links share it.
     pub modem: Option<ModemProfile>,
     pub peer_modem: Option<ModemSharing>,

@@ -3,6 +3,8 @@
 //! Growing the trees again takes minutes, and each step makes `replication` request the logs anew. So a node saves its parent
 //! and its children. If a saved neighbour says in its `Hello` that it has such a state too, the node grafts onto it at once, with the
 //! subtree that it expects. If not, that neighbour has repaired its trees meanwhile, and the saved state of the link is dropped.
+//!
+//! A root that has restarted alone takes its tree back as soon as the subtrees of a majority have returned without another root.
 
 use std::sync::Arc;
 
@@ -94,7 +96,12 @@ impl Forest {
     /// Acts on the `Hello` of the neighbour on `link`, which has just been added.
     pub fn resume_link(&mut self, now: Instant, link: LinkId, is_peer_resuming: bool) {
         // If the first neighbour kept running, this node probably restarted alone.
-        self.resumption.take_if(|resumption| !is_peer_resuming && resumption.deadline.is_none());
+        if let Some(resumption) =
+            self.resumption.take_if(|resumption| !is_peer_resuming && resumption.deadline.is_none())
+        {
+            let was_root = |(_, saved): &(usize, SavedTree)| saved.root.is_some_and(|root| root.server == self.server);
+            self.former_trees = resumption.trees.into_iter().enumerate().filter(was_root).collect();
+        }
         let (Some(resumption), Some(neighbor)) = (&mut self.resumption, self.neighbors.get_mut(&link)) else { return };
         resumption.deadline.get_or_insert(now.add_seconds(RESUME_TIMEOUT_S));
         for (index, (saved, tree)) in resumption.trees.iter_mut().zip(&mut self.trees).enumerate() {
@@ -109,6 +116,26 @@ impl Forest {
             }
             (tree.root, tree.parent, tree.depth, tree.rank) = (root, parent.map(|_| link), saved.depth, saved.rank);
             (tree.hold_until, tree.attachment.had_majority_at) = (now.add_seconds(RESUME_HOLD_S), now);
+        }
+    }
+
+    /// Makes this node the root of tree `index` again, if no other server can have replaced it.
+    pub(super) fn reclaim_root(&mut self, now: Instant, index: usize) {
+        let Some(saved) = self.former_trees.get(&index).filter(|_| self.trees[index].root.is_none()) else {
+            return drop(self.former_trees.remove(&index));
+        };
+        // A neighbour sends its roots when it reads the `Hello`, so they arrive with the acknowledgement of that.
+        let has_no_other_root = |link: &LinkId| {
+            self.neighbors.get(link).is_some_and(|neighbor| {
+                let root = neighbor.routes[index].root;
+                neighbor.acknowledged_position > 0 && root.is_none_or(|root| root.server == self.server)
+            })
+        };
+        let returned = saved.children.iter().filter(|((link, _), ..)| has_no_other_root(link));
+        if self.is_majority(1 + returned.map(|(_, servers, _)| servers.len()).sum::<usize>()) {
+            let tree = &mut self.trees[index];
+            (tree.root, tree.depth, tree.rank, tree.attachment.had_majority_at) = (saved.root, 0, saved.rank, now);
+            self.probation.has_restarted = false;
         }
     }
 

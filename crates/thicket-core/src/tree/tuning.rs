@@ -218,6 +218,15 @@ pub const SHARED_HOLD_BITS: f64 = 5000.0;
 /// The old parent keeps supplying for this long, while the subscription spreads above the new one.
 pub const PREPARATION_S: f64 = 16.0;
 
+// Links that are better beyond doubt: `superior_links`.
+
+/// A fast link is superior to one with at most this fraction of its rate.
+pub const SUPERIOR_RATE_RATIO: f64 = 10.0;
+/// The path through a superior link may have this much more delay, as a geostationary hop has beside a short radio link.
+pub const MAX_SUPERIOR_EXTRA_DELAY_S: f64 = 1.0;
+/// A thin link takes the trees from a metered one after it has worked for this long.
+pub const SUPERIOR_STEADY_S: f64 = 60.0;
+
 // Summaries: `advertising`.
 
 /// The share of a link's rate that changes of cost may use.

@@ -17,6 +17,7 @@ pub mod hint;
 pub mod item;
 pub mod item_coder;
 pub mod lineage;
+pub mod link_name;
 mod modelled_bits;
 pub mod net_frame;
 pub mod net_item;

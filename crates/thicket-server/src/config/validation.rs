@@ -119,7 +119,7 @@ impl ServerConfig {
         if let Some(name) = &link.modem {
             problems.check_value(modem.is_some(), "modem", name, "the name of an entry of modems");
         }
-        check_frame_sizes([link.mtu_bytes, link.frame_overhead_bytes, link.block_bytes], &mut problems);
+        check_frame_sizes([link.get_mtu_bytes(), link.frame_overhead_bytes, link.block_bytes], &mut problems);
         if let Err(error) = validate_link(link, modem.filter(|modem| modem.bps > 0)) {
             problems.add_problem(error.to_string());
         }

@@ -15,8 +15,8 @@ use crate::links::UdpSockets;
 
 /// The most inputs that one transaction takes from the queue. It bounds the delay of the first.
 const MAX_BATCH_INPUTS: usize = 256;
-/// The same for each socket. A datagram may hold dozens of messages, and a client's send waits for all of them.
-const MAX_BATCH_DATAGRAMS: usize = 8;
+/// The same for each socket, which also stops after these bytes. They may be hundreds of messages, and a client's send waits for all.
+const MAX_BATCH_DATAGRAM_BYTES: usize = 12_000;
 const MAX_UDP_DATAGRAM_BYTES: usize = 65_536;
 
 type QueuedInput = (Input, OwnedSemaphorePermit);
@@ -69,12 +69,14 @@ impl InputReceiver {
         }
         let mut datagrams = Vec::new();
         for ((socket, _), _) in sockets.into_iter().zip(&is_readable[1..]).filter(|(_, is_readable)| **is_readable) {
-            let received = socket.receive_datagrams(&mut self.buffer, MAX_BATCH_DATAGRAMS);
-            datagrams.extend(received.map(|(source, datagram)| Input::UdpDatagram {
-                socket: socket.clone(),
-                source,
-                datagram,
-            }));
+            let mut byte_count = 0;
+            for (source, datagram) in socket.receive_datagrams(&mut self.buffer, MAX_BATCH_INPUTS) {
+                byte_count += datagram.len();
+                datagrams.push(Input::UdpDatagram { socket: socket.clone(), source, datagram });
+                if byte_count >= MAX_BATCH_DATAGRAM_BYTES {
+                    break;
+                }
+            }
         }
         let queued = first_input.into_iter().chain(self.queue.try_iter()).take(MAX_BATCH_INPUTS);
         Ok(Some(datagrams.into_iter().chain(queued.map(|(input, _permit)| input))))

@@ -3,6 +3,7 @@
 //! Each iteration takes every queued input, commits once, and only then transmits, publishes events and answers.
 
 mod clock;
+mod group_commit;
 mod handle;
 mod inputs;
 mod recovery;
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 pub use clock::Clock;
+use group_commit::GroupCommit;
 use handle::Input;
 pub use handle::{CallError, NodeHandle};
 use inputs::{InputReceiver, create_input_channel};
@@ -24,7 +26,7 @@ use thicket_store::SqliteStorage;
 use thicket_store::client::messages::find_unknown_text_model;
 use tokio::sync::{broadcast, watch};
 
-use crate::config::{LoadedFiles, ResolvedConfig};
+use crate::config::{LinkConfig, LoadedFiles, ResolvedConfig};
 use crate::keys::generate_secret;
 use crate::links::{LinkSender, UdpSockets};
 use crate::operator::AlertTracker;
@@ -35,6 +37,13 @@ pub type SqliteNode = Node<SqliteStorage>;
 
 const EVENT_CAPACITY: usize = 1024;
 const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(60);
+
+enum BatchOutcome {
+    Committed,
+    /// The commit waits for further datagrams until this time.
+    Deferred(Instant),
+    Stopping,
+}
 
 pub(crate) struct Driver {
     node: SqliteNode,
@@ -63,6 +72,7 @@ pub(crate) struct Driver {
     /// Set at the start and by [`Event::RolledBack`], until the database has been asked.
     may_have_unreported_rollback: bool,
     was_rolled_back: bool,
+    group_commit: GroupCommit,
     trace: Option<TraceWriter>,
     faults: InjectedFaults,
 }
@@ -107,6 +117,7 @@ impl Driver {
             has_unreported_losses: true,
             may_have_unreported_rollback: true,
             was_rolled_back: false,
+            group_commit: GroupCommit::default(),
             trace: trace.context("cannot open testing.trace_file")?,
             faults: InjectedFaults::default(),
         })
@@ -123,11 +134,18 @@ impl Driver {
         let mut timeout = Duration::ZERO;
         loop {
             let batch = inputs.wait_for_batch(timeout).context("cannot wait for the node's inputs")?;
-            if batch.is_none_or(|batch| self.process_batch(batch)) {
-                if let Err(error) = self.node.into_storage().close() {
-                    tracing::error!(%error, "cannot checkpoint the write-ahead log, so the next start recovers it");
+            match batch.map_or(BatchOutcome::Stopping, |batch| self.process_batch(batch)) {
+                BatchOutcome::Committed => {}
+                BatchOutcome::Deferred(deadline) => {
+                    timeout = self.clock.convert_to_real(deadline - self.clock.get_now());
+                    continue;
                 }
-                return Ok(());
+                BatchOutcome::Stopping => {
+                    if let Err(error) = self.node.into_storage().close() {
+                        tracing::error!(%error, "cannot checkpoint the write-ahead log, so the next start recovers it");
+                    }
+                    return Ok(());
+                }
             }
             if self.may_have_unreported_rollback {
                 self.report_rollback();
@@ -140,22 +158,25 @@ impl Driver {
         }
     }
 
-    /// Returns whether the batch contained a request to stop.
-    fn process_batch(&mut self, batch: impl Iterator<Item = Input>) -> bool {
+    fn process_batch(&mut self, batch: impl Iterator<Item = Input>) -> BatchOutcome {
         self.apply_injected_faults();
         self.update_wall_clock();
         if self.has_unreported_losses {
             self.report_lost_messages();
         }
         let mut completions = Vec::new();
-        let mut is_stopping = false;
+        let (mut is_stopping, mut may_defer) = (false, true);
         for input in batch {
             let now = self.clock.get_now();
+            may_defer &= matches!(input, Input::UdpDatagram { .. });
             match input {
                 Input::Datagram { .. } | Input::UdpDatagram { .. } if self.is_isolated() => {}
-                Input::Datagram { link_index, datagram } => _ = self.handle_datagram(now, link_index, &datagram),
+                Input::Datagram { link_index, datagram } => self.handle_tnc_datagram(now, link_index, &datagram),
                 Input::UdpDatagram { socket, source, datagram } => {
-                    self.handle_udp_datagram(now, &socket, source, &datagram)
+                    let link_index = self.handle_udp_datagram(now, &socket, source, &datagram);
+                    let link = link_index.and_then(|index| self.files.config.links.get(index));
+                    may_defer &= link.is_some_and(LinkConfig::is_broadband);
+                    self.group_commit.record_datagram(now, datagram.len());
                 }
                 Input::Call(operation) => {
                     completions.push((self.node.get_storage().get_rollback_count(), operation(self, now)));
@@ -163,7 +184,10 @@ impl Driver {
                 Input::Stop => is_stopping = true,
             }
         }
-        let now = self.clock.get_now();
+        let (now, has_writes) = (self.clock.get_now(), self.node.get_storage().has_uncommitted_writes());
+        if let Some(deadline) = self.group_commit.get_deadline(now).filter(|_| may_defer && has_writes) {
+            return BatchOutcome::Deferred(deadline);
+        }
         if self.node.poll_timeout() <= now {
             self.node.handle_timeout(now);
         }
@@ -181,7 +205,25 @@ impl Driver {
                 result => result.clone(),
             });
         }
-        is_stopping
+        self.group_commit.record_commit(now, has_writes, self.node.poll_timeout());
+        if is_stopping { BatchOutcome::Stopping } else { BatchOutcome::Committed }
+    }
+
+    /// A handshake from the peer of another serial device shows that the two devices have exchanged their names.
+    fn handle_tnc_datagram(&mut self, now: Instant, link_index: usize, datagram: &[u8]) {
+        if self.handle_datagram(now, link_index, datagram) {
+            return;
+        }
+        let get_device = |index: usize| self.files.config.links.get(index)?.kiss.as_ref()?.serial.as_ref();
+        let (Some(device), Ok(link)) = (get_device(link_index), self.resolved.link_indexes.binary_search(&link_index))
+        else {
+            return;
+        };
+        for (other, &index) in self.resolved.link_indexes.iter().enumerate() {
+            if get_device(index).is_some_and(|other_device| other_device != device) {
+                self.node.check_crossed_links(now, LinkId(link), LinkId(other), datagram);
+            }
+        }
     }
 
     /// Returns whether the node accepted `datagram`.

@@ -16,13 +16,14 @@ const ADDRESS_FILE_NAME: &str = "peer-addresses.toml";
 const SEARCH_PAUSE_FACTOR: u32 = 9;
 
 impl Driver {
+    /// Returns the index in `senders` of the datagram's link or net.
     pub(super) fn handle_udp_datagram(
         &mut self,
         now: Instant,
         socket: &Arc<SharedSocket>,
         source: SocketAddr,
         datagram: &[u8],
-    ) {
+    ) -> Option<usize> {
         let configured = self
             .list_udp_links()
             .find(|(_, link)| link.uses_socket(socket) && link.lock_address().configured == Some(source))
@@ -36,7 +37,8 @@ impl Driver {
         let Some(index) =
             confirmed.or_else(|| self.find_moved_link(socket, source, configured, datagram)).or(configured)
         else {
-            return socket.count_unmatched_datagram();
+            socket.count_unmatched_datagram();
+            return None;
         };
         if self.handle_datagram(now, index, datagram)
             && self.senders[index].get_udp_link().is_some_and(|link| link.lock_address().record_arrival(now, source))
@@ -44,6 +46,7 @@ impl Driver {
             tracing::info!(link = self.files.config.links[index].name, %source, "the peer's address changed");
             self.save_peer_addresses();
         }
+        Some(index)
     }
 
     /// Returns the link whose peer sent `datagram` from `source`. Only link `configured`, which has not confirmed it, has that

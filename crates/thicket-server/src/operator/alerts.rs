@@ -126,7 +126,7 @@ fn find_reachability_alert(report: &StatusReport) -> Option<Alert> {
 
 fn find_link_alert(report: &StatusReport, config: &LinkConfig, status: &LinkStatus) -> Option<Alert> {
     let silence_s = status.last_heard_s.unwrap_or(report.uptime_s).max(status.disconnected_s);
-    let is_budget_spent = status.remaining_budget_bytes.is_some_and(|bytes| bytes < config.mtu_bytes as u64);
+    let is_budget_spent = status.remaining_budget_bytes.is_some_and(|bytes| bytes < config.get_mtu_bytes().into());
     let (kind, problem, duration_s, action) = match &status.state {
         LinkState::Standby => return None,
         _ if is_budget_spent => (
@@ -140,7 +140,7 @@ fn find_link_alert(report: &StatusReport, config: &LinkConfig, status: &LinkStat
             "incompatible",
             format!("is incompatible: {cause}"),
             0.0,
-            "Install the same release and roster at both ends.",
+            "Install the same release and roster at both ends, and check which device or address each link has.",
         ),
         LinkState::Connecting if status.last_heard_s.is_none() && status.counters.unauthenticated_datagrams > 0 => {
             let action = "Compare `thicket roster show` with `thicket key show` at both ends.";

@@ -142,7 +142,7 @@ impl StatusReport {
                 format!("{:.0} bps", status.goodput_bps),
                 format_percent(status.availability),
                 format_seconds(status.mean_outage_s),
-                format!("{} of {} bytes", status.max_frame_bytes, config.mtu_bytes),
+                format!("{} of {} bytes", status.max_frame_bytes, config.get_mtu_bytes()),
                 if status.is_alternating { "yes" } else { "no" }.to_owned(),
             ]
         });

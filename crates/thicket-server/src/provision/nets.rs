@@ -166,7 +166,7 @@ fn merge_links(links: &[Link], camps: &[Camp]) -> Result<Net> {
         latency_ms: find_maximum(|link| link.latency_ms),
         jitter: configs.iter().map(|link| link.jitter).reduce(f64::max),
         frame_overhead_bytes: Some(frame_overhead_bytes),
-        mtu_bytes: configs.iter().map(|link| link.mtu_bytes).min(),
+        mtu_bytes: configs.iter().map(|link| link.get_mtu_bytes()).min(),
         block_bytes: find_maximum(|link| link.block_bytes),
         ..NetConfig::default()
     })?;

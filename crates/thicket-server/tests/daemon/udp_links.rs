@@ -158,3 +158,25 @@ async fn handshake_from_new_port_goes_to_parallel_link_of_same_host() {
     let links = get_report(&hq).await.node.links;
     assert_eq!([0, 1].map(|index| links[index].counters.established_sessions > 0), [false, true]);
 }
+
+#[tokio::test]
+async fn links_whose_paths_are_exchanged_are_suspended_until_that_is_corrected() {
+    let [hq_address, free_address, metered_address] = [(); 3].map(|()| allocate_udp_address());
+    let remotes = [free_address, metered_address].map(|address| format!(", remote = '{address}'"));
+    let deployment = Deployment::new(&build_parallel_links(hq_address, remotes, [free_address, metered_address]));
+    let mut field_config = deployment.load_config("field");
+    let [free_link, metered_link] = &mut field_config.links[..] else { panic!("field has two links") };
+    std::mem::swap(&mut free_link.udp, &mut metered_link.udp);
+    let (hq, field) = (deployment.start_server("hq").await, Server::start(field_config).await.unwrap());
+    send_text(&hq, "first").await.unwrap();
+    for server in [&hq, &field] {
+        let names_both = |state: &LinkState| matches!(state, LinkState::Incompatible(cause) if cause.contains("link0") && cause.contains("link1"));
+        wait_until("both links are suspended", async || {
+            get_report(server).await.node.links.iter().all(|link| names_both(&link.state))
+        })
+        .await;
+    }
+    assert!(read_texts(&field).is_empty());
+    field.stop().await.unwrap();
+    wait_for_texts(&deployment.start_server("field").await, &["first"]).await;
+}

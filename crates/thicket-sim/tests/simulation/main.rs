@@ -6,6 +6,7 @@ mod contacts;
 mod defective_nodes;
 mod disk_loss;
 mod failing_seeds;
+mod fast_links;
 mod faults;
 mod forwarding;
 mod fuzz_defaults;

@@ -138,6 +138,13 @@ impl PathEstimate {
         self.has_allowance() || self.peer_mean_bps.iter().any(|bps| bps.is_finite())
     }
 
+    /// See [`MIN_FAST_BPS`].
+    pub fn is_fast(&self) -> bool {
+        let peer_bps = self.peer_modem.map_or(f64::INFINITY, |modem| f64::from(modem.bps / modem.link_count.max(1)));
+        let bps = self.bps.min(self.budget_bps).min(self.modem_bps / self.sharing_count as f64).min(peer_bps);
+        bps >= MIN_FAST_BPS && !self.has_allowance_at_either_end()
+    }
+
     pub fn is_half_duplex(&self) -> bool {
         self.config.turnaround.is_some()
     }

@@ -134,6 +134,9 @@ impl PathEstimate {
     /// Returns the interval between probes of a peer that has been unresponsive for `silence_s`. They must not fill
     /// a link that runs far below its configured rate.
     pub fn get_outage_probe_interval_s(&self, silence_s: f64) -> f64 {
+        if self.is_fast() {
+            return self.get_probe_interval_s().max(FAST_RETRY_INTERVAL_S);
+        }
         let slowest_bps = (SLOWEST_RATE_SHARE * self.nominal_bps).max(SLOWEST_BPS);
         let factor = if self.has_own_transmitter() { 1.0 } else { SHARED_OUTAGE_PROBE_INTERVALS };
         (factor * self.get_probe_interval_s())
@@ -159,7 +162,8 @@ impl PathEstimate {
         let saturation_s = self.get_saturation_interval_s(MIN_MTU_BYTES);
         let minimum_s = self.get_response_timeout_s() + 2.0 * saturation_s;
         let interval_count = if is_urgent { URGENT_DIAL_INTERVALS } else { IDLE_DIAL_INTERVALS };
-        let maximum_s = (interval_count * self.get_upkeep_interval_s(MIN_MTU_BYTES)).max(MIN_DIAL_BACKOFF_LIMIT_S);
+        let limit_s = if self.is_fast() { FAST_RETRY_INTERVAL_S } else { MIN_DIAL_BACKOFF_LIMIT_S };
+        let maximum_s = (interval_count * self.get_upkeep_interval_s(MIN_MTU_BYTES)).max(limit_s);
         (minimum_s * DIAL_BACKOFF_FACTOR.powi(attempt_count.min(64) as i32)).min(maximum_s).max(minimum_s)
     }
 

@@ -1,6 +1,9 @@
 //! The Noise KK handshake that gives each session fresh keys.
 //!
 //! Both of its messages are 48 bytes, the smallest MTU, so they carry no type field and are recognised by trial.
+//!
+//! A peer that has restarted cannot tell whose frames arrive from an address that it does not know. So a node whose session is silent
+//! also sends *recovery* initiations. Only a peer without a session answers one, so they cannot end a session that is in a fade.
 
 use std::collections::VecDeque;
 
@@ -63,6 +66,21 @@ impl CryptoResolver for SeededResolver {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Initiation {
+    Ordinary,
+    Recovery,
+}
+
+impl Initiation {
+    fn get_prologue(self) -> &'static [u8] {
+        match self {
+            Self::Ordinary => b"thicket",
+            Self::Recovery => b"thicket recovery",
+        }
+    }
+}
+
 pub enum HandshakeOutcome {
     /// The peer answered one of this node's initiations.
     Established(Box<FrameCipher>),
@@ -98,18 +116,28 @@ impl Handshaker {
         }
     }
 
-    fn build_state(&mut self, rng: &mut ChaCha12Rng, is_initiator: bool) -> Result<HandshakeState, snow::Error> {
+    fn build_state(
+        &mut self,
+        rng: &mut ChaCha12Rng,
+        kind: Initiation,
+        is_initiator: bool,
+    ) -> Result<HandshakeState, snow::Error> {
         let resolver = SeededResolver { seed: rng.random() };
         let builder = Builder::with_resolver("Noise_KK_25519_ChaChaPoly_SHA256".parse()?, Box::new(resolver))
-            .prologue(b"thicket")?
+            .prologue(kind.get_prologue())?
             .local_private_key(&self.private_keys[0])?
             .remote_public_key(&self.peer_public_key)?;
         if is_initiator { builder.build_initiator() } else { builder.build_responder() }
     }
 
     /// Returns `None` if the peer's public key is not a usable point.
-    pub fn build_initiation(&mut self, rng: &mut ChaCha12Rng, response_deadline: Instant) -> Option<Vec<u8>> {
-        let mut state = self.build_state(rng, true).ok()?;
+    pub fn build_initiation(
+        &mut self,
+        rng: &mut ChaCha12Rng,
+        kind: Initiation,
+        response_deadline: Instant,
+    ) -> Option<Vec<u8>> {
+        let mut state = self.build_state(rng, kind, true).ok()?;
         let datagram = write_message(&mut state)?;
         push_bounded(&mut self.initiations, state, MAX_OPEN_HANDSHAKES);
         self.precedence_deadline = response_deadline;
@@ -125,7 +153,13 @@ impl Handshaker {
         self.unsent_response.take()
     }
 
-    pub fn handle_datagram(&mut self, now: Instant, datagram: &[u8], rng: &mut ChaCha12Rng) -> HandshakeOutcome {
+    pub fn handle_datagram(
+        &mut self,
+        now: Instant,
+        datagram: &[u8],
+        has_session: bool,
+        rng: &mut ChaCha12Rng,
+    ) -> HandshakeOutcome {
         let Some(&tag) = datagram.last_chunk().filter(|_| datagram.len() == MIN_MTU_BYTES) else {
             return HandshakeOutcome::Unauthenticated;
         };
@@ -139,8 +173,13 @@ impl Handshaker {
                 return HandshakeOutcome::Established(Box::new(FrameCipher::new(initiator_key, responder_key)));
             }
         }
-        let Some(mut state) = self.read_initiation(datagram, rng) else { return HandshakeOutcome::Unauthenticated };
+        let Some((mut state, kind)) = self.read_initiation(datagram, rng) else {
+            return HandshakeOutcome::Unauthenticated;
+        };
         push_bounded(&mut self.seen_initiations, tag, MAX_REMEMBERED_INITIATIONS);
+        if kind == Initiation::Recovery && has_session {
+            return HandshakeOutcome::Initiated;
+        }
         // During a rotation, both ends must compare the key that the peer knows, which is now the first.
         let has_precedence = derive_public_key(&self.private_keys[0]) < self.peer_public_key;
         if !has_precedence || now >= self.precedence_deadline {
@@ -169,11 +208,13 @@ impl Handshaker {
     }
 
     /// Tries each private key, and leaves the one that the peer knows first.
-    fn read_initiation(&mut self, datagram: &[u8], rng: &mut ChaCha12Rng) -> Option<HandshakeState> {
+    fn read_initiation(&mut self, datagram: &[u8], rng: &mut ChaCha12Rng) -> Option<(HandshakeState, Initiation)> {
         for _ in 0..self.private_keys.len() {
-            let mut state = self.build_state(rng, false).ok()?;
-            if state.read_message(datagram, &mut []).is_ok() {
-                return Some(state);
+            for kind in [Initiation::Ordinary, Initiation::Recovery] {
+                let mut state = self.build_state(rng, kind, false).ok()?;
+                if state.read_message(datagram, &mut []).is_ok() {
+                    return Some((state, kind));
+                }
             }
             self.private_keys.rotate_left(1);
         }
@@ -232,13 +273,16 @@ mod tests {
         });
         let initiations = ends.each_mut().map(|end| {
             let deadline = Instant::default().add_seconds(5.0);
-            (0..end.private_keys.len()).map(|_| end.build_initiation(rng, deadline).unwrap()).last().unwrap()
+            (0..end.private_keys.len())
+                .map(|_| end.build_initiation(rng, Initiation::Ordinary, deadline).unwrap())
+                .last()
+                .unwrap()
         });
         let responses = [0, 1].map(|index| {
-            ends[index].handle_datagram(late, &initiations[1 - index], rng);
+            ends[index].handle_datagram(late, &initiations[1 - index], false, rng);
             ends[index].take_response().unwrap()
         });
-        let outcomes = [0, 1].map(|index| ends[index].handle_datagram(late, &responses[1 - index], rng));
+        let outcomes = [0, 1].map(|index| ends[index].handle_datagram(late, &responses[1 - index], false, rng));
         assert_eq!(outcomes.iter().filter(|outcome| matches!(outcome, HandshakeOutcome::Established(_))).count(), 1);
     }
 }

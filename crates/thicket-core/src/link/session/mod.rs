@@ -133,6 +133,11 @@ impl Session {
             || self.control.get_queued_count() >= MAX_QUEUE_LENGTH
     }
 
+    /// Returns whether so many frames are unresolved that each further one is followed by a pause.
+    pub fn is_window_paced(&self) -> bool {
+        self.sent.count_unresolved() > UNPACED_WINDOW_FRAMES
+    }
+
     /// Returns the number below which no frame of the peer is accepted any more.
     pub fn get_first_unresolved_received(&self) -> u64 {
         self.window.get_first_unresolved()

@@ -243,3 +243,31 @@ fn wait_behind_a_shared_radio_of_the_peer_is_not_taken_for_a_lower_rate() {
         assert_eq!(path.rate.is_paused(), expected, "link_count={link_count} wait_s={wait_s}");
     }
 }
+
+fn make_nat_config() -> LinkConfig {
+    LinkConfig { keep_alive: Some(Duration::from_secs(25)), ..make_config(2000.0, 1) }
+}
+
+#[test]
+fn end_behind_nat_reconnects_to_restarted_peer_that_cannot_dial_it() {
+    let mut pair = Pair::connect(make_nat_config());
+    pair.ends[1].link.end_session(pair.now);
+    pair.ends[1].link.dial_at = Instant::NEVER;
+    pair.run_for(60.0);
+    assert!(pair.ends.iter().all(|end| end.link.counters.established_sessions == 2));
+}
+
+#[test]
+fn recovery_initiations_do_not_end_session_in_fade() {
+    let mut pair = Pair::connect(make_nat_config());
+    let count_handshake_bits = |pair: &Pair| pair.ends[0].link.counters.sent_bits.get(BitClass::Handshake);
+    let start_bits = count_handshake_bits(&pair);
+    for fade_s in 40..70 {
+        pair.loss = 1.0;
+        pair.run_for(fade_s.into());
+        pair.loss = 0.0;
+        pair.run_for(60.0);
+    }
+    assert!(count_handshake_bits(&pair) > start_bits);
+    assert!(pair.ends.iter().all(|end| end.link.counters.established_sessions == 1));
+}

@@ -218,7 +218,7 @@ impl End {
         if self.link.session.as_ref().is_some_and(|session| !session.is_responsive()) {
             self.unresponsive_at.get_or_insert(now);
         }
-        if self.link.session.as_ref().is_some_and(|session| session.has_failed()) {
+        if self.link.has_failed(now) {
             self.link.end_session(now);
             return None;
         }

@@ -3,17 +3,20 @@
 mod peer_address;
 mod socket;
 
+use std::io;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::future::join_all;
 use peer_address::PeerAddress;
 pub(crate) use socket::SharedSocket;
 use thicket_core::Instant;
 
 use super::AdapterStatus;
 use crate::config::{RemoteAddress, UdpConfig};
-use crate::driver::NodeHandle;
+use crate::driver::{Clock, NodeHandle};
 use crate::service::lock_mutex;
 
 const BIND_INTERVAL: Duration = Duration::from_secs(2);
@@ -38,6 +41,18 @@ impl UdpLink {
 
     pub fn lock_address(&self) -> MutexGuard<'_, PeerAddress> {
         lock_mutex(&self.address)
+    }
+
+    /// After a failure, the link keeps its previous address.
+    fn record_lookup(&self, host: &str, result: io::Result<Vec<SocketAddr>>) {
+        let bind = self.socket.bind;
+        let result = result.and_then(|addresses| {
+            let address = addresses.into_iter().find(|address| address.is_ipv4() == bind.is_ipv4());
+            address.ok_or_else(|| io::Error::other(format!("it has no address of the IP version of {bind}")))
+        });
+        let mut address = self.lock_address();
+        address.configured = result.as_ref().ok().copied().or(address.configured);
+        address.resolution_error = result.err().map(|error| format!("cannot resolve {host}, retrying: {error}"));
     }
 
     pub fn get_adapter_status(&self) -> AdapterStatus {
@@ -74,7 +89,8 @@ impl UdpSockets {
 
     /// Runs until it is aborted.
     pub async fn maintain_links(self, node: NodeHandle) -> Result<()> {
-        tokio::join!(self.bind_sockets(&node), self.resolve_names(&node));
+        let look_up_host = async |host, port| Ok(tokio::net::lookup_host((host, port)).await?.collect());
+        tokio::join!(self.bind_sockets(&node), self.resolve_names(node.get_clock(), look_up_host));
         std::future::pending().await
     }
 
@@ -88,27 +104,44 @@ impl UdpSockets {
         }
     }
 
-    async fn resolve_names(&self, node: &NodeHandle) {
-        while !self.named_links.is_empty() {
-            for (link, host, port) in &self.named_links {
-                let is_current = |address: &PeerAddress| {
-                    address.configured.is_some() && !address.is_silent(node.get_clock().get_now())
-                };
-                if is_current(&link.lock_address()) {
-                    continue;
+    /// Each link has its own loop, since a lookup may take half a minute to fail.
+    async fn resolve_names<F: Future<Output = io::Result<Vec<SocketAddr>>>>(
+        &self,
+        clock: &Clock,
+        look_up_host: impl Fn(String, u16) -> F,
+    ) {
+        let resolve_repeatedly = async |(link, host, port): &(UdpLink, String, u16)| {
+            loop {
+                let is_current =
+                    |address: &PeerAddress| address.configured.is_some() && !address.is_silent(clock.get_now());
+                if !is_current(&link.lock_address()) {
+                    link.record_lookup(host, look_up_host(host.clone(), *port).await);
                 }
-                let bind = link.socket.bind;
-                let result = tokio::net::lookup_host((host.as_str(), *port)).await.and_then(|mut addresses| {
-                    let address = addresses.find(|address| address.is_ipv4() == bind.is_ipv4());
-                    address
-                        .ok_or_else(|| std::io::Error::other(format!("it has no address of the IP version of {bind}")))
-                });
-                let mut address = link.lock_address();
-                address.configured = result.as_ref().ok().copied().or(address.configured);
-                address.resolution_error =
-                    result.err().map(|error| format!("cannot resolve {host}, retrying: {error}"));
+                tokio::time::sleep(clock.convert_to_real(RESOLUTION_INTERVAL)).await;
             }
-            tokio::time::sleep(node.get_clock().convert_to_real(RESOLUTION_INTERVAL)).await;
-        }
+        };
+        join_all(self.named_links.iter().map(resolve_repeatedly)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn lookup_that_never_ends_delays_no_other() {
+        let mut sockets = UdpSockets::default();
+        let links = ["slow.invalid", "prompt.invalid"].map(|host| {
+            let config = format!("bind = '127.0.0.1:0'\nremote = '{host}:7000'");
+            sockets.add_link(&toml::from_str(&config).unwrap())
+        });
+        let expected = SocketAddr::from(([127, 0, 0, 1], 7000));
+        let look_up_host = async |host: String, _| {
+            if host == "slow.invalid" { std::future::pending().await } else { Ok(vec![expected]) }
+        };
+        assert!(sockets.resolve_names(&Clock::new(1.0), look_up_host).now_or_never().is_none());
+        assert_eq!(links.map(|link| link.lock_address().configured), [None, Some(expected)]);
     }
 }

@@ -9,6 +9,9 @@ use socket2::{Domain, Socket, Type};
 
 use crate::links::AdapterState;
 
+/// Holds what hundreds of peers send while a commit waits for the disk. Linux limits it to `net.core.rmem_max`.
+const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+
 pub(crate) struct SharedSocket {
     pub(super) bind: SocketAddr,
     socket: OnceLock<UdpSocket>,
@@ -68,6 +71,7 @@ fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     if let SocketAddr::V6(address) = address {
         socket.set_only_v6(address.ip().to_ipv4_mapped().is_none())?;
     }
+    socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES).ok();
     socket.bind(&address.into())?;
     socket.set_nonblocking(true)?;
     Ok(socket.into())

@@ -1,0 +1,61 @@
+//! Links that are far better than the others, and the restart of a hub.
+
+use thicket_sim::scenario::{Budget, Link, NodeFault, Scenario};
+use thicket_sim::simulator::Simulator;
+
+use crate::support::*;
+
+/// Returns two servers with link 0 of 2 kbps, and link 1 of `bps` beside it.
+fn build_parallel_links(bps: u32) -> Scenario {
+    let mut scenario = build_chain(2, 2000);
+    scenario.links.push(Link::new("parallel".to_owned(), 0, 1, bps, 50));
+    scenario
+}
+
+fn count_sent_messages(simulator: &Simulator, link: usize) -> u64 {
+    (0..2).map(|node| simulator.get_status(node).unwrap().links[link].counters.sent_messages).sum()
+}
+
+#[test]
+fn fast_link_carries_messages_within_seconds_of_its_return() {
+    // The session outlasts only the first of these outages.
+    for outage_s in [40.0, 200.0, 2000.0] {
+        let (mut scenario, return_s) = (build_parallel_links(1_000_000), START_S + outage_s);
+        scenario.add_cut(START_S, outage_s, 1);
+        scenario.add_load(START_S - 20.0..return_s + 20.0, 0.5, 0..2);
+        let mut simulator = start_simulator(&scenario);
+        run_until_second(&mut simulator, return_s + 5.0);
+        let counts = [0, 1].map(|link| count_sent_messages(&simulator, link));
+        run_until_second(&mut simulator, return_s + 20.0);
+        let added_counts = [0, 1].map(|link| count_sent_messages(&simulator, link) - counts[link]);
+        assert!(added_counts[0] == 0 && added_counts[1] >= 29, "outage_s={outage_s}: {added_counts:?}");
+        assert_convergence(simulator);
+    }
+}
+
+#[test]
+fn traffic_returns_from_metered_backup_to_free_link() {
+    for bps in [2400, 1_000_000] {
+        let mut scenario = build_parallel_links(bps);
+        scenario.links[0].budget = Some(Budget { bytes: 230_000, window_s: 86_400.0 });
+        scenario.add_cut(START_S + 120.0, 300.0, 1);
+        scenario.add_load(START_S..START_S + 1200.0, 2.0, 0..2);
+        let mut simulator = start_simulator(&scenario);
+        run_until_second(&mut simulator, START_S + 600.0);
+        let metered_count = count_sent_messages(&simulator, 0);
+        run_until_second(&mut simulator, START_S + 1200.0);
+        assert!(metered_count > 0 && count_sent_messages(&simulator, 0) == metered_count, "bps={bps}");
+        assert_convergence(simulator);
+    }
+}
+
+#[test]
+fn restarted_hub_relays_again_within_seconds() {
+    let (mut scenario, restart_s) = (build_network(2000, (1..=20).map(|camp| (0, camp))), START_S + 105.0);
+    scenario.links.iter_mut().for_each(|link| (link.latency_ms, link.jitter) = (700, 0.0));
+    scenario.add_load(START_S..restart_s, 2.0, 1..21);
+    scenario.add_node_fault(restart_s - 5.0, Some(5.0), 0, NodeFault::Kill);
+    scenario.add_message(restart_s - 2.0, 1, "during the restart");
+    let (_, events) = run_scenario(&scenario);
+    assert_at_most(events.find_shown_time_s(2, "during the restart"), restart_s + 10.0);
+}
