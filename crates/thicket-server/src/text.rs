@@ -1,7 +1,7 @@
 //! Codes message text with the configured models.
 
 use std::collections::HashMap;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use anyhow::{Context, ensure};
 use thicket_codec::{DecodeError, EncodeError, Model};
@@ -83,13 +83,41 @@ impl TextCodec {
 
     /// See [`Model::decode_with_limit`].
     pub fn decode_with_limit(&self, message: &Message, max_token_count: usize) -> Result<String, TextError> {
+        let (model, payload) = self.find_code(message)?;
+        Ok(model.decode_with_limit(&payload.bytes, payload.bit_count, max_token_count)?)
+    }
+
+    /// Like [`Self::decode_with_limit`] for each of `messages`, but faster; see [`Model::decode_batch`].
+    pub fn decode_batch(&self, messages: &[Arc<Message>], max_token_count: usize) -> Vec<Result<String, TextError>> {
+        let mut results = Vec::from_iter(messages.iter().map(|_| Ok(String::new())));
+        let mut batches = HashMap::new();
+        for (index, message) in messages.iter().enumerate() {
+            match self.find_code(message) {
+                Ok((model, payload)) => {
+                    let (_, indexes, codes) =
+                        batches.entry(std::ptr::from_ref(model)).or_insert((model, vec![], vec![]));
+                    indexes.push(index);
+                    codes.push((payload.bytes, payload.bit_count));
+                }
+                Err(error) => results[index] = Err(error),
+            }
+        }
+        for (model, indexes, codes) in batches.into_values() {
+            let codes = Vec::from_iter(codes.iter().map(|(bytes, bit_count)| (&bytes[..], *bit_count)));
+            for (index, result) in indexes.into_iter().zip(model.decode_batch(&codes, max_token_count)) {
+                results[index] = result.map_err(TextError::from);
+            }
+        }
+        results
+    }
+
+    fn find_code(&self, message: &Message) -> Result<(&Model, Payload), TextError> {
         // Only the first release wrote text without a clock. Its records give its built-in model the code of the present one.
         let is_misnamed =
             (message.kind, message.room_clock, message.text_model) == (MessageKind::Text, 0, BUILTIN_TEXT_MODEL);
         let text_model = if is_misnamed { FIRST_BUILTIN_TEXT_MODEL } else { message.text_model };
         let model = self.find_model(text_model).ok_or(TextError::UnknownModel(text_model))?;
-        let payload = message.get_text().ok_or(TextError::NoText)?;
-        Ok(model.decode_with_limit(&payload.bytes, payload.bit_count, max_token_count)?)
+        Ok((model, message.get_text().ok_or(TextError::NoText)?.into_owned()))
     }
 
     /// Unlike [`Self::find_model`], this does not verify the first built-in model.

@@ -130,7 +130,13 @@ pub fn list_preview_positions(connection: &Connection) -> rusqlite::Result<Vec<u
 
 /// Returns the first `query.limit` rows that match `query`.
 pub fn read_rows(connection: &Connection, query: &TimelineQuery<'_>) -> rusqlite::Result<Vec<TimelineRow>> {
-    list_positions(connection, query)?.into_iter().map(|position| read_row(connection, position as u64)).collect()
+    list_positions(connection, query, "")?.into_iter().map(|position| read_row(connection, position as u64)).collect()
+}
+
+/// Like [`read_rows`], for the urgent ones.
+pub fn read_urgent_rows(connection: &Connection, query: &TimelineQuery<'_>) -> rusqlite::Result<Vec<TimelineRow>> {
+    let positions = list_positions(connection, query, "AND is_urgent")?;
+    positions.into_iter().map(|position| read_row(connection, position as u64)).collect()
 }
 
 /// Fails if there is no row at `position`.
@@ -145,11 +151,11 @@ pub fn read_row(connection: &Connection, position: u64) -> rusqlite::Result<Time
 }
 
 /// Reads only the index, so that a query over many rooms loads no more than `query.limit` messages.
-fn list_positions(connection: &Connection, query: &TimelineQuery<'_>) -> rusqlite::Result<Vec<i64>> {
+fn list_positions(connection: &Connection, query: &TimelineQuery<'_>, condition: &str) -> rusqlite::Result<Vec<i64>> {
     let room_condition = if query.rooms.is_some() { "room = ?" } else { "? IS NULL" };
     let order = if query.is_newest_first { "DESC" } else { "ASC" };
     let mut statement = connection.prepare_cached(&format!(
-        "SELECT position FROM timeline WHERE {room_condition} AND position >= ? AND position < ?
+        "SELECT position FROM timeline WHERE {room_condition} {condition} AND position >= ? AND position < ?
          ORDER BY position {order}"
     ))?;
     let rooms = query.rooms.map_or(vec![None], |rooms| rooms.iter().map(|room| Some(room.0 as i64)).collect());

@@ -13,8 +13,8 @@ use utoipa_axum::routes;
 use super::{ErrorBody, RoomPath, Routes, ServiceState, parse_cursor, parse_history_cursor, select_room_cursor};
 use crate::http::extract::{JsonBody, Path, Query};
 use crate::service::{
-    AcknowledgementBatch, Entry, Error, GapView, HistoryRequest, Item, MessageView, PageQuery, ReadMark, Result,
-    Service, Session, UnreadView, WithdrawalView,
+    AcknowledgementBatch, Entry, Error, GapView, HistoryRequest, Item, MessageView, PageQuery, PreviewedRows, ReadMark,
+    Result, Service, Session, StreamCursor, UnreadView, WithdrawalView,
 };
 
 const DEFAULT_PAGE_LIMIT: usize = 100;
@@ -122,6 +122,7 @@ async fn read_entries(
         return Err(Error::Invalid("limit is 0, but must be at least 1".to_owned()));
     }
     let history = &service.room_history;
+    let previewed = after.as_deref().and_then(|after| PreviewedRows::split_suffix(after).1);
     let [after, before, later] = [after, before, later].map(|text| Some(select_room_cursor(session, room, text?)));
     let (from, backward_limit, forward_limit) = match (after, before.as_deref(), around, later) {
         (None, Some("end"), None, None) => (None, Some(limit), None),
@@ -133,8 +134,11 @@ async fn read_entries(
         (after, None, None, None) => {
             let after = parse_history_cursor("after", after.as_deref().unwrap_or("0"))?;
             let query = PageQuery::new(Some(history.convert_to_arrival(room, after).await?), false, limit);
-            let page = service.history.read_room_page(session, room, query).await?;
-            let (next, previous) = (page.end.to_string(), page.start.to_string());
+            let mut page = service.history.read_room_page(session, room, query).await?;
+            let span = (page.end, service.feed.get_end().position);
+            let previewed = service.history.add_early_previews(session, vec![room], &mut page.entries, span, previewed);
+            let next = StreamCursor { cursor: page.end, previewed: previewed.await?, ..Default::default() };
+            let (next, previous) = (next.to_string(), page.start.to_string());
             return Ok((page.entries, MessagePage { next, previous, has_more: page.has_more, ..Default::default() }));
         }
         _ => return Err(Error::Invalid("after, before, around and later cannot be combined".to_owned())),

@@ -1,7 +1,8 @@
 //! Codes and decodes text on a few threads, which senders share fairly.
 //!
 //! A short text takes milliseconds, and the longest several seconds. So short texts never wait for long ones, nor urgent
-//! long ones for others, and each sender uses one thread of a kind at a time.
+//! long ones for others, and each sender uses one thread of a kind at a time. Pages and backlogs are decoded in batches on
+//! all cores, for which no single text waits.
 
 use std::collections::HashMap;
 use std::num::NonZeroUsize;
@@ -25,6 +26,15 @@ const THREAD_COUNTS: [usize; 3] = [2, 1, 2];
 const MAX_LONG_SEND_COUNT: usize = 16;
 const LONG_SEND_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const CACHED_BODY_COUNT: NonZeroUsize = NonZeroUsize::new(2048).unwrap();
+/// One thread decodes this many texts together, and leaves out those with more than this many tokens.
+pub(super) const BATCH_TEXT_COUNT: usize = 32;
+const MAX_BATCHED_TOKEN_COUNT: usize = 256;
+/// Beyond this, the node's thread cannot store bodies or serve clients faster.
+const MAX_CORE_COUNT: usize = 8;
+
+pub(super) fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get).min(MAX_CORE_COUNT)
+}
 
 /// The text of a message, or why there is none.
 pub(super) type Body = Result<String, String>;
@@ -52,14 +62,17 @@ pub(super) struct SenderPermit {
     queue: Queue,
 }
 
+/// Empty while its message is being decoded. It gets `None` and leaves the cache if the text is too long for a batch.
+type BodyCell = Arc<SetOnce<Option<Body>>>;
+
 pub(super) struct Coder {
     codec: Arc<TextCodec>,
     thread_permits: [Arc<Semaphore>; 3],
     /// For each queue of long texts, held from the start of a coding until the pause after it has ended.
     pacing_locks: [Arc<SenderLock>; 3],
     sender_locks: Mutex<HashMap<SenderKey, Weak<SenderLock>>>,
-    /// Each is empty while its message is being decoded.
-    bodies: Mutex<LruCache<MessageId, Arc<SetOnce<Body>>>>,
+    batch_permits: Semaphore,
+    bodies: Mutex<LruCache<MessageId, BodyCell>>,
 }
 
 impl Coder {
@@ -69,6 +82,7 @@ impl Coder {
             thread_permits: THREAD_COUNTS.map(|count| Arc::new(Semaphore::new(count))),
             pacing_locks: Default::default(),
             sender_locks: Mutex::default(),
+            batch_permits: Semaphore::new(count_cores()),
             bodies: Mutex::new(LruCache::new(CACHED_BODY_COUNT)),
         }
     }
@@ -121,11 +135,11 @@ impl Coder {
 
     /// Returns `None` unless message `id` was decoded recently. The caller checks that it has not been withdrawn since.
     pub fn find_body(&self, id: MessageId) -> Option<Body> {
-        lock_mutex(&self.bodies).get(&id)?.get().cloned()
+        lock_mutex(&self.bodies).get(&id)?.get()?.clone()
     }
 
     pub fn insert_body(&self, id: MessageId, text: String) {
-        lock_mutex(&self.bodies).put(id, Arc::new(SetOnce::new_with(Some(Ok(text)))));
+        lock_mutex(&self.bodies).put(id, Arc::new(SetOnce::new_with(Some(Some(Ok(text))))));
     }
 
     /// Concurrent calls share one decoding, which continues if they are cancelled.
@@ -133,11 +147,54 @@ impl Coder {
         let start_decoding = || {
             let body = Arc::new(SetOnce::new());
             let (coder, message, result) = (self.clone(), message.clone(), body.clone());
-            tokio::spawn(async move { result.set(coder.run_decoding(message).await).ok() });
+            tokio::spawn(async move { result.set(Some(coder.run_decoding(message).await)).ok() });
             body
         };
-        let body = lock_mutex(&self.bodies).get_or_insert(message.id, start_decoding).clone();
-        body.wait().await.clone()
+        loop {
+            let cell = lock_mutex(&self.bodies).get_or_insert(message.id, start_decoding).clone();
+            if let Some(body) = cell.wait().await {
+                return body.clone();
+            }
+        }
+    }
+
+    /// Like [`Self::decode_text`] for each of `messages`, but with `None` for a long text.
+    pub async fn decode_short_texts(self: &Arc<Self>, messages: Vec<Arc<Message>>) -> Vec<Option<Body>> {
+        let mut new_texts = Vec::new();
+        let find_cell = |message: Arc<Message>| {
+            let add_cell = || {
+                let cell = BodyCell::default();
+                new_texts.push((message.clone(), cell.clone()));
+                cell
+            };
+            lock_mutex(&self.bodies).get_or_insert(message.id, add_cell).clone()
+        };
+        let cells = Vec::from_iter(messages.into_iter().map(find_cell));
+        // A batch lasts as long as its longest text.
+        new_texts.sort_by_key(|(message, _)| message.payload.bit_count);
+        let batch_count = new_texts.len().div_ceil(BATCH_TEXT_COUNT).max(1);
+        for batch in new_texts.chunks(new_texts.len().div_ceil(batch_count).max(1)) {
+            tokio::spawn(self.clone().run_batch(batch.to_vec()));
+        }
+        let mut bodies = Vec::new();
+        for cell in cells {
+            bodies.push(cell.wait().await.clone());
+        }
+        bodies
+    }
+
+    async fn run_batch(self: Arc<Self>, texts: Vec<(Arc<Message>, BodyCell)>) {
+        let _permit = self.batch_permits.acquire().await.expect("the semaphore is never closed");
+        let (codec, messages) = (self.codec.clone(), Vec::from_iter(texts.iter().map(|(message, _)| message.clone())));
+        let decoding = tokio::task::spawn_blocking(move || codec.decode_batch(&messages, MAX_BATCHED_TOKEN_COUNT));
+        let mut results = decoding.await.unwrap_or_default().into_iter();
+        for (message, cell) in texts {
+            let result = results.next().filter(|result| !is_too_long(result));
+            if result.is_none() {
+                lock_mutex(&self.bodies).pop(&message.id);
+            }
+            cell.set(result.map(|result| result.map_err(|error| error.to_string()))).ok();
+        }
     }
 
     async fn run_decoding(&self, message: Arc<Message>) -> Body {
@@ -149,11 +206,15 @@ impl Coder {
             decoding.await.map_err(|error| error.to_string())
         };
         let mut result = decode_in_queue(Queue::Short, MAX_SHORT_LENGTH).await?;
-        if matches!(result, Err(TextError::InvalidPayload(DecodeError::TextTooLong))) {
+        if is_too_long(&result) {
             result = decode_in_queue(Queue::for_long_text(message.priority), usize::MAX).await?;
         }
         result.map_err(|error| error.to_string())
     }
+}
+
+fn is_too_long(result: &Result<String, TextError>) -> bool {
+    matches!(result, Err(TextError::InvalidPayload(DecodeError::TextTooLong)))
 }
 
 #[cfg(test)]

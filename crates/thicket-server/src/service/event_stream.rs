@@ -8,10 +8,10 @@ use std::sync::Arc;
 use thicket_core::RoomId;
 use thicket_store::timeline::{Cursor, ParseCursorError};
 
-use super::{Entry, Feed, FeedPosition, Result, Session, Updates};
+use super::{Entry, Feed, FeedPosition, PreviewedRows, Result, Session, Updates};
 
 /// What a stream has sent. Its text form is that of `cursor`, followed by `-` and `private_cursor` if there is one, and by `-`,
-/// the room's ID in hexadecimal, `.` and the cursor for each of `room_cursors`.
+/// the room's ID in hexadecimal, `.` and the cursor for each of `room_cursors`, and by `previewed`.
 #[derive(Clone, Default)]
 pub struct StreamCursor {
     pub cursor: Cursor,
@@ -19,6 +19,7 @@ pub struct StreamCursor {
     pub private_cursor: Option<Cursor>,
     /// How far those private rooms were sent that stayed closed after the others had opened.
     pub room_cursors: BTreeMap<RoomId, Cursor>,
+    pub previewed: Option<PreviewedRows>,
 }
 
 impl StreamCursor {
@@ -62,7 +63,8 @@ impl fmt::Display for StreamCursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}", self.cursor)?;
         self.private_cursor.map_or(Ok(()), |cursor| write!(formatter, "-{cursor}"))?;
-        self.room_cursors.iter().try_for_each(|(room, cursor)| write!(formatter, "-{:x}.{cursor}", room.0))
+        self.room_cursors.iter().try_for_each(|(room, cursor)| write!(formatter, "-{:x}.{cursor}", room.0))?;
+        self.previewed.map_or(Ok(()), |rows| write!(formatter, "{rows}"))
     }
 }
 
@@ -70,8 +72,10 @@ impl FromStr for StreamCursor {
     type Err = ParseCursorError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (text, previewed) = PreviewedRows::split_suffix(text);
         let mut parts = text.split('-');
-        let mut stream_cursor = Self { cursor: parts.next().unwrap_or_default().parse()?, ..Self::default() };
+        let mut stream_cursor =
+            Self { cursor: parts.next().unwrap_or_default().parse()?, previewed, ..Self::default() };
         for part in parts {
             let room_part =
                 part.split_once('.').and_then(|(room, cursor)| Some((u64::from_str_radix(room, 16).ok()?, cursor)));
@@ -101,6 +105,7 @@ impl EventStream {
         let position = feed.open_feed(start.as_ref().map(|start| start.cursor)).await?;
         let mut sent = StreamCursor { cursor: position.cursor, ..start.unwrap_or_default() };
         sent.omit_closed_rooms(&session);
+        let position = FeedPosition { previewed: sent.previewed, ..position };
         Ok(Self { feed, session, position, sent })
     }
 
@@ -120,10 +125,18 @@ impl EventStream {
         self.sent.omit_closed_rooms(&self.session);
         if self.sent.find_opened_room(&self.session).is_some() {
             // These follow the entries that were passed.
-            (self.position.cursor, updates.entries) = (self.sent.cursor, Vec::new());
+            (self.position.cursor, self.position.previewed) = (self.sent.cursor, self.sent.previewed);
+            updates.entries.clear();
         }
-        self.sent.cursor = self.position.cursor;
-        let add_cursor = |entry: Arc<Entry>| (StreamCursor { cursor: entry.cursor, ..self.sent.clone() }, entry);
+        let earlier = self.sent.clone();
+        (self.sent.cursor, self.sent.previewed) = (self.position.cursor, self.position.previewed);
+        let add_cursor = |entry: Arc<Entry>| match self.sent.previewed {
+            Some(mut rows) if entry.cursor.position > self.sent.cursor.position => {
+                rows.end = entry.cursor;
+                (StreamCursor { previewed: Some(rows), ..self.sent.clone() }, entry)
+            }
+            _ => (StreamCursor { cursor: entry.cursor, ..earlier.clone() }, entry),
+        };
         Ok((updates.entries.drain(..).map(add_cursor).collect(), updates))
     }
 

@@ -1,6 +1,9 @@
 //! The recent end of the timeline and recent notices, from which all waiting clients are served without a query.
+//!
+//! The feed passes a backlog without decoding it. Clients then read their own rooms from the database, so none waits for the others'.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use thicket_core::{MessageId, RoomId};
@@ -12,11 +15,11 @@ use thicket_store::timeline::{Cursor, get_last_position};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
-use super::history::{DECODING_TIMEOUT, cache_bodies};
+use super::history::{DECODING_TIMEOUT, Page, cache_bodies};
 use super::session::AccessVersion;
 use super::{
-    Authenticator, Database, Entry, History, Item, MessageView, PageQuery, PresenceView, RecentMessages, Result,
-    Session, ViewCache,
+    Authenticator, Database, Entry, History, Item, MessageView, PageQuery, PresenceView, PreviewedRows, RecentMessages,
+    Result, Session, ViewCache,
 };
 use crate::ServerContext;
 
@@ -24,6 +27,8 @@ const ENTRY_CAPACITY: usize = 256;
 const NOTICE_CAPACITY: usize = 1024;
 /// The most messages that one read takes from the database.
 const BATCH_MESSAGE_COUNT: usize = 100;
+/// More new rows than this are a backlog.
+const MAX_DECODED_ROW_COUNT: u64 = 256;
 /// A send waits for the feed to publish at most this many rows.
 const MAX_AWAITED_ROW_COUNT: u64 = 8;
 
@@ -145,10 +150,12 @@ fn remove_superseded_previews(entries: &mut Vec<Arc<Entry>>) {
 pub struct FeedPosition {
     pub cursor: Cursor,
     pub notice_count: u64,
+    pub previewed: Option<PreviewedRows>,
 }
 
 #[derive(Default)]
 pub struct Updates {
+    /// They may end with previews of rows beyond the client's cursor; see `early_previews`.
     pub entries: Vec<Arc<Entry>>,
     pub notices: Vec<Notice>,
     /// Whether any room or membership on this server changed.
@@ -172,6 +179,8 @@ pub struct Feed {
     recent_messages: Arc<RecentMessages>,
     state: watch::Sender<FeedState>,
     publishing_lock: tokio::sync::Mutex<()>,
+    /// The positions that the feed has passed as a backlog, and whose texts are not stored yet.
+    backlog: watch::Sender<Range<u64>>,
     /// Notified when the feed has passed a row without its text.
     pub(super) undecoded_signal: Notify,
 }
@@ -193,11 +202,27 @@ impl Feed {
             recent_messages,
             state: watch::Sender::new(FeedState::new(end)),
             publishing_lock: tokio::sync::Mutex::default(),
+            backlog: watch::Sender::new(0..0),
             undecoded_signal: Notify::new(),
         }
     }
 
-    pub(super) fn get_end(&self) -> Cursor {
+    pub(super) fn has_backlog(&self) -> bool {
+        !self.backlog.borrow().is_empty()
+    }
+
+    pub(super) async fn wait_for_backlog(&self) -> Range<u64> {
+        let mut backlog = self.backlog.subscribe();
+        backlog.wait_for(|positions| !positions.is_empty()).await.expect("the feed has the sender").clone()
+    }
+
+    /// Records that the texts of the backlog before `end_position` are stored.
+    pub(super) fn finish_backlog(&self, end_position: u64) {
+        self.backlog.send_modify(|positions| positions.start = end_position);
+        self.undecoded_signal.notify_one();
+    }
+
+    pub fn get_end(&self) -> Cursor {
         self.state.borrow().end
     }
 
@@ -214,14 +239,14 @@ impl Feed {
 
     /// Publishes a notice if the value changes.
     pub(super) fn set_catching_up(&self, is_catching_up: bool) {
-        if is_catching_up != self.is_catching_up() {
+        if is_catching_up != self.state.borrow().is_catching_up {
             self.state.send_modify(|state| state.is_catching_up = is_catching_up);
             self.publish_notice(Notice::Status { is_catching_up });
         }
     }
 
     pub fn is_catching_up(&self) -> bool {
-        self.state.borrow().is_catching_up
+        self.state.borrow().is_catching_up || self.has_backlog()
     }
 
     pub(super) fn publish_notice(&self, notice: Notice) {
@@ -265,9 +290,10 @@ impl Feed {
         self.state.borrow().access_version
     }
 
-    /// Brings the feed up to date with the database.
+    /// Publishes the rows that the database has now, and its access version. Later rows may keep arriving for minutes.
     pub(super) async fn publish_timeline(self: &Arc<Self>) -> Result<()> {
-        self.publish_rows(u64::MAX).await
+        let last_position = self.database.run_lookup(self, |_, connection| get_last_position(connection)).await?;
+        self.publish_rows(last_position + BATCH_MESSAGE_COUNT as u64).await
     }
 
     /// Publishes at least the rows up to `last_position`. A text that takes long to decode is left to the clients of its
@@ -283,7 +309,13 @@ impl Feed {
             // Both are from one snapshot, so no client gets an entry that was saved after it lost access.
             let feed = self.clone();
             let query = Arc::new(move |history: &History, connection: &Connection, cache: &mut ViewCache| {
-                let page = history.query_page(connection, cache, &PageQuery::new(Some(end), false, limit))?;
+                let is_backlog =
+                    get_last_position(connection)?.min(last_position) > end.position + MAX_DECODED_ROW_COUNT;
+                // The empty page at the end of the timeline passes all rows.
+                let query =
+                    if is_backlog { PageQuery::new(None, true, 0) } else { PageQuery::new(Some(end), false, limit) };
+                let page = history.query_page(connection, cache, &query)?;
+                let page = page.map(|page| if is_backlog { Page { end: page.start, ..page } } else { page });
                 for room in page.iter().flat_map(|page| &page.entries).filter_map(|entry| entry.item.get_room()) {
                     feed.recent_messages.refresh_room(connection, room)?;
                 }
@@ -302,7 +334,15 @@ impl Feed {
             if has_deletions {
                 self.recent_messages.clear();
             }
-            let outdates_entries = has_deletions || page.entries.iter().any(|entry| changes_earlier_message(entry));
+            let is_backlog = page.start != end;
+            if is_backlog {
+                self.backlog.send_modify(|positions| {
+                    let start = if Range::is_empty(positions) { end.position + 1 } else { positions.start };
+                    *positions = start..page.end.position + 1;
+                });
+            }
+            let outdates_entries =
+                is_backlog || has_deletions || page.entries.iter().any(|entry| changes_earlier_message(entry));
             let mut entries = if outdates_entries { self.list_recent_entries(0) } else { Vec::new() };
             entries.extend(page.entries.iter().filter(|_| page.has_more && page.end.position < last_position).cloned());
             if !entries.is_empty() {
@@ -312,7 +352,7 @@ impl Feed {
             self.state.send_if_modified(|feed| {
                 let previous = (feed.end, feed.access_version);
                 if outdates_entries {
-                    (feed.start, feed.entries) = (feed.end, VecDeque::new());
+                    (feed.start, feed.entries) = (page.start, VecDeque::new());
                 }
                 (feed.end, feed.access_version) = (page.end, access_version);
                 feed.deleted_row_count = deleted_row_count;
@@ -333,7 +373,7 @@ impl Feed {
     /// Returns the position after `cursor`, or after the timeline if there is none, and after all notices so far.
     pub async fn open_feed(self: &Arc<Self>, cursor: Option<Cursor>) -> Result<FeedPosition> {
         let cursor = self.history.read_page(PageQuery::new(cursor, true, 0)).await?.start;
-        Ok(FeedPosition { cursor, notice_count: self.state.borrow().notice_count })
+        Ok(FeedPosition { cursor, notice_count: self.state.borrow().notice_count, previewed: None })
     }
 
     /// Returns what `session` can see after `position`, and advances both. Cancelling it loses no entry or notice.
@@ -361,6 +401,14 @@ impl Feed {
         entries.retain(|entry| entry.cursor.position <= cursor.position && is_visible(entry));
         self.history.adapt_entries(session, &mut entries);
         remove_superseded_previews(&mut entries);
+        let previewed = self.history.add_early_previews(
+            session,
+            rooms,
+            &mut entries,
+            (cursor, feed_end.position),
+            position.previewed,
+        );
+        let previewed = previewed.await?;
 
         let feed = self.state.borrow();
         let unread_count = feed.notice_count.saturating_sub(position.notice_count) as usize;
@@ -371,7 +419,7 @@ impl Feed {
         if notices.iter().any(|notice| matches!(notice, Notice::Read { .. })) || entries.iter().any(is_previewed) {
             session.read_ranges = None;
         }
-        *position = FeedPosition { cursor, notice_count: feed.notice_count };
+        *position = FeedPosition { cursor, notice_count: feed.notice_count, previewed };
         let unreached_end = (cursor.position < feed_end.position).then_some(feed_end);
         Ok(Updates { entries, notices, has_room_changes: session.access_version != previous_version, unreached_end })
     }
@@ -414,7 +462,7 @@ impl Feed {
         session: &mut Session,
         position: &mut FeedPosition,
     ) -> Result<Updates> {
-        let mut changes = self.state.subscribe();
+        let mut changes = self.subscribe_changes();
         loop {
             let updates = self.read_updates(session, position).await?;
             if !updates.is_empty() {

@@ -19,6 +19,10 @@ pub(super) async fn maintain_index(service: &Service) {
     // A restart may have added a text model, so the first pass tries again what could not be decoded.
     let mut is_first_pass = true;
     loop {
+        // The texts of a backlog are being decoded on all cores.
+        while service.feed.has_backlog() {
+            service.feed.undecoded_signal.notified().await;
+        }
         match run_pass(service, is_first_pass).await {
             Ok(()) => is_first_pass = false,
             Err(error) => tracing::debug!(%error, "cannot update the search index; retrying"),

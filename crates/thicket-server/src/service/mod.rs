@@ -6,10 +6,12 @@ mod account_data;
 mod acknowledgements;
 mod alerts;
 mod authentication;
+mod backlog;
 mod coding;
 mod database;
 mod delivery;
 mod devices;
+mod early_previews;
 mod entries;
 mod error;
 mod event_stream;
@@ -53,6 +55,7 @@ use database::Database;
 use delivery::Deliveries;
 use devices::Devices;
 pub(crate) use devices::{DeviceView, parse_device_name};
+pub(crate) use early_previews::PreviewedRows;
 pub(crate) use entries::refine_timestamp_ms;
 pub(crate) use error::{Error, Result};
 pub(crate) use event_stream::{EventStream, StreamCursor};
@@ -202,6 +205,7 @@ impl Service {
                 Box::pin(service.alerts.run_until_shutdown()),
                 service.save_periodically(),
                 indexer,
+                service.context.shutdown.run_until_cancelled(backlog::decode_backlogs(&service)),
                 service.user_lists.run_until_shutdown()
             );
         }))

@@ -28,7 +28,8 @@ impl ServerStatus {
 
     /// Also publishes a notice if the set of reachable servers has changed.
     pub async fn fetch_status(&self) -> Result<StatusView> {
-        let status = self.context.node.inspect(|node, now| node.get_status(now)).await?;
+        let mut status = self.context.node.inspect(|node, now| node.get_status(now)).await?;
+        status.is_catching_up |= self.feed.has_backlog();
         let (roster, own_name) = (self.context.node.get_roster(), &self.context.config.name);
         let servers = Vec::from_iter(roster.servers.iter().filter(|server| !server.retired).map(|server| &server.name));
         let reported_names = Vec::from_iter(status.unreachable_servers.iter().map(|&id| roster.get_server_name(id)));

@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use thicket_core::{Message, MessageId, MessageKind};
+use thicket_core::{Message, MessageId, MessageKind, Priority};
 use thicket_store::client::messages;
 use thicket_store::rusqlite::{self, Connection};
 use tokio::time::{Instant, timeout_at};
@@ -16,6 +16,17 @@ use super::{History, Result};
 
 /// For a program that does not know the field `withdrawn`.
 const WITHDRAWN_BODY: &str = "[withdrawn]";
+/// Fewer texts are decoded one by one, as are those with a longer code.
+const MIN_BATCH_COUNT: usize = 4;
+const MAX_BATCHED_BITS: usize = 2048;
+
+/// Returns `None` if `deadline` passes first.
+async fn await_until<T>(deadline: Option<Instant>, future: impl Future<Output = T>) -> Option<T> {
+    match deadline {
+        Some(deadline) => timeout_at(deadline, future).await.ok(),
+        None => Some(future.await),
+    }
+}
 
 /// What the views of one request share.
 #[derive(Default)]
@@ -72,17 +83,23 @@ impl History {
 
     /// Decodes the first texts that the last query lacked, up to the size of a page or until `deadline`.
     pub(super) async fn decode_bodies(&self, cache: &mut ViewCache, deadline: Option<Instant>) {
+        // An urgent text does not wait for the batches of a backlog.
+        let is_batched = |message: &&Arc<Message>| {
+            message.priority == Priority::Normal && message.payload.bit_count <= MAX_BATCHED_BITS
+        };
+        let batched = Vec::from_iter(cache.undecoded.iter().filter(is_batched).cloned());
+        if batched.len() >= MIN_BATCH_COUNT {
+            let ids = Vec::from_iter(batched.iter().map(|message| message.id));
+            let bodies = await_until(deadline, self.coder.decode_short_texts(batched)).await.unwrap_or_default();
+            cache.bodies.extend(ids.into_iter().zip(bodies).filter_map(|(id, body)| Some((id, body?))));
+        }
         let mut byte_count = 0;
         for message in std::mem::take(&mut cache.undecoded) {
             if cache.bodies.contains_key(&message.id) {
                 continue;
             }
-            let (id, decoding) = (message.id, self.coder.decode_text(message));
-            let body = match deadline {
-                Some(deadline) => timeout_at(deadline, decoding).await.ok(),
-                None => Some(decoding.await),
-            };
-            let Some(body) = body else { return };
+            let id = message.id;
+            let Some(body) = await_until(deadline, self.coder.decode_text(message)).await else { return };
             byte_count += body.as_ref().map_or(0, String::len);
             cache.bodies.insert(id, body);
             if byte_count > MAX_PAGE_BYTES {

@@ -4,6 +4,7 @@ mod accounts;
 mod alert_client;
 mod alert_recovery;
 mod alerts;
+mod backlogs;
 mod camps;
 mod client;
 mod client_limits;

@@ -109,7 +109,9 @@ async fn synchronize_client(
     };
     let timeline_limit = get_timeline_limit(&parameters.filter.parse().unwrap_or_default());
     // A client that sets a limit gets the latest events, and one that sets none gets all of them, over several syncs.
-    position.cursor = timeline_limit.and(updates.unreached_end).unwrap_or(position.cursor);
+    if let Some(end) = timeline_limit.and(updates.unreached_end) {
+        (position.cursor, position.previewed) = (end, None);
+    }
     let builder =
         ResponseBuilder { service, session, since, stale_token, known_rooms, position, updates, timeline_limit };
     // Boxed, so that a waiting request does not hold the memory of this future.

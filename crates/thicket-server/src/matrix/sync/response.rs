@@ -195,6 +195,7 @@ impl ResponseBuilder {
     fn has_preview(&self, position: u64) -> bool {
         let has_preview = |since: &SyncToken| {
             position <= since.position.cursor.position && !since.omitted_previews.contains(position)
+                || since.position.previewed.is_some_and(|rows| rows.contains(position))
         };
         self.since.as_ref().is_some_and(has_preview)
     }
@@ -213,15 +214,15 @@ impl ResponseBuilder {
         match (&self.since, left, due) {
             _ if !is_new && self.needs_reset(room) => Ok(build_reset_timeline(end)),
             (Some(since), ..) if !is_new => {
-                read_incremental_timeline(
-                    service,
-                    session,
-                    room,
-                    updates,
-                    (since.position.cursor, end),
-                    self.timeline_limit,
-                )
-                .await
+                let span = (since.position.cursor, end);
+                let mut timeline =
+                    read_incremental_timeline(service, session, room, updates, span, self.timeline_limit).await?;
+                // The latest events of a backlog would hide the urgent ones.
+                if timeline.is_limited && (updates.unreached_end.is_some() || service.feed.is_catching_up()) {
+                    let skipped = span.0.position + 1..timeline.previous.cursor.arrival.position + 1;
+                    timeline.entries.splice(..0, service.history.read_skipped_previews(room, skipped, limit).await?);
+                }
+                Ok(timeline)
             }
             (_, Some(&(_, left)), _) => {
                 read_rejoined_timeline(service, session, room, [left, due.unwrap_or(end), end], limit).await

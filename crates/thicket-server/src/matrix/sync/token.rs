@@ -6,7 +6,7 @@ use thicket_core::RoomId;
 use thicket_store::history::HistoryCursor;
 use thicket_store::timeline::Cursor;
 
-use crate::service::{Error, FeedPosition, OmittedPositions, Result};
+use crate::service::{Error, FeedPosition, OmittedPositions, PreviewedRows, Result};
 
 /// Keeps a sync token below 8 kB, since it is sent in a URL.
 pub const MAX_TOKEN_ROOM_COUNT: usize = 500;
@@ -21,7 +21,7 @@ pub type KnownRooms = BTreeMap<RoomId, bool>;
 /// its length and, for each room, twice its ID plus 1 if it is joined. `-` and `omitted_previews`
 /// follow. Then come `l`, the ID, `.` and the cursor for each of `left_rooms`, and `z` if `has_unlisted_rooms`.
 /// `x` stands for `needs_reset`, and has `.` and the ID after it for each of `reset_rooms`. Last are `-` and `private_cursor` if
-/// that is set.
+/// that is set, and the previewed rows of `position`.
 pub struct SyncToken {
     pub position: FeedPosition,
     pub process_tag: u64,
@@ -47,7 +47,8 @@ pub struct SyncToken {
 
 impl SyncToken {
     pub fn parse(text: &str) -> Result<Self> {
-        let mut parts = text.splitn(3, '-');
+        let (fields, previewed) = PreviewedRows::split_suffix(text);
+        let mut parts = fields.splitn(3, '-');
         let (head, omissions) = (parts.next().unwrap_or_default(), parts.next().unwrap_or("0"));
         let fields: Result<Vec<_>, _> = head.split('.').skip(1).map(|field| u64::from_str_radix(field, 16)).collect();
         let describe_error = || Error::Invalid(format!("since is {text:?}, but must be a next_batch token"));
@@ -62,7 +63,7 @@ impl SyncToken {
             }
             _ => return Err(describe_error()),
         };
-        let position = FeedPosition { cursor: parse_token_cursor(text)?.arrival, notice_count };
+        let position = FeedPosition { cursor: parse_token_cursor(text)?.arrival, notice_count, previewed };
         let (omissions, reset) = omissions.split_once('x').map_or((omissions, None), |(rest, ids)| (rest, Some(ids)));
         let parse_room = |text: &str| u64::from_str_radix(text, 16).ok().map(RoomId);
         let reset_rooms = reset.unwrap_or_default().split('.').skip(1).map(parse_room).collect::<Option<_>>();
@@ -98,7 +99,7 @@ impl SyncToken {
 impl std::fmt::Display for SyncToken {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Self {
-            position: FeedPosition { cursor, notice_count },
+            position: FeedPosition { cursor, notice_count, previewed },
             process_tag,
             version_hash,
             snapshot_hash,
@@ -117,12 +118,13 @@ impl std::fmt::Display for SyncToken {
         formatter.write_str(if self.has_unlisted_rooms { "z" } else { "" })?;
         formatter.write_str(if self.needs_reset { "x" } else { "" })?;
         self.reset_rooms.iter().try_for_each(|room| write!(formatter, ".{:x}", room.0))?;
-        self.private_cursor.map_or(Ok(()), |cursor| write!(formatter, "-{cursor}"))
+        self.private_cursor.map_or(Ok(()), |cursor| write!(formatter, "-{cursor}"))?;
+        previewed.map_or(Ok(()), |rows| write!(formatter, "{rows}"))
     }
 }
 
 /// Returns the cursor of a sync token or a pagination token.
 pub fn parse_token_cursor(token: &str) -> Result<HistoryCursor> {
-    let cursor = token.split_once(['.', '-']).map_or(token, |(cursor, _)| cursor);
+    let cursor = token.split_once(['.', '-', 'p']).map_or(token, |(cursor, _)| cursor);
     cursor.parse::<HistoryCursor>().map_err(|error| Error::Invalid(error.to_string()))
 }

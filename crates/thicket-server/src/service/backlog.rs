@@ -1,0 +1,69 @@
+//! The background task that decodes and stores, on all cores, the texts that the feed has passed.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use thicket_core::Message;
+use thicket_store::client::messages::{find_decoded_body, insert_decoded_body};
+use thicket_store::rusqlite::{self, Connection};
+use thicket_store::timeline::{self, TimelineItem, TimelineQuery};
+
+use super::coding::{BATCH_TEXT_COUNT, count_cores};
+use super::{Result, Service};
+
+/// Each write costs an fsync, so it takes this many batches.
+const BATCHES_PER_WRITE: usize = 16;
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Never returns.
+pub(super) async fn decode_backlogs(service: &Service) {
+    loop {
+        let positions = service.feed.wait_for_backlog().await;
+        match decode_rows(service, positions.clone()).await {
+            Ok(()) => service.feed.finish_backlog(positions.end),
+            Err(error) => {
+                tracing::debug!(%error, "cannot store the decoded texts of a backlog; retrying");
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
+
+async fn decode_rows(service: &Service, positions: Range<u64>) -> Result<()> {
+    let batches = stream::iter(positions.clone().step_by(BATCH_TEXT_COUNT)).map(|start| {
+        let (database, coder) = (service.database.clone(), service.history.coder.clone());
+        let positions = start..positions.end.min(start + BATCH_TEXT_COUNT as u64);
+        // As a task, it continues during a write.
+        tokio::spawn(async move {
+            let rows = database.read(move |connection| list_undecoded_texts(connection, positions)).await?;
+            let (positions, messages): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
+            let bodies = positions.into_iter().zip(coder.decode_short_texts(messages).await);
+            Result::<Vec<_>>::Ok(bodies.filter_map(|(position, body)| Some((position, body?.ok()?))).collect())
+        })
+    });
+    let mut groups = batches.buffered(2 * count_cores()).chunks(BATCHES_PER_WRITE);
+    while let Some(group) = groups.next().await {
+        let bodies = group.into_iter().map(|batch| batch?).collect::<Result<Vec<_>>>()?.concat();
+        let write_bodies = move |connection: &Connection| {
+            bodies.iter().try_for_each(|(position, body)| insert_decoded_body(connection, *position, body))
+        };
+        service.database.write(write_bodies).await?;
+    }
+    Ok(())
+}
+
+fn list_undecoded_texts(connection: &Connection, positions: Range<u64>) -> rusqlite::Result<Vec<(u64, Arc<Message>)>> {
+    let query = TimelineQuery { rooms: None, positions, is_newest_first: false, limit: usize::MAX };
+    let mut texts = Vec::new();
+    for row in timeline::read_rows(connection, &query)? {
+        if let TimelineItem::Message(message, _) = row.item
+            && message.kind.has_text()
+            && find_decoded_body(connection, row.position)?.is_none()
+        {
+            texts.push((row.position, Arc::new(message)));
+        }
+    }
+    Ok(texts)
+}

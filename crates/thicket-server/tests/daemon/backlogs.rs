@@ -1,0 +1,108 @@
+//! An urgent message behind a backlog reaches every kind of client first, as a preview, and again in order.
+
+use std::sync::Arc;
+
+use serde_json::{Value, json};
+use thicket_core::{Delivery, Message, MessageId, Priority, Storage};
+use thicket_server::Server;
+
+use crate::client::*;
+use crate::matrix::OPERATIONS;
+use crate::remote_messages::{build_message, wait_for_feed};
+use crate::support::*;
+
+const BACKLOG_COUNT: u32 = 700;
+/// Its sequence number, which is followed by more of the backlog than a limited sync has.
+const ORDER_SEQUENCE: u32 = 650;
+
+/// Shows the whole backlog in one transaction, as a fast link does.
+async fn show_backlog(server: &Server, client: &Client) {
+    let (report, order) =
+        (build_message(server, 1, Priority::Normal, "ok"), build_message(server, 1, Priority::Urgent, "evacuate"));
+    let write_rows = server.get_context().node.call(move |node, _| {
+        for sequence in 1..=BACKLOG_COUNT {
+            let base = if sequence == ORDER_SEQUENCE { &order } else { &report };
+            let id = MessageId { sequence, ..base.id };
+            let message = Arc::new(Message { id, room_clock: sequence, ..Message::clone(base) });
+            node.get_storage_mut().insert_message(&message).unwrap();
+            node.get_storage_mut().show_message(&message, Delivery::InOrder).unwrap();
+        }
+    });
+    write_rows.await.unwrap();
+    wait_for_feed(client).await;
+}
+
+fn get_sequence(message: &Value) -> u32 {
+    get_string(message, "message_id").parse::<MessageId>().unwrap().sequence
+}
+
+#[tokio::test]
+async fn stream_previews_urgent_message_ahead_of_backlog_and_remembers_that_in_its_cursor() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let client = Client::add_user(&server, "amina");
+    let mut stream = client.open_stream("", "").await;
+    show_backlog(&server, &client).await;
+    let (cursor, preview) = stream.read_event("preview").await.unwrap();
+    assert_eq!(json!([preview["body"], preview["shown_at_ms"]]), json!(["evacuate", null]));
+
+    let mut stream = client.open_stream("", &cursor).await;
+    let first_sequence = get_sequence(&stream.read_event("message").await.unwrap().1) + 1;
+    assert!(first_sequence <= 102, "the preview followed {first_sequence} messages");
+    for sequence in first_sequence..=BACKLOG_COUNT {
+        let message = stream.read_event("message").await.unwrap().1;
+        assert_eq!((get_sequence(&message), message["previewed"] == true), (sequence, sequence == ORDER_SEQUENCE));
+    }
+}
+
+#[tokio::test]
+async fn pages_preview_urgent_message_once_ahead_of_backlog() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let client = Client::add_user(&server, "amina");
+    show_backlog(&server, &client).await;
+    let (mut cursor, mut preview_counts, mut previewed) = ("0".to_owned(), Vec::new(), Vec::new());
+    for _ in 0..BACKLOG_COUNT / 100 {
+        let page = client.fetch_json(&format!("/v1/rooms/operations/messages?after={cursor}")).await;
+        let messages = page["messages"].as_array().unwrap();
+        previewed.extend(messages.iter().filter(|message| message["previewed"] == true).map(get_sequence));
+        preview_counts.push(list_strings(&page["previews"], "/body").len());
+        cursor = get_string(&page, "next");
+        client.call_api("PUT /v1/rooms/operations/read", json!({"cursor": cursor})).await;
+    }
+    assert_eq!((preview_counts, previewed), (vec![1, 0, 0, 0, 0, 0, 0], vec![ORDER_SEQUENCE]));
+}
+
+#[tokio::test]
+async fn first_sync_after_backlog_notifies_of_urgent_message_and_no_later_one_does() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let client = Client::add_user(&server, "amina");
+    let start = get_string(&client.fetch_json("/_matrix/client/v3/sync").await, "next_batch");
+    show_backlog(&server, &client).await;
+    for filter in [json!({}), json!({"room": {"timeline": {"limit": 10}}})] {
+        let (mut since, mut notifications) = (start.clone(), Vec::new());
+        for index in 0.. {
+            let sync = client.fetch_json(&format!("/_matrix/client/v3/sync?since={since}&filter={filter}")).await;
+            let Some(Value::Array(events)) = sync.pointer(&format!("/rooms/join/{OPERATIONS}/timeline/events")) else {
+                break;
+            };
+            let notifying = events.iter().filter(|event| event["content"]["m.mentions"]["room"] == true);
+            notifications.extend(notifying.map(|event| (index, get_string(&event["content"], "body"))));
+            since = get_string(&sync, "next_batch");
+        }
+        assert!(matches!(&notifications[..], [(0, body)] if body.ends_with("evacuate")), "{filter}: {notifications:?}");
+    }
+}
+
+#[tokio::test]
+async fn backlog_that_no_client_reads_is_decoded_and_searchable_once_server_is_up_to_date() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let client = Client::add_user(&server, "amina");
+    show_backlog(&server, &client).await;
+    client.wait_for_reply("/v1/status", |status| status["catching_up"] == false).await;
+    let sql = "SELECT count(*) FROM decoded_bodies";
+    let body_count = server.get_context().readers.read(|connection| connection.query_row(sql, [], |row| row.get(0)));
+    assert_eq!(body_count, Ok(BACKLOG_COUNT));
+}
