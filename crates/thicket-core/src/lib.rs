@@ -48,7 +48,7 @@ pub use message::*;
 pub use node::Node;
 pub use status::*;
 pub use storage::{
-    AcknowledgementState, MemoryStorage, Order, Relation, SendOrder, StateEntry, Storage, StorageError,
+    AcknowledgementState, HistoryQuery, MemoryStorage, Order, Relation, SendOrder, StateEntry, Storage, StorageError,
     StoredAcknowledgement, TimelineEntry, get_followed_rooms_key, parse_log_state_key,
 };
 pub use time::Instant;

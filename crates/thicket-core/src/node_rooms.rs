@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use crate::directory::{AccountChange, Change, Description, Directory, RoomError, RoomTable, Roster, UserId};
+use crate::directory::{
+    AccountChange, Change, Description, Directory, RoomError, RoomOptions, RoomTable, Roster, UserId,
+};
 use crate::event::SendError;
 use crate::message::{Draft, MAX_DRAFT_BYTES, MessageId, MessageKind, Payload, Priority, RoomId, ServerId};
 use crate::node::Node;
@@ -20,21 +22,21 @@ impl<S: Storage + 'static> Node<S> {
         description: Description,
         invitees: Vec<UserId>,
     ) -> Result<RoomId, SendError> {
-        self.create_room_with_signing(now, author, description, invitees, false)
+        self.create_room_with_options(now, author, description, invitees, RoomOptions::default())
     }
 
-    /// Like [`Self::create_room`]. If `is_signed`, every message and change of the room carries its origin's signature.
-    pub fn create_room_with_signing(
+    /// Like [`Self::create_room`], with other `options` than the default ones.
+    pub fn create_room_with_options(
         &mut self,
         now: Instant,
         author: &Arc<str>,
         description: Description,
         invitees: Vec<UserId>,
-        is_signed: bool,
+        options: RoomOptions,
     ) -> Result<RoomId, SendError> {
         self.apply_timed_input(now, |engine, store| {
             engine.change_room(now, store, |directory, store| {
-                directory.plan_creation(store, author, description, invitees, is_signed)
+                directory.plan_creation(store, author, description, invitees, options)
             })
         })?
     }
@@ -95,7 +97,7 @@ impl<S: Storage + 'static> Node<S> {
     }
 
     /// Makes this server follow only the urgent messages of the seeded `room`, or all of them. The messages that it did not
-    /// follow are not fetched afterwards. It is never refused as busy.
+    /// follow are not fetched afterwards, and it gets corrections and withdrawals either way. It is never refused as busy.
     pub fn set_urgent_only(&mut self, now: Instant, room: RoomId, is_urgent_only: bool) -> Result<(), SendError> {
         let index = room.get_seed_index().and_then(|index| u16::try_from(index).ok());
         self.apply_timed_input(now, |engine, store| {

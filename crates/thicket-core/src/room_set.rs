@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use fixedbitset::FixedBitSet;
 use sha2::{Digest, Sha256};
 
-use crate::message::{Message, Priority, RoomId, ServerId};
+use crate::message::{Message, RoomId, ServerId};
 
 /// A set of rooms, and of servers that each stand for the messages that name them. Every set contains
 /// [`RoomId::FEDERATION`]. A set that contains a seeded room also contains its [urgent alias](RoomId::from_urgent_index).
@@ -69,7 +69,7 @@ impl RoomSet {
     /// Returns whether `message` is in one of the rooms, or names one of the servers.
     pub fn matches(&self, message: &Message) -> bool {
         self.matches_destination(message.room, &message.addressing.recipients)
-            || message.priority == Priority::Urgent && self.contains_urgent(message.room)
+            || message.reaches_urgent_followers() && self.contains_urgent(message.room)
     }
 
     pub fn matches_destination(&self, room: RoomId, recipients: &[ServerId]) -> bool {

@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 use rusqlite::{Connection, params};
 use thicket_core::directory::Account;
 use thicket_core::{
-    AcknowledgementState, Delivery, Gap, LogId, Message, MessageId, MessageKind, Order, Priority, Relation, RoomId,
-    SendOrder, ServerId, StateEntry, Storage, StorageError, StoredAcknowledgement,
+    AcknowledgementState, Delivery, Gap, HistoryQuery, LogId, Message, MessageId, MessageKind, Order, Priority,
+    RANK_CLOCK_SHIFT, RANK_ORIGIN_SHIFT, Relation, RoomId, SendOrder, ServerId, StateEntry, Storage, StorageError,
+    StoredAcknowledgement,
 };
 
 use crate::client::{accounts, room_requests, rooms};
@@ -530,15 +531,19 @@ impl Storage for SqliteStorage {
         Ok(user.map(|user| Account { id: user.account_id, is_disabled: user.is_disabled, is_reclaiming, is_new }))
     }
 
-    fn read_room_history(&mut self, room: RoomId, limit: usize) -> Result<Vec<Arc<Message>>, StorageError> {
+    fn read_room_history(&mut self, room: RoomId, query: HistoryQuery) -> Result<Vec<Arc<Message>>, StorageError> {
         self.read(|connection| {
+            let kinds = if query.has_only_revisions { "kind IN (7, 9)" } else { "(has_text OR kind IN (9, 10))" };
+            // A rank with a clock names its origin, so the index alone excludes the rows of other origins.
             let mut statement = connection.prepare_cached(&format!(
-                "SELECT {MESSAGE_COLUMNS} FROM timeline JOIN messages ON messages.id = timeline.message
-                 WHERE timeline.room = ? AND delivery != {PREVIEW_DELIVERY} AND (has_text OR kind IN (9, 10))
-                 ORDER BY position DESC"
+                "SELECT {MESSAGE_COLUMNS} FROM timeline INDEXED BY timeline_by_rank CROSS JOIN messages ON messages.id = message
+                 WHERE timeline.room = ?1 AND rank >= ?2 AND delivery != {PREVIEW_DELIVERY} AND {kinds}
+                 AND (?3 ISNULL OR rank >> {RANK_CLOCK_SHIFT} = 0 OR rank >> {RANK_ORIGIN_SHIFT} & 65535 = ?3)
+                 AND (?3 ISNULL OR log >> 32 = ?3) ORDER BY rank DESC, position DESC"
             ))?;
-            let rows = statement.query_map([room.0 as i64], decode_wire_message)?;
-            rows.take(limit).map(|message| message.map(Arc::new)).collect()
+            let parameters = params![room.0 as i64, crate::timeline::clamp_integer(query.min_rank), query.origin.map(|origin| origin.0)];
+            let rows = statement.query_map(parameters, decode_wire_message)?;
+            rows.take(query.limit).map(|message| message.map(Arc::new)).collect()
         })
     }
 

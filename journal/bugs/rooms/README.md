@@ -67,7 +67,7 @@
 - [A user whose appointment was undone could never administer the room](undone-appointee-stays-revoked.md)
 - [A destroyed appointment voided a removal and withheld messages](unprovable-removal.md)
 - [A request for an urgent direct room returned a normal one](urgent-direct-room-is-normal.md)
-- [A camp that followed only urgent messages for a while kept an uncorrected text (open)](urgent-only-camp-misses-correction.md)
+- [A camp that followed only urgent messages for a while kept an uncorrected text](urgent-only-camp-misses-correction.md)
 - [An urgent private message had no preview](urgent-private-message-without-preview.md)
 - [An urgent text to a new invitee waited for the whole backlog](urgent-text-waits-for-invitation.md)
 - [`user join` reported success without joining](user-join-does-nothing.md)

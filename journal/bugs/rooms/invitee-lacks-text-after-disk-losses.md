@@ -7,6 +7,6 @@ several disk losses.
 
 **Cause.** Not traced. Both seeds fail at e005fc88 too.
 
-**Fix.** None was tried.
+**Fix.** The mechanism was [replaced](../../room-history.md). Both seeds pass since, which does not prove that their cause is gone.
 
-**Test.** `known_issue_invitee_lacks_a_text_from_around_its_invitation_after_disk_losses`.
+**Test.** The first seed, in `seeds_in_which_invitees_lacked_messages_after_disk_losses_pass`.

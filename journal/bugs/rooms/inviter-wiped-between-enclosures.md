@@ -7,6 +7,6 @@ the text and never the correction.
 
 **Cause.** Not traced. The history went in two enclosures, and probably only the first had left the inviter.
 
-**Fix.** None was tried.
+**Fix.** An invitee [queries the room](../../room-history.md) for the revisions of its window, so another member supplies them.
 
-**Test.** `known_issue_invitee_lacks_a_correction_if_its_inviter_loses_its_disk_during_the_invitation`.
+**Test.** `invitee_gets_a_correction_from_another_member_if_its_inviter_is_destroyed_during_the_window`, and the seed.

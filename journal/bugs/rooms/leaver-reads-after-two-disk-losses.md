@@ -5,9 +5,12 @@
 **How it showed.** A user left a private room. Another camp and then the user's own were wiped. The user's camp ended with that
 user as a member, and showed a text whose origin knew of the leave.
 
-**Cause.** Not traced. The seed passes at e005fc88 and 4e21c1ce, and fails at af8dd341, which lies between them, so it depends on
-timing. A regression is not excluded.
+**Cause.** Traced in the protocol log of 30e24087. The wiped camp's only neighbour was wiped too, so it declared gaps in its own log and opened its rooms. The room's creation then came back without the leave, and with it the key.
+An origin repeats a known leave to that camp before its next text, for just this case. But it did so once, at that text's priority. The text was normal, so a later urgent one overtook the record, and its preview was readable.
+None of the origin's records had been applied at that point.
 
-**Fix.** None was tried.
+**Fix.** The repeated leave is always urgent.
 
-**Test.** `known_issue_user_who_had_left_reads_a_later_text_after_two_disk_losses`.
+**What remains.** A catch-up that brings the urgent text before the urgent record would have the same effect until the record arrives. No seed has shown that.
+
+**Test.** `urgent_text_does_not_overtake_the_leave_that_its_origin_knew_of`, and the seed.

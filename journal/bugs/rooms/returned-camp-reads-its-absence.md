@@ -8,17 +8,14 @@
 
 **Fix.** An exit clears the flag, unless the server is refilling or knows of an own subscription that followed it.
 
-**What remains.** A disk loss after the return has the same effect. Only a first invitation's frontier limits a refill.
+**What remained.** A disk loss after the return had the same effect, since only a first invitation's frontier limited a refill.
 
 **Failed attempt.** On its return a server appended both ends of its absence to its own log: its frontier at the exit, and that of the invitation. A refill withheld every large room's messages until that log was back,
 and then hid those between the two. The expected-failure test passed, but the withheld messages were now shown after the recovery, when a server forwards what it shows. A wiped member thus sent all 150 texts
 to an invitee that was entitled to 100 (`wiped_member_of_large_room_forwards_no_history_to_a_server_that_it_once_sent_its_state`), which is the same leak at another camp. On seeds 86 and 114 of
 `concurrent_changes_converge_without_leak_or_loss`, withheld texts were also still unshown at the end. It was dropped.
 
-Another model found two more ways on real processes, for which no fix was tried. A returning server shows the texts of an origin whose log it had not passed yet
-(`known_issue_server_that_returns_to_a_large_room_shows_the_texts_that_it_has_not_passed`). And an inviter that has not seen the exit, as after an upgrade, sends every correction of the absence, since leaving
-one out could keep a wrong text there (`known_issue_inviter_that_has_not_seen_the_exit_sends_the_corrections_of_the_whole_absence`).
+Another model found two more ways on real processes. A returning server showed the texts of an origin whose log it had not passed yet, and an inviter that had not seen the exit sent every correction of the absence.
+[Spans](../../room-history.md) ended all three, except for returns from before 0.4.0.
 
-**Cost.** None.
-
-**Tests.** `server_that_once_lost_its_disk_gets_only_the_latest_texts_of_a_later_absence` and `known_issue_server_that_has_returned_to_a_large_room_shows_its_whole_absence_after_a_disk_loss` in `directory/tests/invitations.rs`.
+**Tests.** `server_that_once_lost_its_disk_gets_only_the_latest_texts_of_a_later_absence` and its neighbours in `directory/tests/invitations.rs`, and `directory/tests/history.rs`.

@@ -1,4 +1,4 @@
-# A camp that followed only urgent messages for a while kept an uncorrected text (open)
+# A camp that followed only urgent messages for a while kept an uncorrected text
 
 **Found by** a model that tested the core independently on real processes.
 
@@ -6,8 +6,6 @@
 
 **Cause.** A correction has its target's priority, and a switch back fetches nothing.
 
-**Why it stays.** Both are documented behaviour: such a camp is not sent the normal messages, also after it switches back. Each way to deliver the correction ends one of them. Urgent corrections would put
-normal traffic on the link that the switch is meant to relieve. A fetch at the switch back cannot select corrections, since trees filter only by room and priority, so it would bring the whole skipped backlog
-over that link. No code was tried. A withdrawal is urgent, and does arrive.
+**Fix.** The urgent alias of a room matches corrections too, at their own priority, so the text is also right while the camp follows only urgent messages. [The design](../../room-history.md) has the alternatives.
 
-**Test.** `known_issue_server_that_follows_only_urgent_messages_for_a_while_misses_a_correction` in the simulator's `relations/history.rs`.
+**Test.** `server_that_follows_only_urgent_messages_gets_corrections` in the simulator's `relations/history.rs`.

@@ -144,7 +144,7 @@ impl Room {
                 user.name.is_empty() && [MarkKind::ACCEPTED, MarkKind::LEFT].contains(&mark.kind)
             }
             MarkKind::ACCEPTED => is_invited(),
-            MarkKind::LEFT | MarkKind::UNKNOWN => !mark.is_cancelled,
+            MarkKind::LEFT | MarkKind::UNKNOWN | MarkKind::SPAN_END => !mark.is_cancelled,
             kind => kind == MarkKind::ACCOUNT || MarkKind::SUSPENSIONS.contains(&kind),
         }
     }

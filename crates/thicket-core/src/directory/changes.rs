@@ -38,6 +38,15 @@ pub enum Change {
     SetRestricted(bool),
 }
 
+/// What is fixed at a room's creation, besides its [`Description`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RoomOptions {
+    /// Whether every message and change of the room carries its origin's signature.
+    pub is_signed: bool,
+    /// See [`Room::hides_earlier_messages`]. It has no effect on a direct room, whose users are both invited at its creation.
+    pub hides_earlier_messages: bool,
+}
+
 /// What an operator has done to a local account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AccountChange {
@@ -180,7 +189,7 @@ impl Directory {
         author: &Arc<str>,
         mut description: Description,
         invitees: Vec<UserId>,
-        is_signed: bool,
+        RoomOptions { is_signed, hides_earlier_messages }: RoomOptions,
     ) -> Result<Plan, RoomError> {
         let (user, access) = (self.get_local_user(author), description.access);
         let invitees: BTreeSet<_> = invitees.into_iter().filter(|invitee| *invitee != user).collect();
@@ -188,7 +197,9 @@ impl Directory {
         description.name =
             if access == Access::Direct { String::new() } else { normalize_room_name(&description.name)? };
         let id = match (access, Vec::from_iter(&invitees).as_slice()) {
-            (Access::Open, [_, ..]) => return Err(RoomError::OpenRoom),
+            (Access::Open, invitees) if !invitees.is_empty() || hides_earlier_messages => {
+                return Err(RoomError::OpenRoom);
+            }
             (Access::Direct | Access::InviteOnly, _) if self.table.are_private_rooms_closed => {
                 return Err(RoomError::Closed);
             }
@@ -220,6 +231,9 @@ impl Directory {
         }
         if access != Access::Direct {
             plan.state.edit_member(&user).marks.add(MarkKind::ADMINISTRATOR, 0);
+        }
+        if access == Access::InviteOnly {
+            plan.state.marks.add(MarkKind::HISTORY, hides_earlier_messages.into());
         }
         for invitee in invitees {
             // Only the invitee's server can tell that a disabled account is enabled again.

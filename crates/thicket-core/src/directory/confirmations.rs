@@ -14,10 +14,11 @@ use super::marks::MarkKind;
 use super::pending::Obstacle;
 use super::persistence::{EntryKey, put_entry};
 use super::record::{Record, encode_value};
+use super::spans::get_clock;
 use super::state::get_digest_prefix;
 use super::{Action, Directory, Outgoing, Room};
 use crate::message::{Message, MessageId, MessageKind, Priority, RoomId, ServerId};
-use crate::storage::Store;
+use crate::storage::{HistoryQuery, Store};
 use crate::time::Instant;
 
 /// This many withdrawals fit in a record.
@@ -43,7 +44,7 @@ impl Room {
     /// Returns whether the former member `server` has ever subscribed, and may have left after the text with `rank`.
     fn may_have_subscribed_text(&self, server: ServerId, rank: u64) -> bool {
         self.state.list_server_members(server).any(|member| member.marks.has_active(&[MarkKind::SUBSCRIBED]))
-            && self.extension.exit_ranks.get(&server).is_none_or(|&exit_rank| rank <= exit_rank)
+            && self.list_server_spans(server).last().is_none_or(|span| get_clock(rank) < span.end)
     }
 }
 
@@ -83,7 +84,7 @@ impl Directory {
         let seeds = self.roster.rooms.iter().filter(|seed| seed.is_signed).map(|seed| seed.id);
         let created_rooms = self.table.list_rooms().filter(|room| room.is_signed()).map(|room| room.id);
         for id in BTreeSet::from_iter(seeds.chain(created_rooms)) {
-            let history = store.run_operation(|storage| storage.read_room_history(id, usize::MAX));
+            let history = store.read_room_history(id, HistoryQuery { has_only_revisions: true, ..HistoryQuery::ALL });
             let withdrawals = history.iter().filter(|message| message.kind == MessageKind::WITHDRAWAL);
             let find_ids = |message: &Arc<Message>| Some((message.id, self.open_message(message)?.0.get_target()?));
             let mut room = self.copy_room(id);

@@ -18,7 +18,9 @@ impl Directory {
     pub fn preview_held_message(&self, message: &Arc<Message>) -> Option<Arc<Message>> {
         let (plaintext, _) = self.open_message(message).filter(|(_, verdict)| *verdict == Verdict::Valid)?;
         Some(plaintext).filter(|plaintext| {
-            !self.table.get_room(plaintext.room).is_some_and(|room| room.precedes_entry(self.server, message))
+            self.table
+                .get_room(plaintext.room)
+                .is_none_or(|room| !room.is_private() || room.is_shown_directly(self.server, message))
                 && !self.may_follow_removal(message)
         })
     }

@@ -9,7 +9,7 @@ use super::record::Attachment;
 use super::state::RoomState;
 use super::{Access, Directory, Plan, Room};
 use crate::message::{LogId, Message, RoomId};
-use crate::storage::Store;
+use crate::storage::{HistoryQuery, Store};
 use crate::time::Instant;
 
 /// This many ranks fit in the record of a leave.
@@ -21,7 +21,7 @@ const MAX_WRITTEN_LOGS: usize = 1000;
 /// Tells one of a server's logs from the others.
 pub(super) type LogTag = [u8; 2];
 
-fn get_log_tag(log: LogId) -> LogTag {
+pub(super) fn get_log_tag(log: LogId) -> LogTag {
     (log.incarnation as u16).to_be_bytes()
 }
 
@@ -55,11 +55,8 @@ impl Directory {
         if !self.has_own_leave(room, difference) {
             return Vec::new();
         }
-        let history = store.run_operation(|storage| storage.read_room_history(room.id, usize::MAX));
-        let own_messages = history.iter().filter(|message| message.id.log.origin == self.server);
         let mut logs = room.extension.written_logs.clone();
         logs.extend(room.extension.written_texts.values().map(|text| get_log_tag(text.log)));
-        logs.extend(own_messages.map(|message| get_log_tag(message.id.log)));
         let written_logs = (logs.len() <= MAX_WRITTEN_LOGS).then_some(Attachment::WrittenLogs(logs));
         let leave_rank = self.record_leave_rank(store, room);
         let previews = held_messages.iter().filter_map(|message| self.preview_held_message(message));
@@ -93,10 +90,24 @@ impl Directory {
         }
     }
 
+    /// Returns the messages of the other server of the direct `room` that match `query`.
+    fn read_peer_messages(&self, store: &mut Store, room: &Room, query: HistoryQuery) -> Vec<Arc<Message>> {
+        let origin = room.list_past_servers().into_iter().find(|&server| server != self.server);
+        origin.map(|_| store.read_room_history(room.id, HistoryQuery { origin, ..query })).unwrap_or_default()
+    }
+
+    /// Records what the newly shown `plaintext` means for the leaves of `room`, if that is direct.
+    pub(super) fn record_direct_text(&self, room: &mut Room, plaintext: &Message) {
+        if self.may_end_leave(room, plaintext) {
+            room.extension.peer_text_rank = room.extension.peer_text_rank.max(plaintext.get_rank());
+        } else if room.get_access() == Some(Access::Direct) && plaintext.id.log.origin == self.server {
+            room.extension.written_logs.insert(get_log_tag(plaintext.id.log));
+        }
+    }
+
     fn record_leave_rank(&self, store: &mut Store, room: &mut Room) -> u64 {
-        let history = store.run_operation(|storage| storage.read_room_history(room.id, usize::MAX));
-        let peer_messages = history.iter().filter(|message| message.id.log.origin != self.server);
-        let rank = peer_messages.map(|message| message.get_rank()).max().unwrap_or(0);
+        let messages = self.read_peer_messages(store, room, HistoryQuery { limit: 1, ..HistoryQuery::ALL });
+        let rank = messages.first().map_or(0, |message| message.get_rank());
         room.extension.leave_rank = room.extension.leave_rank.max(Some(rank));
         room.extension.peer_text_rank = 0;
         rank
@@ -112,7 +123,7 @@ impl Directory {
     }
 
     /// Returns whether `plaintext`, which has just been shown or previewed, may end a leave of `room`.
-    pub(super) fn may_end_leave(&self, room: &Room, plaintext: &Message) -> bool {
+    fn may_end_leave(&self, room: &Room, plaintext: &Message) -> bool {
         // During a recovery, the leave may return after the text.
         room.get_access() == Some(Access::Direct)
             && plaintext.kind.has_text()
@@ -168,9 +179,9 @@ impl Directory {
         let is_unseen = |rank| rank > leave_rank && !room.extension.previewed_ranks.contains(&rank);
         // A recovery keeps only the highest rank, so an unseen text may precede a previewed one.
         let mut has_earlier_text = || {
-            let history = store.run_operation(|storage| storage.read_room_history(room.id, usize::MAX));
-            let mut texts = history.iter().filter(|message| message.kind.has_text());
-            texts.any(|text| text.id.log.origin != self.server && is_unseen(text.get_rank()))
+            let messages =
+                self.read_peer_messages(store, room, HistoryQuery { min_rank: leave_rank, ..HistoryQuery::ALL });
+            messages.iter().any(|message| message.kind.has_text() && is_unseen(message.get_rank()))
         };
         if self.has_own_leave(room, &room.state) && (is_unseen(text_rank) || has_earlier_text()) {
             self.cancel_own_leave(room);

@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::history::is_enclosed;
-use super::keys::{Encryption, Envelope};
-use super::record::{decode_value, encode_value};
+use super::keys::{Encryption, Envelope, Secret};
+use super::record::{Attachment, Record, decode_value, encode_value};
 use super::signatures::Verdict;
+use super::state::RoomState;
 use super::{Action, Directory, Outgoing, Room, UserId};
 use crate::message::{Draft, MAX_USER_NAME_BYTES, Message, MessageId, MessageKind, Priority, RoomId, ServerId};
 use crate::storage::Store;
@@ -40,7 +40,60 @@ fn decode_enclosure(plaintext: &Message) -> (Vec<Arc<Message>>, Trailer) {
     (messages, decode_value(rest).unwrap_or_default())
 }
 
+/// Returns whether an enclosure that this server has sent or received has brought `message` to `server`.
+pub(super) fn is_enclosed(store: &mut Store, server: ServerId, message: &Message) -> bool {
+    let relations = store.run_operation(|storage| storage.list_relations(message.id));
+    relations.into_iter().filter(|relation| relation.kind == MessageKind::ROOM_HISTORY).any(|relation| {
+        let enclosure = store.read_message(relation.message);
+        enclosure.is_some_and(|enclosure| enclosure.kind == relation.kind && enclosure.is_addressed_to(server))
+    })
+}
+
+impl Room {
+    /// Removes the messages that [`Directory::resend_enclosure`] has deferred and that are stored by now. Returns them for each
+    /// recipient that is still in the room.
+    pub(super) fn take_deferred_enclosures(&mut self, store: &mut Store) -> BTreeMap<ServerId, Vec<Arc<Message>>> {
+        let mut messages_by_server = BTreeMap::<_, Vec<_>>::new();
+        self.extension.deferred_enclosures.retain(|&id, servers| {
+            let Some(message) = store.read_message(id) else { return true };
+            for &server in servers.iter().filter(|&&server| self.state.has_server(server)) {
+                messages_by_server.entry(server).or_default().push(message.clone());
+            }
+            false
+        });
+        messages_by_server
+    }
+}
+
 impl Directory {
+    /// Sends `servers` the present key of `room` and those with `secrets`, unless they have them. Returns how to encrypt with the former.
+    fn share_keys(&mut self, room: &mut Room, servers: &[ServerId], secrets: &[Secret]) -> Encryption {
+        let key_index = self.choose_key(room).0;
+        let is_needed = |index: &usize| {
+            let key = &room.keys[*index];
+            (*index == key_index || secrets.contains(&key.secret))
+                && servers.iter().any(|&server| !key.has_holder(server))
+        };
+        let needed_indexes = Vec::from_iter((0..room.keys.len()).filter(is_needed));
+        if !needed_indexes.is_empty() {
+            self.send_keys(room, key_index, &needed_indexes, servers, Priority::Normal);
+        }
+        Encryption { secret: room.keys[key_index].secret, wraps_key: false, is_author_known: true }
+    }
+
+    /// Sends `attachment` to only `server` of the private `room`.
+    pub(super) fn send_attachment(&mut self, room: &mut Room, server: ServerId, attachment: Attachment) {
+        let (record, encryption) = (Record::Private(RoomState::default()), self.share_keys(room, &[server], &[]));
+        let outgoing = Outgoing::from_private_record(
+            room.id,
+            (&record, &[attachment]),
+            Priority::Normal,
+            vec![server],
+            encryption,
+        );
+        self.actions.push_back(Action::Send(outgoing));
+    }
+
     /// Sends `servers` the `messages` of `room`. Unless `needs_keys`, they have just been sent the whole state.
     pub(super) fn send_enclosures(
         &mut self,
@@ -55,16 +108,8 @@ impl Directory {
         let decrypt =
             |message: &Arc<Message>| self.decrypt_message(message, &Envelope::parse(message).filter(|_| needs_keys)?);
         let decrypted = Vec::from_iter(messages.iter().map(decrypt));
-        let key_index = self.choose_key(room).0;
-        let is_needed = |index: &usize| {
-            let key = &room.keys[*index];
-            (*index == key_index || decrypted.iter().flatten().any(|(_, secret)| *secret == key.secret))
-                && servers.iter().any(|&server| !key.has_holder(server))
-        };
-        let needed_indexes = Vec::from_iter((0..room.keys.len()).filter(is_needed));
-        if !needed_indexes.is_empty() {
-            self.send_keys(room, key_index, &needed_indexes, servers, Priority::Normal);
-        }
+        let secrets = Vec::from_iter(decrypted.iter().flatten().map(|&(_, secret)| secret));
+        let encryption = self.share_keys(room, servers, &secrets);
 
         let (mut enclosures, mut byte_count) = (Vec::<(Vec<&Arc<Message>>, Trailer)>::new(), 0);
         for (message, decrypted) in messages.iter().zip(decrypted) {
@@ -92,8 +137,6 @@ impl Directory {
                 user: Arc::default(),
                 payload: encode_value(&enclosure).into(),
             };
-            let encryption =
-                Encryption { secret: room.keys[key_index].secret, wraps_key: false, is_author_known: true };
             self.actions.push_back(Action::Send(Outgoing::new(room.id, draft, servers.to_vec(), Some(encryption))));
         }
     }
@@ -126,30 +169,6 @@ impl Directory {
             self.send_enclosures(&mut room, &servers, &messages, true);
         }
         self.save_room(now, store, room);
-    }
-
-    /// Sends those of the messages that [`Self::resend_enclosure`] has deferred which are stored by now. Returns each with its recipient.
-    pub(super) fn send_deferred_enclosures(
-        &mut self,
-        store: &mut Store,
-        room: &mut Room,
-    ) -> BTreeSet<(ServerId, MessageId)> {
-        let mut messages_by_server = BTreeMap::<_, Vec<_>>::new();
-        room.extension.deferred_enclosures.retain(|&id, servers| {
-            let Some(message) = store.read_message(id) else { return true };
-            for &server in servers.iter().filter(|&&server| !is_enclosed(store, server, &message)) {
-                messages_by_server.entry(server).or_default().push(message.clone());
-            }
-            false
-        });
-        messages_by_server.retain(|&server, _| room.has_server(server));
-        let mut sent = BTreeSet::new();
-        for (server, mut messages) in messages_by_server {
-            messages.sort_by_key(|message| message.get_rank());
-            self.send_enclosures(room, &[server], &messages, true);
-            sent.extend(messages.iter().map(|message| (server, message.id)));
-        }
-        sent
     }
 
     /// Returns the message of which the enclosure `id` has the last fragment, `last`.
@@ -198,8 +217,8 @@ impl Directory {
             match opened {
                 Some((plaintext, verdict)) if verdict.is_authentic() && plaintext.room == history.room => {
                     let room = self.table.get_room(history.room);
-                    let precedes_entry = room.is_some_and(|room| room.precedes_entry(self.server, &message));
-                    self.actions.push_back(Action::Store { message, plaintext, precedes_entry })
+                    let is_shown_directly = room.is_none_or(|room| room.is_shown_directly(self.server, &message));
+                    self.actions.push_back(Action::Store { message, plaintext, is_shown_directly })
                 }
                 Some((plaintext, verdict)) if verdict == Verdict::Unsigned || plaintext.room != history.room => {}
                 _ => is_complete = false,

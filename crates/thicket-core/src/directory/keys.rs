@@ -243,7 +243,7 @@ impl RoomCipher {
 }
 
 /// How to encrypt one message once it has an ID.
-#[derive(Clone)]
+#[derive(Clone, Copy)]
 pub(crate) struct Encryption {
     pub(super) secret: Secret,
     pub(super) wraps_key: bool,

@@ -35,13 +35,20 @@ impl MarkKind {
     pub const AUTHOR: Self = Self(14);
     /// In a private room: the removal with this tag counts as a leave. It stays in force, since only an invitation gives access.
     pub const UNBANNED: Self = Self(15);
+    /// In an invite-only room: the tag is the boundary at which a membership starts or ends; see `spans`.
+    pub const SPAN_START: Self = Self(16);
+    pub const SPAN_END: Self = Self(17);
+    /// On an invite-only room whose memberships all have a start. The tag is 1 if it hides earlier messages, and otherwise 0.
+    pub const HISTORY: Self = Self(18);
 
     /// The kinds that end a membership.
     pub const EXITS: [Self; 3] = [Self::LEFT, Self::REMOVED, Self::UNKNOWN];
     /// The kinds that interrupt a membership. The user's server goes on receiving the room.
     pub const SUSPENSIONS: [Self; 2] = [Self::DISABLED, Self::ACCOUNT_LOST];
     /// The kinds that take access or a role away.
-    pub const RESTRICTIONS: [Self; 8] = [
+    pub const RESTRICTIONS: [Self; 10] = [
+        Self::SPAN_END,
+        Self::HISTORY,
         Self::LEFT,
         Self::REMOVED,
         Self::UNKNOWN,
@@ -51,8 +58,10 @@ impl MarkKind {
         Self::MUTED,
         Self::RESTRICTED,
     ];
-    /// The kinds that decide whether a member is an administrator, and by whose change.
-    pub const AUTHORITY: [Self; 8] = [
+    /// The kinds that decide whether a member is an administrator, since when, and by whose change.
+    pub const AUTHORITY: [Self; 10] = [
+        Self::SPAN_START,
+        Self::SPAN_END,
         Self::INVITED,
         Self::ACCEPTED,
         Self::LEFT,

@@ -2,7 +2,8 @@
 //!
 //! A room's state is a set of marks (`marks`, `state`) that its servers exchange in records (`record`). An open room's
 //! records go to every server. A private room's go to its servers only, encrypted like its text (`keys`). In a
-//! signed room both also carry their origin's signature (`signatures`, `authority`, `certificates`).
+//! signed room both also carry their origin's signature (`signatures`, `authority`, `certificates`). `history` decides what a
+//! server that enters a private room is sent.
 //!
 //! The layers below know nothing of this. A message of a small room names its recipients, so no relay has state for that
 //! room. For a large room, the directory has its server *subscribe*, and the trees then filter by the room's ID.
@@ -19,14 +20,12 @@ mod confirmations;
 mod decryption;
 mod direct;
 mod enclosures;
-mod entry_positions;
 mod frontier;
 mod grants;
 mod held;
 mod history;
 mod keys;
 mod legacy;
-mod log_ends;
 mod marks;
 mod member_coding;
 mod member_starts;
@@ -38,22 +37,25 @@ mod reconciliation;
 mod record;
 mod relations;
 mod replaced_keys;
+mod revisions;
 mod revocations;
 mod room;
 mod sending;
 mod signatures;
 mod signed_relations;
+mod spans;
 mod splitting;
 mod state;
 mod table;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub(crate) use changes::Plan;
-pub use changes::{AccountChange, Change, RoomError};
+pub use changes::{AccountChange, Change, RoomError, RoomOptions};
 pub use names::{
     MAX_NAME_BYTES, NameError, are_confusable, fold_room_name, get_user_skeleton, list_skeletons, normalize_room_name,
     normalize_user_name,
@@ -82,9 +84,9 @@ pub(crate) enum Action {
     Show(Arc<Message>, Delivery),
     /// Report this decrypted [server message](crate::MessageKind::is_server_message) to the application.
     Report(Arc<Message>),
-    /// Store `message` of another origin as if a neighbour had sent it. Show `plaintext` as history, unless its log has yet to
-    /// release it and it is from after this server's first invitation.
-    Store { message: Arc<Message>, plaintext: Arc<Message>, precedes_entry: bool },
+    /// Store `message` of another origin as if a neighbour had sent it. Show `plaintext` as history, unless `is_shown_directly`
+    /// and its log has yet to release it.
+    Store { message: Arc<Message>, plaintext: Arc<Message>, is_shown_directly: bool },
     /// Show a gap in place of this stored message, whose key or whose proof of authority may be destroyed.
     ReportUnreadable(MessageId),
     /// Store and apply this withdrawal of another origin. Show it only if its target is shown.
@@ -97,12 +99,8 @@ pub(crate) enum Action {
     Backfill { room: RoomId, origin: ServerId, depth: u32 },
     /// The same for all that follow this message of its origin.
     BackfillFrom(MessageId),
-    /// Call [`Directory::send_log_ends`] with the end of what this server has passed of each of `origins`.
-    ReportLogEnds { room: RoomId, origins: Vec<ServerId> },
-    /// The same with [`Directory::record_entry_positions`].
-    RecordEntryPositions { room: RoomId, origins: Vec<ServerId> },
-    /// Like [`Self::Show`], unless the message was sent before the given one of its origin.
-    ShowUnlessBefore(Arc<Message>, Delivery, MessageId),
+    /// Like [`Self::Show`], if the message is known to have been sent after the given one of its origin.
+    ShowIfAfter(Arc<Message>, Delivery, MessageId),
 }
 
 pub(crate) struct Directory {
@@ -130,11 +128,14 @@ pub(crate) struct Directory {
     /// Set from a disk loss until the server has caught up: the logs to which it has appended meanwhile.
     refill_logs: Option<BTreeSet<LogId>>,
     sent_confirmations: BTreeMap<RoomId, confirmations::SentConfirmations>,
-    /// By room and subscriber.
-    log_ends: BTreeMap<(RoomId, ServerId), log_ends::LogEnds>,
+    /// The messages that this server has shown in each invite-only room, those that have expired included.
+    shown_frontiers: BTreeMap<RoomId, frontier::Frontier>,
+    entitlements: BTreeMap<history::EntitlementKey, history::Entitlement>,
+    /// The earliest time for each queued query for revisions.
+    query_times: BTreeMap<RoomId, Instant>,
     held_messages: held::HeldMessages,
     member_starts: member_starts::MemberStarts,
-    /// The rooms for which [`Room::has_unserved_invitees`] holds.
+    /// The rooms for which [`Room::has_unserved_members`] holds.
     unserved_rooms: BTreeSet<RoomId>,
     /// The hints whose pending messages may have become usable.
     stale_hints: BTreeSet<u8>,

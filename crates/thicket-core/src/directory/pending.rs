@@ -160,7 +160,7 @@ impl Directory {
             let room = self.table.get_room(message.room).filter(|room| room.has_server(self.server));
             let is_expected = message.addressing.recipients.contains(&self.server)
                 || id.log.origin == self.server
-                || room.is_some_and(|room| !room.precedes_entry(self.server, &message));
+                || room.is_some_and(|room| room.is_shown_directly(self.server, &message));
             let is_missing = match hint {
                 ..FIRST_ROOM_HINT => message.kind.has_text(),
                 ROSTER_HINT | REQUEST_HINT => false,

@@ -7,9 +7,9 @@ use rand_chacha::ChaCha12Rng;
 use serde::{Deserialize, Serialize};
 
 use super::confirmations::SentConfirmations;
-use super::history::HISTORY_MESSAGE_COUNT;
+use super::frontier::Frontier;
+use super::history::{Entitlement, EntitlementKey, HISTORY_MESSAGE_COUNT};
 use super::keys::PairwiseKeys;
-use super::log_ends::LogEnds;
 use super::marks::MarkKind;
 use super::member_starts::MemberStarts;
 use super::pending::{KEY_REQUEST_DELAY_S, PendingMessage};
@@ -17,6 +17,7 @@ use super::record::{decode_value, encode_value};
 use super::replaced_keys::load_private_keys;
 use super::room::RoomExtension;
 use super::state::Member;
+use super::upgrade::decode_legacy_extension;
 use super::{Access, Action, Directory, Room, RoomTable, Roster, UserId, legacy};
 use crate::config::{Config, Key};
 use crate::message::{LogId, MessageId, RoomId, ServerId};
@@ -34,7 +35,7 @@ pub(super) enum EntryKey {
     CarriedOver,
     Room(RoomId),
     PendingMessage(u8, MessageId),
-    RoomExtension(RoomId),
+    LegacyExtension(RoomId),
     /// Present once the oversized records, the direct rooms' leaves and the withdrawals of an earlier release are converted.
     Converted,
     RefillLogs,
@@ -45,7 +46,14 @@ pub(super) enum EntryKey {
     SentConfirmations(RoomId),
     /// Present while this private room stays closed after the others have opened.
     ClosedRoom(RoomId),
-    LogEnds(RoomId, ServerId),
+    /// Written by 0.3.0.
+    Unused13(RoomId, ServerId),
+    RoomExtension(RoomId),
+    /// An origin's last message that this server has shown in a room.
+    Position(RoomId, ServerId),
+    Entitlement(EntitlementKey),
+    /// Present once the positions are derived from the timeline of an earlier release.
+    ImportedHistories,
 }
 
 /// `None` deletes the entry.
@@ -66,12 +74,16 @@ struct StoredDirectory {
     member_starts: MemberStarts,
     replaced_private_keys: BTreeMap<Key, Key>,
     sent_confirmations: BTreeMap<RoomId, SentConfirmations>,
-    log_ends: BTreeMap<(RoomId, ServerId), LogEnds>,
+    has_imported_histories: bool,
+    shown_frontiers: BTreeMap<RoomId, Frontier>,
+    entitlements: BTreeMap<EntitlementKey, Entitlement>,
+    /// The keys of the entries that only an earlier release writes.
+    legacy_keys: Vec<EntryKey>,
 }
 
 impl StoredDirectory {
     fn decode(entries: Vec<StateEntry>) -> Result<Self, StorageError> {
-        let (mut stored, mut extensions) = (Self::default(), Vec::new());
+        let (mut stored, mut extensions) = (Self::default(), BTreeMap::new());
         for (key, value) in entries {
             let describe_error =
                 || StorageError::Damaged(format!("the directory entry with key {key:02x?} is invalid"));
@@ -101,13 +113,23 @@ impl StoredDirectory {
                 EntryKey::SentConfirmations(id) => {
                     stored.sent_confirmations.insert(id, decode_value(&value).ok_or_else(describe_error)?);
                 }
-                EntryKey::LogEnds(id, server) => {
-                    stored.log_ends.insert((id, server), decode_value(&value).ok_or_else(describe_error)?);
+                EntryKey::ImportedHistories => stored.has_imported_histories = true,
+                EntryKey::Position(id, origin) => {
+                    let position = decode_value(&value).ok_or_else(describe_error)?;
+                    stored.shown_frontiers.entry(id).or_default().positions.insert(origin, position);
+                }
+                EntryKey::Entitlement(key) => {
+                    stored.entitlements.insert(key, decode_value(&value).ok_or_else(describe_error)?);
                 }
                 EntryKey::RoomExtension(id) => {
                     let padded = [value, encode_value(&RoomExtension::default())].concat();
-                    extensions.push((id, decode_value(&padded).ok_or_else(describe_error)?));
+                    extensions.insert(id, decode_value(&padded).ok_or_else(describe_error)?);
                 }
+                key @ EntryKey::LegacyExtension(id) => {
+                    extensions.entry(id).or_insert(decode_legacy_extension(value).ok_or_else(describe_error)?);
+                    stored.legacy_keys.push(key);
+                }
+                key @ EntryKey::Unused13(..) => stored.legacy_keys.push(key),
             }
         }
         for (id, extension) in extensions {
@@ -159,8 +181,14 @@ pub fn carry_over_entries(
         room.extension.verified_withdrawals.extend(&later.extension.verified_withdrawals);
         room.extension.lost_roles.extend(later.extension.lost_roles.iter().cloned());
         room.extension.inherited_frontier.merge(&later.extension.inherited_frontier);
-        room.extension.entry_minutes.extend(&later.extension.entry_minutes);
-        room.extension.entry = later.extension.entry.clone().or(room.extension.entry.take());
+        // The backup has not shown the latest messages, which must not count as later than an invitation.
+        replaced
+            .shown_frontiers
+            .get(&id)
+            .into_iter()
+            .for_each(|frontier| room.extension.inherited_frontier.merge(frontier));
+        room.extension.window_ranks.extend(&later.extension.window_ranks);
+        room.extension.legacy_entry = later.extension.legacy_entry.clone().or(room.extension.legacy_entry.take());
         // A comparison spreads the other changes of a private room. Open rooms are never compared.
         if later.get_access() != Some(Access::Open) {
             unsent.members.retain(is_restriction);
@@ -184,7 +212,6 @@ pub fn carry_over_entries(
         room.extension.known_changes = later.extension.known_changes;
         room.extension.has_interrupted_backfill |= later.extension.has_interrupted_backfill;
         room.extension.deferred_enclosures.extend(later.extension.deferred_enclosures);
-        room.extension.exit_ranks.extend(later.extension.exit_ranks);
         entries.push((encode_value(&EntryKey::Room(id)), encode_value(&room)));
         entries.push((encode_value(&EntryKey::RoomExtension(id)), encode_value(&room.extension)));
     }
@@ -214,10 +241,16 @@ impl Directory {
         for room in stored.rooms.values_mut().filter(|room| room.get_access() == Some(Access::Open)) {
             remove_foreign_announcements(room, config.server);
         }
+        for key in &stored.legacy_keys {
+            if let EntryKey::LegacyExtension(id) = *key {
+                put_entry(store, &EntryKey::RoomExtension(id), Some(&stored.rooms[&id].extension));
+            }
+            put_entry::<()>(store, key, None);
+        }
         let private_keys = load_private_keys(config, store, &stored.replaced_private_keys);
         let pairwise_keys = PairwiseKeys::new(config.server, &private_keys, config.roster.clone());
         let request_at = now.add_seconds(KEY_REQUEST_DELAY_S);
-        let unserved_rooms = stored.rooms.values().filter(|room| room.has_unserved_invitees());
+        let unserved_rooms = stored.rooms.values().filter(|room| room.has_unserved_members());
         let unserved_rooms = unserved_rooms.map(|room| room.id).collect();
         let mut directory = Self {
             server: config.server,
@@ -241,7 +274,9 @@ impl Directory {
             unauthorized_exits: Default::default(),
             refill_logs: stored.refill_logs.take().or(stored.is_closed.then(BTreeSet::new)),
             sent_confirmations: std::mem::take(&mut stored.sent_confirmations),
-            log_ends: std::mem::take(&mut stored.log_ends),
+            shown_frontiers: std::mem::take(&mut stored.shown_frontiers),
+            entitlements: std::mem::take(&mut stored.entitlements),
+            query_times: Default::default(),
             held_messages: Default::default(),
             member_starts: std::mem::take(&mut stored.member_starts),
             unserved_rooms,
@@ -258,8 +293,11 @@ impl Directory {
             directory.replace_oversized_records(now, store, records);
             directory.import_direct_leaves(now, store);
             directory.import_verified_withdrawals(store);
-            directory.request_entry_positions();
             put_entry(store, &EntryKey::Converted, Some(&()));
+        }
+        if !stored.has_imported_histories {
+            directory.import_histories(now, store);
+            put_entry(store, &EntryKey::ImportedHistories, Some(&()));
         }
         for room in directory.table.clone().list_rooms().filter(|room| room.local.subscription.is_some()) {
             directory.actions.push_back(Action::SetSubscription { room: room.id, is_subscribed: true });

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::history::is_enclosed;
+use super::enclosures::is_enclosed;
 use super::keys::{Envelope, PeerKeys, RoomKey, Secret, UNAUTHORIZED_EPOCH, UNUSABLE_EPOCH, get_fingerprint};
 use super::marks::MarkKind;
 use super::pending::Obstacle;
@@ -149,20 +149,26 @@ impl Directory {
         let Some(delivery) = verdict.select_delivery(message, pass.get_delivery())? else {
             return Ok(());
         };
-        // A fetch of another room's history releases the messages of every subscribed room.
+        // A fetch of another room's history releases the messages of every subscribed room, and an old membership has no span.
         let is_unrequested = pass == Pass::First(Delivery::History)
+            && room.predates_spans()
+            && room.get_access() == Some(Access::InviteOnly)
             && !room.local.has_skipped_messages
-            && origin != self.server
-            && !message.addressing.recipients.contains(&self.server);
-        // The tombstone may be from the inviter's history.
-        let is_deferred_tombstone = message.kind == MessageKind::TOMBSTONE && matches!(pass, Pass::Pending(_));
+            && !message.is_addressed_to(self.server);
+        // A tombstone that has waited for its withdrawal may be from an enclosure, which does not index it.
+        let is_deferred = matches!(pass, Pass::Pending(_))
+            && self.pending_messages.contains_key(&(Obstacle::Authority(room.id).get_hint(), message.id));
         if message.kind.is_chat()
-            && !is_deferred_tombstone
-            && (is_unrequested || room.precedes_entry(self.server, message))
+            && !(is_deferred && message.kind == MessageKind::TOMBSTONE)
+            && (is_unrequested || self.needs_enclosure(&room, message))
             && !is_enclosed(store, self.server, message)
         {
+            self.withhold_message(now, store, room.id, message);
+            if let Some(last) = room.find_outranking_id(message) {
+                self.actions.push_back(Action::ShowIfAfter(Arc::new(plaintext), delivery, last));
+            }
             // A relay has stored the text of a deferred tombstone, and a withdrawal may yet replace it.
-            let may_be_erased = room.is_signed() && matches!(pass, Pass::Pending(_)) && message.kind.has_text();
+            let may_be_erased = is_deferred && message.kind.has_text();
             return if may_be_erased { Err(Obstacle::Authority(room.id)) } else { Ok(()) };
         } else if !is_record && self.has_unauthorized_exit(room.id, origin) {
             return Err(Obstacle::Authority(room.id));
@@ -177,18 +183,6 @@ impl Directory {
         if !plaintext.user.is_empty() {
             room.state.edit_member(&UserId { server: origin, name: plaintext.user.clone() });
         }
-        let needs_entry_position = self.needs_entry_position(store, &room, message);
-        let entry_position = room.extension.entry_positions.get(&origin).copied().filter(|_| needs_entry_position);
-        if needs_entry_position && self.is_recovering() {
-            room.extension.has_withheld_messages = true;
-            self.save_room(now, store, room);
-            return Ok(());
-        }
-        room.extension.lacks_frontier |= self.is_refilling()
-            && room.get_description().is_none()
-            && state.description.is_some()
-            && state.list_known_servers().len() > 2
-            && message.addressing.recipients == [self.server];
         let was_local = room.is_local(self.server);
         let lacks_invitation = room.get_description().is_none()
             && state.description.is_none()
@@ -214,7 +208,6 @@ impl Directory {
             attachments
                 .iter()
                 .for_each(|attachment| self.apply_attachment(store, &mut room, message, attachment, pass));
-            room.record_first_invitation(&attachments);
             self.store_certificates(&mut room, &attachments);
             if origin == self.server {
                 self.review_recovered_leave(&mut room, message, &state, &attachments);
@@ -231,8 +224,6 @@ impl Directory {
         if message.kind == MessageKind::ROOM_HISTORY {
             // Each change of the room or the roster retries the messages under the room's keys.
             return self.accept_history(now, store, &plaintext).then_some(()).ok_or(Obstacle::Key(envelope.hint));
-        } else if let Some(position) = entry_position {
-            self.actions.push_back(Action::ShowUnlessBefore(Arc::new(plaintext), delivery, position));
         } else if !is_record {
             self.actions.push_back(Action::Show(Arc::new(plaintext), delivery));
         }
@@ -248,27 +239,19 @@ impl Directory {
         pass: Pass,
     ) {
         let origin = record.id.log.origin;
-        // An own record, or its key, can return after the recovery has ended.
-        let is_recovered = self.is_recovering() || matches!(pass, Pass::Pending(_) | Pass::First(Delivery::Recovered));
+        // A record, or its key, can return after the refill has ended.
+        let is_new = !self.is_refilling() && !self.is_recovering() && pass == Pass::First(Delivery::InOrder);
         match attachment {
-            Attachment::Invitation(invitation) if origin == self.server && is_recovered => {
-                room.recover_invitation(self.server, invitation)
-            }
-            Attachment::Invitation(invitation) => room.apply_invitation(self.server, record, invitation),
+            Attachment::Invitation(invitation) => self.apply_invitation(store, room, invitation, origin, is_new),
             &Attachment::DirectLeave(rank) if origin == self.server => {
                 room.extension.leave_rank = room.extension.leave_rank.max(Some(rank));
             }
             Attachment::PreviewedTexts(ranks) if origin == self.server => room.extension.previewed_ranks.extend(ranks),
             Attachment::Revocation(notice) => self.apply_revocation_notice(room, origin, notice),
-            Attachment::ExitFrontier(frontier) if origin != self.server => {
-                room.extension.exit_frontiers.insert(origin, frontier.clone());
-                room.extension.reported_frontiers.entry(origin).or_default().push(frontier.clone());
-                room.extension.has_unforwarded_messages = true;
+            Attachment::LegacyInvitation(_) | Attachment::FirstRank(_) => {
+                self.apply_legacy_attachment(store, room, record, attachment, is_new)
             }
-            Attachment::EntryPositions(positions) if origin == self.server => {
-                room.extension.entry_positions.extend(positions.iter().map(|position| (position.log.origin, *position)))
-            }
-            Attachment::LogEnds(ends) if origin != self.server => self.store_log_ends(store, room, origin, ends),
+            _ if origin != self.server => room.apply_revision_attachment(store, origin, attachment),
             _ => {}
         }
     }
@@ -336,13 +319,14 @@ impl Directory {
         // A late invitee has seen no invitation after its own, and would otherwise break the ring of comparisons.
         room.local.is_compared |= is_whole_state && room.get_description().is_some();
         let was_origin_absent = room.get_description().is_some() && !room.has_server(origin);
-        let (previous_servers, was_described) = (room.list_servers(), room.get_description().is_some());
+        let previous_servers = room.list_servers();
         room.merge_difference(&difference);
-        if !is_whole_state {
-            room.exempt_new_origins(&previous_servers);
-        }
-        if was_described && origin != self.server {
-            room.add_new_servers(self.server, &previous_servers);
+        room.queue_new_members(self.server, &difference, !self.is_refilling() && !self.is_recovering());
+        // This server has missed these invitations, so it may have passed their servers' first messages before it subscribed.
+        if is_whole_state && room.local.subscription.is_some() && !room.local.has_skipped_messages {
+            let origins = &room.list_servers() - &previous_servers;
+            let origins = origins.into_iter().filter(|&origin| origin != self.server);
+            self.actions.extend(origins.map(|origin| Action::Backfill { room: room.id, origin, depth: u32::MAX }));
         }
         // Only a room's creation goes to all of its servers, so this one was invited later.
         room.local.is_compared |=
@@ -364,8 +348,11 @@ impl Directory {
         if origin == self.server {
             dependent_servers.extend(room.list_servers().difference(&previous_servers));
         }
-        let has_missed =
-            |server| !room.is_recipient(server, message) || self.has_passed_record(room.id, server, message.id);
+        // A subscription does not bring a record that the server has passed before.
+        let has_missed = |server| {
+            !room.is_recipient(server, message)
+                || !message.is_addressed_to(server) && room.may_precede_entry(server, &difference)
+        };
         let missed_servers: Vec<_> =
             dependent_servers.into_iter().filter(|&server| room.has_server(server) && has_missed(server)).collect();
         room.local.outdated_servers.extend(missed_servers);
@@ -449,9 +436,6 @@ impl Directory {
                 if let Some(mut room) = legacy::apply_record(self.server, message, |id| self.copy_room(id)) {
                     let previous = self.copy_room(room.id);
                     self.bind_legacy_invitees(store, &mut room, &previous);
-                    if room.is_private() && origin != self.server {
-                        room.add_new_servers(self.server, &previous.list_servers());
-                    }
                     self.save_room(now, store, room);
                 }
             }

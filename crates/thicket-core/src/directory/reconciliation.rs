@@ -51,7 +51,7 @@ impl Directory {
         let previous = self.table.get_room(room.id).cloned();
         if previous.as_deref() != Some(&room) {
             previous.iter().for_each(|previous| self.undo_revoked_changes(&mut room, previous));
-            self.reconcile_room(now, store, &mut room);
+            self.reconcile_room(now, store, &mut room, previous.as_deref());
             self.schedule_comparison(now, &mut room, previous.as_deref());
             self.store_room(store, room, previous);
         }
@@ -59,15 +59,14 @@ impl Directory {
 
     /// Like [`Self::save_room`], for a room that may be affected by a change outside it.
     pub(super) fn review_room(&mut self, now: Instant, store: &mut Store, mut room: Room) {
-        self.reconcile_room(now, store, &mut room);
         let previous = self.table.get_room(room.id).cloned();
+        self.reconcile_room(now, store, &mut room, previous.as_deref());
         self.schedule_comparison(now, &mut room, previous.as_deref());
         self.store_room(store, room, previous);
     }
 
-    fn store_room(&mut self, store: &mut Store, mut room: Room, previous: Option<Arc<Room>>) {
-        previous.iter().for_each(|previous| room.record_exit_ranks(store, previous));
-        self.unserved_rooms.extend(room.has_unserved_invitees().then_some(room.id));
+    fn store_room(&mut self, store: &mut Store, room: Room, previous: Option<Arc<Room>>) {
+        self.unserved_rooms.extend(room.has_unserved_members().then_some(room.id));
         if room.extension != *previous.as_ref().map_or(&Default::default(), |previous| &previous.extension) {
             put_entry(store, &EntryKey::RoomExtension(room.id), Some(&room.extension));
         }
@@ -83,7 +82,7 @@ impl Directory {
         }
     }
 
-    fn reconcile_room(&mut self, now: Instant, store: &mut Store, room: &mut Room) {
+    fn reconcile_room(&mut self, now: Instant, store: &mut Store, room: &mut Room, previous: Option<&Room>) {
         let is_open = !room.is_private();
         for member in &mut room.state.members {
             // An open room does not record which users are present.
@@ -101,7 +100,11 @@ impl Directory {
             self.review_direct_leave(store, room);
             self.review_local_members(store, room);
         }
-        self.release_withheld_messages(room);
+        if let Some(previous) = previous.filter(|previous| room.is_private() && previous.state != room.state) {
+            self.review_return(now, store, room, previous);
+        }
+        self.deadlines.extend(self.find_query_time(now, room).map(|time| (time, room.id)));
+        self.release_withheld_messages(room, previous);
         self.update_subscription(now, room, false);
         let has_outdated_server = room.local.outdated_servers.iter().any(|&server| room.has_server(server));
         if !is_closed && (!room.local.unsent.is_empty() || has_outdated_server) {
@@ -188,13 +191,11 @@ impl Directory {
             // A restored creator may have skipped messages whose origins knew of a subscription that its disk has lost.
             room.local.has_history &= room.is_seeded() || room.local.has_legacy_messages;
             room.local.subscription = is_needed.then(Subscription::default);
-            room.extension.reported_origins = (is_needed && is_private).then(Default::default);
         }
         self.request_history(now, room, is_requested);
         if !is_present || !is_large || self.table.is_closed(room) || room.get_description().is_none() {
             return;
         }
-        self.request_log_ends(room);
         if !room.state.is_subscribed(self.server) {
             let (mut state, exit_count) = (room.state.clone(), room.state.count_exits(self.server));
             state.edit_member(&UserId::from_server(self.server)).marks.add(MarkKind::SUBSCRIBED, exit_count);
@@ -269,6 +270,7 @@ impl Directory {
             if !self.table.is_closed(&room) {
                 self.accept_overdue_exits(now, &mut room);
                 self.send_deferred_records(&mut room, Priority::Normal);
+                self.send_query(now, &mut room);
                 self.send_confirmations(store, &mut room);
                 self.save_room(now, store, room);
             }

@@ -53,21 +53,34 @@ pub(super) enum Record {
     Confirmation(RoomId, Vec<WithdrawalIds>),
 }
 
-/// What an inviter tells the room's servers, so that the invitee gets every message from then on.
+/// What an inviter tells the room's servers, so that the invitee gets its history and every later message.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Invitation {
     pub server: ServerId,
+    /// The start of the invited user's span.
+    pub start_clock: u32,
+    /// The lowest rank in the window.
+    pub window_rank: u64,
+    /// The messages that the inviter had shown, or that had preceded its own invitation.
+    pub frontier: Frontier,
+    /// Whether the window leaves out messages that `server` may lack.
+    pub is_truncated: bool,
+}
+
+/// The invitation of 0.3.0.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct LegacyInvitation {
+    pub server: ServerId,
     /// The number of exits of `server` if the inviter took it for absent, and otherwise 0.
     pub exit_count: u64,
-    /// The messages that the inviter had shown.
-    pub frontier: Frontier,
-    /// The rank of the inviter's oldest message. The frontier may omit earlier ones, which have expired or preceded its own entry.
+    /// The highest rank of each origin that the inviter had shown.
+    pub frontier: Vec<u64>,
+    /// The rank of the inviter's oldest message.
     pub oldest_rank: u64,
-    /// Whether the history that the inviter sends leaves out messages that `server` may lack.
     pub is_truncated: bool,
-    /// Whether `server` has never been in the room.
+    /// Whether `server` had never been in the room.
     pub is_first: bool,
-    /// For a first invitation to a large room, the last minute of each origin's messages in the frontier, by that origin's clock.
+    /// The last minute of each origin's messages in the frontier, in a large room.
     pub last_minutes: BTreeMap<ServerId, u32>,
 }
 
@@ -76,7 +89,7 @@ pub(super) struct Invitation {
 pub(super) enum Attachment {
     /// The record has a later part of a state, and must not take effect before the earlier parts.
     Continuation,
-    Invitation(Invitation),
+    LegacyInvitation(LegacyInvitation),
     /// The origin's user leaves a direct room, in which the peer's last shown message has this rank.
     DirectLeave(u64),
     /// The newest log that the origin knew of the server whose user it invites or appoints. If that server has lost a disk, this
@@ -90,13 +103,19 @@ pub(super) enum Attachment {
     InviteeLog(UserId, LogId),
     /// The ranks of the peer's texts above its [`Self::DirectLeave`] that the origin had previewed.
     PreviewedTexts(Vec<u64>),
-    /// The origin has subscribed to the room. Of each of these messages' origins, it had passed only earlier ones.
-    LogEnds(Vec<MessageId>),
+    /// The unused variants are in stored records of 0.3.0.
+    Unused8(Vec<MessageId>),
     Revocation(RevocationNotice),
-    /// The origin has returned to a large room, and had shown these messages when it left.
-    ExitFrontier(Frontier),
-    /// For the origin itself; see `entry_positions`.
-    EntryPositions(Vec<MessageId>),
+    Unused10(Vec<u64>),
+    Unused11(Vec<MessageId>),
+    Invitation(Invitation),
+    /// The origin may lack revisions from this rank on; see `revisions`.
+    RevisionQuery(u64),
+    /// Revisions that the origin shows, each with its target.
+    RevisionOffer(Vec<(MessageId, MessageId)>),
+    RevisionRequest(Vec<MessageId>),
+    /// For the origin itself, which 0.2.0 has invited: the lowest rank that it had shown at its upgrade.
+    FirstRank(u64),
 }
 
 impl Record {

@@ -78,7 +78,6 @@ impl Directory {
         match draft.kind {
             MessageKind::REPLY => Ok((target, draft.priority)),
             _ if message.kind == MessageKind::TOMBSTONE => Err(RoomError::Withdrawn(target)),
-            // A correction reaches the same servers as its target, those that follow only urgent messages included.
             MessageKind::CORRECTION if is_author => {
                 let original = message.get_target().filter(|_| message.kind == MessageKind::CORRECTION);
                 Ok((original.unwrap_or(target), message.priority))

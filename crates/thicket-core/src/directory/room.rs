@@ -9,10 +9,8 @@ use super::certificates::Certificate;
 use super::confirmations::WithdrawalIds;
 use super::direct::{LogTag, WrittenText};
 use super::frontier::Frontier;
-use super::history::{SentInvitations, UnservedInvitee};
 use super::keys::RoomKey;
 use super::marks::{Mark, MarkKind};
-use super::record::Invitation;
 use super::revocations::{ChangeFingerprint, Revocation, RevocationNotice};
 use super::state::{Member, RoomState};
 use super::{Access, AccountId, Description, Membership, Role, RoomSeed, UserId};
@@ -64,77 +62,78 @@ pub(super) struct LocalState {
     pub is_comparison_due: bool,
 }
 
+/// What this server has yet to send another server of a private room.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Task {
+    /// Its own messages from this rank on that an invitation has made due there.
+    pub own_rank: Option<u64>,
+    /// Whether the other server may have passed those messages before it subscribed.
+    pub precedes_subscription: bool,
+    /// An offer of the revisions from this rank on.
+    pub offer_rank: Option<u64>,
+    /// A request for these revisions, which the other server has offered.
+    pub offered_ids: BTreeSet<MessageId>,
+    /// These revisions, which the other server has requested.
+    pub requested_ids: BTreeSet<MessageId>,
+}
+
 /// Like [`LocalState`], in an entry of its own that most rooms do not have. A new field goes last, and its default must be
-/// encoded as one zero byte, since a stored entry may lack it.
+/// encoded as zero bytes, since a stored entry may lack it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RoomExtension {
     /// Each index in [`Room::keys`] with the servers that were sent that key only at normal priority, and have not used it.
     pub normal_grants: BTreeSet<(usize, ServerId)>,
-    /// The invited servers that have yet to be sent this server's messages from after their invitation.
-    pub unserved_invitees: BTreeMap<ServerId, UnservedInvitee>,
+    /// The users of other servers whom this one has invited only at normal priority, each with the known log of that record.
+    pub normal_invitations: BTreeMap<UserId, Option<LogId>>,
+
     /// The messages that preceded this server's own invitations.
     pub inherited_frontier: Frontier,
-    /// The messages that preceded the invitations which this server sent and then recovered from a lost disk.
-    pub recovered_frontier: Frontier,
-    /// The highest rank among this server's own messages that it has shown during a recovery.
-    pub recovered_rank: u64,
-    /// For each server that has left, the room's last rank when this one learned of that.
-    pub exit_ranks: BTreeMap<ServerId, u64>,
-    /// Whether the history that came with an invitation left out messages.
+    /// The lowest rank in the window of each of those invitations, by the start of its span.
+    pub window_ranks: BTreeMap<u32, u64>,
+    /// Whether one of those windows left out messages.
     pub is_history_truncated: bool,
+    /// If an earlier release has invited this server, the messages before that, which were sent up to this minute.
+    pub legacy_entry: Option<(Frontier, u32)>,
+    /// A clock above that of each message that the subscription has brought, and that this server has not shown.
+    pub withheld_end_clock: u32,
+    /// Whether some of those have to be examined again.
+    pub has_withheld_messages: bool,
+    /// The rank of the query for revisions that this server has yet to send.
+    pub query_rank: Option<u64>,
+    pub tasks: BTreeMap<ServerId, Task>,
+    /// Whether this server has shown messages during a recovery, and has yet to forward them to its invitees.
+    pub has_unforwarded_messages: bool,
+    /// The messages of erased enclosures that this server has yet to send again, each with its recipients.
+    pub deferred_enclosures: BTreeMap<MessageId, BTreeSet<ServerId>>,
+    /// Whether this server has left the open room before it had its history, and has not got that since.
+    pub has_interrupted_backfill: bool,
+
     /// In a direct room, the rank of the peer's last message that had been shown when the local user left.
     pub leave_rank: Option<u64>,
     /// The highest rank among the peer's texts that may have been shown after that.
     pub peer_text_rank: u64,
-    /// The history of this server's first invitation ended with these messages, in this minute.
-    pub entry: Option<(Frontier, u32)>,
-    /// In an open room, the roles of local users that may be those of an earlier account with their name.
-    pub lost_roles: BTreeSet<(UserId, Role)>,
-    /// In a signed room, the chain that proves this server's invitation or appointment.
-    pub certificates: Vec<Certificate>,
-    /// In a signed room, each withdrawal that this server has verified, or that another server has confirmed.
-    pub verified_withdrawals: BTreeSet<WithdrawalIds>,
-    /// The origins that need no further log end for this server's present subscription. `None` if no origin needs one.
-    pub reported_origins: Option<BTreeSet<ServerId>>,
-    /// Whether this server has shown messages during a recovery, and has yet to forward them to its invitees.
-    pub has_unforwarded_messages: bool,
+    /// The ranks of the peer's texts that had a preview at that leave.
+    pub previewed_ranks: BTreeSet<u64>,
     /// In a direct room, the last text that each local user has written on this disk.
     pub written_texts: BTreeMap<Arc<str>, WrittenText>,
-    /// The users of other servers whom this one has invited only at normal priority, each with the known log of that record.
-    pub normal_invitations: BTreeMap<UserId, Option<LogId>>,
+    /// In a direct room, the logs in which local users have written. Unlike the history, they do not expire.
+    pub written_logs: BTreeSet<LogTag>,
+
+    /// In an open room, the roles of local users that may be those of an earlier account with their name.
+    pub lost_roles: BTreeSet<(UserId, Role)>,
     /// The users whose changes this server undoes.
     pub revocations: BTreeMap<UserId, Revocation>,
-    /// For each server that may not have answered yet, its first invitation.
-    pub first_invitations: BTreeMap<ServerId, Invitation>,
-    /// The ranks of the peer's texts that had a preview when the local user left a direct room.
-    pub previewed_ranks: BTreeSet<u64>,
-    /// The minutes that replace that of `entry` for these origins.
-    pub entry_minutes: BTreeMap<ServerId, u32>,
-    pub sent_invitations: Option<SentInvitations>,
     /// This server's own notices that have returned from a lost disk. They take effect once it has caught up.
     pub recovered_notices: Vec<RevocationNotice>,
     /// The changes that those notices exempt.
     pub known_changes: BTreeSet<ChangeFingerprint>,
+
+    /// In a signed room, the chain that proves this server's invitation or appointment.
+    pub certificates: Vec<Certificate>,
+    /// In a signed room, each withdrawal that this server has verified, or that another server has confirmed.
+    pub verified_withdrawals: BTreeSet<WithdrawalIds>,
     /// For each former member, a digest of the last confirmation that it was sent.
     pub former_confirmations: BTreeMap<ServerId, u64>,
-    /// In a direct room, the logs in which local users have written on this disk. Unlike the history, they do not expire.
-    pub written_logs: BTreeSet<LogTag>,
-    /// The messages of erased enclosures that this server has yet to send again, each with its recipients.
-    pub deferred_enclosures: BTreeMap<MessageId, BTreeSet<ServerId>>,
-    /// The messages that this server had shown when it left as a subscriber, until it has reported them on its return.
-    pub own_exit_frontier: Option<Frontier>,
-    /// The same for each other server that has returned.
-    pub exit_frontiers: BTreeMap<ServerId, Frontier>,
-    /// Whether this server has left the open room before it had its history, and has not got that since.
-    pub has_interrupted_backfill: bool,
-    /// Whether this server has learned of the room after a disk loss, from a record for it alone. That may be an invitation without a frontier.
-    pub lacks_frontier: bool,
-    /// By origin.
-    pub entry_positions: BTreeMap<ServerId, MessageId>,
-    /// Whether a recovery has left out messages that the entry positions decide on.
-    pub has_withheld_messages: bool,
-    /// Every frontier that each returned server has reported. It may have left again before this server could answer one.
-    pub reported_frontiers: BTreeMap<ServerId, Vec<Frontier>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -186,6 +185,11 @@ impl Room {
     /// Returns whether messages between those that this server has shown of the open room may be missing.
     pub(crate) fn has_interrupted_backfill(&self) -> bool {
         self.extension.has_interrupted_backfill
+    }
+
+    pub(super) fn has_unserved_members(&self) -> bool {
+        self.extension.has_unforwarded_messages
+            || self.extension.tasks.keys().any(|&server| self.state.has_server(server))
     }
 
     /// Returns the origins whose earlier messages this server has requested. The requests may be complete.

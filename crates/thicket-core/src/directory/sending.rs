@@ -83,9 +83,7 @@ impl Room {
 
     /// Returns whether `server` wrote `message` of this room, or was sent it.
     pub(super) fn is_recipient(&self, server: ServerId, message: &Message) -> bool {
-        server == message.id.log.origin
-            || message.addressing.recipients.contains(&server)
-            || message.room == self.id && self.state.is_subscribed(server)
+        message.is_addressed_to(server) || message.room == self.id && self.state.is_subscribed(server)
     }
 }
 
@@ -93,6 +91,11 @@ impl Directory {
     /// Turns the message of `outgoing`, which now has its ID, into the form that is stored and sent.
     pub fn finish_message(&mut self, outgoing: &Outgoing, message: &mut Message) {
         message.addressing.recipients.clone_from(&outgoing.recipients);
+        if let Some(room) =
+            self.table.get_room(outgoing.real_room).filter(|room| message.kind.is_chat() && room.is_private())
+        {
+            message.room_clock = message.room_clock.max(room.get_min_clock());
+        }
         if let Some(target) = outgoing.target {
             message.payload = prepend_target(message.id, target, &message.payload);
         }
@@ -165,13 +168,10 @@ impl Directory {
         // The text waits for these records, so each serves as many servers as its attachments allow.
         let (mut servers, mut attachments) = (Vec::new(), Vec::new());
         for server in BTreeSet::from_iter(invitations.keys().map(|user| user.server)) {
-            // Without the frontier, the invitee would show the earlier messages that its subscription brings.
-            let invitation = room.extension.first_invitations.get(&server).cloned().map(Attachment::Invitation);
             let users = invitations.iter().filter(|(user, _)| user.server == server);
             let logs = users.filter_map(|(user, &log)| Some(Attachment::InviteeLog(user.clone(), log?)));
-            let mut own_attachments = Vec::from_iter(invitation.into_iter().chain(logs));
-            // Like the original record, this one has space for the frontier and at least one log.
-            while own_attachments.len() > 2 && encode_value(&own_attachments).len() > MAX_PART_BYTES {
+            let mut own_attachments = Vec::from_iter(logs);
+            while encode_value(&own_attachments).len() > MAX_PART_BYTES {
                 own_attachments.pop();
             }
             if !servers.is_empty() && encode_value(&(&attachments, &own_attachments)).len() > MAX_PART_BYTES {
@@ -222,6 +222,9 @@ impl Directory {
         }
 
         room.mark_administering_servers(&mut state);
+        if state.description.as_ref().is_some_and(|description| description.access == Access::InviteOnly) {
+            room.add_boundaries(&mut state, self.get_last_rank(&room));
+        }
         let difference = state.get_difference(&room.state);
         // The servers that were in the room get the change under the old key, so that a removed one learns of it too.
         let previous_servers = room.state.list_servers();
@@ -232,8 +235,7 @@ impl Directory {
             }
         }
         let history = if is_new { None } else { self.plan_history(store, &room, &difference) };
-        attachments.extend(history.iter().flat_map(|history| history.build_attachment()));
-        room.record_first_invitation(&attachments);
+        attachments.extend(history.iter().map(|history| Attachment::Invitation(history.invitation.clone())));
         attachments.extend(self.issue_certificate(&room, &state));
         let is_answer = !is_new && self.is_answer(&room, &room.local.unsent);
         if !is_new {
@@ -262,7 +264,8 @@ impl Directory {
             room.local.sponsored_servers.extend(&new_servers);
         }
         if let Some(history) = history {
-            self.send_history(&mut room, history);
+            room.local.sponsored_servers.insert(history.invitation.server);
+            self.send_history(store, &mut room, history, !new_servers.is_empty());
         }
         self.send_revocation_notices(&mut room, &revoked_users);
         // An answer may arrive long before its key, so it does not introduce its author.
@@ -324,6 +327,10 @@ impl Directory {
             unsent.list_server_members(self.server).filter(|member| member.marks.has_active(&[MarkKind::ACCEPTED]))
         {
             change.merge(&room.select_provenance(&member.user));
+            // The join may overtake its invitation, and a server that knows of a member has to know its span.
+            let marks = room.state.find_member(&member.user).into_iter().flat_map(|member| member.marks.iter());
+            let starts = marks.filter(|mark| mark.kind == MarkKind::SPAN_START && mark.tag > 0);
+            change.edit_member(&member.user).marks.merge(&starts.last().into_iter().collect());
         }
         let mut parts = split_state(change);
         if !attachments.is_empty() && encode_value(&(parts.last(), &attachments)).len() > MAX_PART_BYTES {
@@ -396,13 +403,13 @@ impl Directory {
         let (wire_room, recipients) = self.get_destination(room);
         let encryption = Encryption { secret: room.keys[key_index].secret, wraps_key: false, is_author_known };
         if draft.kind.is_chat() {
-            self.repeat_leaves(room, &encryption, draft.priority);
+            self.repeat_leaves(room, &encryption);
         }
         Outgoing::new(room.id, Draft { room: wire_room, ..draft }, recipients, Some(encryption))
     }
 
-    /// Sends each of the room's `leave_recipients` the exits of its own users.
-    fn repeat_leaves(&mut self, room: &mut Room, encryption: &Encryption, priority: Priority) {
+    /// Sends each of the room's `leave_recipients` the exits of its own users. They are urgent, since any later text may be.
+    fn repeat_leaves(&mut self, room: &mut Room, encryption: &Encryption) {
         let mut servers = std::mem::take(&mut room.local.leave_recipients);
         servers.retain(|&server| server != self.server && room.has_server(server));
         for server in servers {
@@ -412,7 +419,7 @@ impl Directory {
             for record in split_state(exits).into_iter().map(Record::Private) {
                 let encryption = Encryption { is_author_known: true, ..*encryption };
                 let outgoing =
-                    Outgoing::from_private_record(room.id, (&record, &[]), priority, vec![server], encryption);
+                    Outgoing::from_private_record(room.id, (&record, &[]), Priority::Urgent, vec![server], encryption);
                 self.actions.push_back(Action::Send(outgoing));
             }
         }

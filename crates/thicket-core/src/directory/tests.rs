@@ -5,6 +5,7 @@ mod cluster;
 mod concurrency;
 mod confirmations;
 mod grants;
+mod history;
 mod invitations;
 mod recovery;
 mod revocations;
@@ -19,7 +20,7 @@ use rand::SeedableRng;
 use super::*;
 use crate::config::Config;
 use crate::message::{Draft, LogId, MessageKind, Payload, Priority};
-use crate::storage::{MemoryStorage, Relation, Storage};
+use crate::storage::{HistoryQuery, MemoryStorage, Relation, Storage};
 use crate::{Hint, HintKind, derive_public_key};
 
 #[test]

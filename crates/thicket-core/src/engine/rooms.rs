@@ -8,7 +8,7 @@ use crate::directory::{Action, Directory, Outgoing, Plan, Room, RoomError};
 use crate::event::{Event, SendError};
 use crate::log::{Insertion, LogIndex};
 use crate::message::{Delivery, Draft, Gap, Hint, Message, MessageId, Priority, RoomId, SIGNATURE_BYTES, ServerId};
-use crate::storage::Store;
+use crate::storage::{HistoryQuery, Store};
 use crate::time::Instant;
 
 /// Returns the message of `origin` in `room` after which this server may lack revisions of what it has shown. `histories` caches the
@@ -19,9 +19,8 @@ fn find_backfill_start(
     room: &Room,
     origin: ServerId,
 ) -> Option<MessageId> {
-    let history = histories
-        .entry(room.get_id())
-        .or_insert_with(|| store.run_operation(|storage| storage.read_room_history(room.get_id(), usize::MAX)));
+    let history =
+        histories.entry(room.get_id()).or_insert_with(|| store.read_room_history(room.get_id(), HistoryQuery::ALL));
     let messages =
         history.iter().filter(|message| message.id.log.origin == origin && !message.is_announced_withdrawal());
     let start = match room.has_interrupted_backfill() {
@@ -157,9 +156,9 @@ impl Engine {
                 Action::Show(message, delivery) => self.show_message(now, store, message, delivery),
                 Action::Report(message) => self.events.push(Event::ServerMessage(message)),
                 Action::Store { message, .. } if self.is_expired(store, &message) => {}
-                Action::Store { message, plaintext, precedes_entry } => {
+                Action::Store { message, plaintext, is_shown_directly } => {
                     self.store_forwarded_message(now, store, &message);
-                    if precedes_entry
+                    if !is_shown_directly
                         || !self.logs.find_log(message.id.log).is_some_and(|log| self.logs.is_held(log, &message))
                     {
                         self.show_message(now, store, plaintext, Delivery::History);
@@ -186,27 +185,15 @@ impl Engine {
                     let room = room.get_seed_index().map_or(room, RoomId::from_seed_index);
                     self.logs.set_membership(store, room, is_subscribed);
                 }
-                Action::ReportLogEnds { room, origins } => {
-                    let ends =
-                        Vec::from_iter(origins.into_iter().filter_map(|origin| self.logs.find_passed_end(origin)));
-                    self.directory.send_log_ends(now, store, room, &ends);
-                }
-                Action::RecordEntryPositions { room, origins } => {
-                    let ends =
-                        Vec::from_iter(origins.into_iter().filter_map(|origin| self.logs.find_passed_end(origin)));
-                    self.directory.record_entry_positions(store, room, &ends, &mut |store, id, end| {
-                        self.logs.compare_messages(store, id, end)
-                    });
-                }
-                Action::ShowUnlessBefore(message, delivery, position) => {
-                    if self.logs.compare_messages(store, message.id, position).is_ge() {
+                Action::ShowIfAfter(message, delivery, last) => {
+                    if self.logs.compare_messages(store, message.id, last).is_gt() {
                         self.show_message(now, store, message, delivery);
                     }
                 }
                 Action::BackfillFrom(first) => _ = self.logs.start_backfill_from(store, first.log.origin, Some(first)),
                 Action::Backfill { room, origin, depth } => {
                     // A server that returns to a room must get the corrections of what it has shown before.
-                    let view = self.directory.get_table().get_room(room);
+                    let view = self.directory.get_table().get_room(room).filter(|_| depth < u32::MAX);
                     if let Some(start) = view.and_then(|view| find_backfill_start(store, &mut histories, view, origin))
                     {
                         self.logs.start_backfill_after(store, start);
@@ -226,11 +213,11 @@ impl Engine {
         log.is_some_and(|log| message.id.sequence < self.logs[log].state.expired_end)
     }
 
-    /// Sends invited servers what they have missed, once none of this server's own messages is held.
-    fn serve_invitees(&mut self, now: Instant, store: &mut Store) {
+    /// Sends the servers of private rooms what they have missed, once none of this server's own messages is held.
+    fn serve_members(&mut self, now: Instant, store: &mut Store) {
         let is_complete = |&log: &LogIndex| self.logs[log].state.shown_end == self.logs[log].state.known_end;
-        if self.directory.has_unserved_invitees() && self.logs.list_own_logs().iter().all(is_complete) {
-            self.directory.serve_invitees(now, store, &mut |store, id, end| self.logs.compare_messages(store, id, end));
+        if self.directory.has_unserved_members() && self.logs.list_own_logs().iter().all(is_complete) {
+            self.directory.serve_members(now, store, &mut |store, id, end| self.logs.compare_messages(store, id, end));
             self.publish_written(now, store);
         }
     }
@@ -258,7 +245,7 @@ impl Engine {
         }
         self.publish_written(now, store);
         self.retry_held_messages(now, store);
-        self.serve_invitees(now, store);
+        self.serve_members(now, store);
     }
 
     /// Decrypts the previews and the hints among the pending events, and drops those that cannot be decrypted.

@@ -73,11 +73,12 @@ impl Engine {
         if message.kind.is_acknowledgement() && (is_new || message.kind != MessageKind::ACKNOWLEDGEMENT_QUERY) {
             self.receive_acknowledgement(now, store, &message);
         }
-        if is_new && message.kind.is_chat() {
-            self.directory.handle_shown_message(now, store, &message, &mut |store, id, end| {
+        if message.kind.is_chat() {
+            self.directory.handle_shown_message(now, store, (&message, delivery), is_new, &mut |store, id, end| {
                 self.logs.compare_messages(store, id, end)
             });
-        } else if message.kind == MessageKind::WITHDRAWAL {
+        }
+        if !is_new && message.kind == MessageKind::WITHDRAWAL {
             // After a repair, it returns to its previous position, and its tombstones may have returned before it.
             self.directory.retry_deferred_tombstones(now, store, message.room);
         }

@@ -89,14 +89,6 @@ impl Logs {
         (groups.next().is_some() || !newest.state.predecessors.is_empty()).then_some(newest.id)
     }
 
-    /// Returns an ID that follows each passed message of `origin` in its send order, or `None` if none is passed.
-    pub fn find_passed_end(&self, origin: ServerId) -> Option<MessageId> {
-        let logs = self.list_logs_newest_first(origin).into_iter().map(|index| &self[index]);
-        let group = logs.clone().find(|log| log.state.shown_end > 0)?.get_group();
-        let sequence = logs.filter(|log| log.get_group() == group).map(|log| log.state.shown_end).max()?;
-        Some(MessageId { log: LogId { origin, incarnation: group }, sequence })
-    }
-
     /// Lists the loaded logs of `origin` so that each group precedes those that its lineage records name.
     fn list_logs_newest_first(&self, origin: ServerId) -> Vec<LogIndex> {
         let indexes = self.list_origin_logs(origin);

@@ -136,6 +136,10 @@ impl MessageKind {
         matches!(self, Self::Text | Self::REPLY | Self::CORRECTION)
     }
 
+    pub fn is_revision(self) -> bool {
+        matches!(self, Self::CORRECTION | Self::WITHDRAWAL)
+    }
+
     pub fn has_target(self) -> bool {
         matches!(self, Self::REPLY | Self::CORRECTION | Self::WITHDRAWAL) || self.is_acknowledgement()
     }
@@ -261,6 +265,19 @@ impl Message {
     /// Returns the size on a link, assuming a typical header.
     pub(crate) fn estimate_item_bits(&self) -> usize {
         self.payload.estimate_item_bits() + self.addressing.signature.as_ref().map_or(0, |_| 8 * SIGNATURE_BYTES)
+    }
+
+    /// Returns whether `server` has written the message, or is among its named recipients.
+    pub(crate) fn is_addressed_to(&self, server: ServerId) -> bool {
+        server == self.id.log.origin || self.addressing.recipients.contains(&server)
+    }
+
+    /// Returns whether the message is also for the servers that follow only the urgent messages of its room. They get every
+    /// correction, or its tombstone, since they may show its target from before their switch.
+    pub fn reaches_urgent_followers(&self) -> bool {
+        self.priority == Priority::Urgent
+            || self.kind == MessageKind::CORRECTION
+            || self.kind == MessageKind::TOMBSTONE && self.payload.bit_count > 0
     }
 
     /// Sorts a room's history: by `room_clock`, then by origin, then by sequence number. It is above the rank of each

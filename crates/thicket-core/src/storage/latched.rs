@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::{Storage, StorageError};
-use crate::message::{LogId, Message, MessageId};
+use super::{HistoryQuery, Storage, StorageError};
+use crate::message::{LogId, Message, MessageId, RoomId};
 use crate::range_set::RangeSet;
 
 pub(crate) struct Store<S: ?Sized = dyn Storage> {
@@ -33,6 +33,10 @@ impl Store {
 
     pub fn read_message(&mut self, id: MessageId) -> Option<Arc<Message>> {
         self.read_messages(id.log, id.sequence..id.sequence.saturating_add(1), 1).pop()
+    }
+
+    pub fn read_room_history(&mut self, room: RoomId, query: HistoryQuery) -> Vec<Arc<Message>> {
+        self.run_operation(|storage| storage.read_room_history(room, query))
     }
 
     /// Returns the sequence numbers in `sequences` that have no stored message.

@@ -9,7 +9,10 @@ use smallvec::SmallVec;
 
 use super::relations::TargetIndex;
 use super::undo_map::UndoMap;
-use super::{Account, AcknowledgementState, Order, Relation, StateEntry, Storage, StorageError, StoredAcknowledgement};
+use super::{
+    Account, AcknowledgementState, HistoryQuery, Order, Relation, StateEntry, Storage, StorageError,
+    StoredAcknowledgement,
+};
 use crate::message::{Delivery, Gap, LogId, Message, MessageId, MessageKind, RoomId};
 
 /// State writes enter the hash table in batches of this length, so that their cache misses overlap.
@@ -264,13 +267,21 @@ impl Storage for MemoryStorage {
         Ok(self.accounts.get(name).copied())
     }
 
-    fn read_room_history(&mut self, room: RoomId, limit: usize) -> Result<Vec<Arc<Message>>, StorageError> {
+    fn read_room_history(&mut self, room: RoomId, query: HistoryQuery) -> Result<Vec<Arc<Message>>, StorageError> {
         let ids = self.shown_by_room.get(&room).cloned().unwrap_or_default();
         let find_shown = |id| match self.find_row(id) {
             (rows, Ok(index)) if rows[index].is_shown => Some(rows[index].message.clone()),
             _ => None,
         };
-        Ok(ids.into_iter().rev().filter_map(find_shown).take(limit).collect())
+        let mut messages = Vec::from_iter(ids.into_iter().rev().filter_map(find_shown).filter(|message| {
+            message.get_rank() >= query.min_rank
+                && query.origin.is_none_or(|origin| origin == message.id.log.origin)
+                && (!query.has_only_revisions || message.kind.is_revision())
+        }));
+        messages.sort_by_key(|message| std::cmp::Reverse(message.get_rank()));
+        messages.dedup_by_key(|message| message.id);
+        messages.truncate(query.limit);
+        Ok(messages)
     }
 
     fn commit(&mut self) -> Result<(), StorageError> {

@@ -34,6 +34,21 @@ pub enum StorageError {
 /// A key and its value, both opaque to the store.
 pub type StateEntry = (Vec<u8>, Vec<u8>);
 
+/// Selects messages of a room.
+#[derive(Clone, Copy, Debug)]
+pub struct HistoryQuery {
+    pub min_rank: u64,
+    pub origin: Option<ServerId>,
+    /// See [`MessageKind::is_revision`].
+    pub has_only_revisions: bool,
+    /// The result has only this many of the messages with the highest ranks.
+    pub limit: usize,
+}
+
+impl HistoryQuery {
+    pub const ALL: Self = Self { min_rank: 0, origin: None, has_only_revisions: false, limit: usize::MAX };
+}
+
 /// A transactional store. The first write opens a transaction, and reads see the open transaction's writes.
 pub trait Storage {
     /// Returns the latest value of every key, in ascending order of key.
@@ -134,8 +149,9 @@ pub trait Storage {
     /// Returns the account of the local user `name`. The application owns the accounts.
     fn find_account(&mut self, name: &str) -> Result<Option<Account>, StorageError>;
 
-    /// Returns the last `limit` messages that were shown in `room` and [are chat](crate::MessageKind::is_chat), newest first and as they were inserted.
-    fn read_room_history(&mut self, room: RoomId, limit: usize) -> Result<Vec<Arc<Message>>, StorageError>;
+    /// Returns the messages that were shown in `room`, [are chat](crate::MessageKind::is_chat) and match `query`, as they were
+    /// inserted. They are in descending order of rank, which the storage may have [raised](Self::apply_send_order).
+    fn read_room_history(&mut self, room: RoomId, query: HistoryQuery) -> Result<Vec<Arc<Message>>, StorageError>;
 
     /// Returns the directory records that an earlier release stored for `server`, without those that it only relayed.
     fn read_legacy_records(&mut self, _server: ServerId) -> Result<Vec<Message>, StorageError> {

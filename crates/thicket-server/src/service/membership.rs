@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use thicket_core::directory::{
-    Access, AccountChange, Change, Description, RoomError, RoomTable, UserId, normalize_room_name,
+    Access, AccountChange, Change, Description, RoomError, RoomOptions, RoomTable, UserId, normalize_room_name,
 };
 use thicket_core::{Instant, RoomId, SendError};
 use thicket_store::client::room_requests::{self, RoomAction, RoomRequest};
@@ -70,7 +70,8 @@ impl RoomChanges {
                 ));
             }
             let is_open = description.access == Access::Open;
-            let room = node.create_room_with_signing(now, &user, description, invitees, is_signed)?;
+            let options = RoomOptions { is_signed, ..RoomOptions::default() };
+            let room = node.create_room_with_options(now, &user, description, invitees, options)?;
             if is_open {
                 node.get_storage_mut().write(|connection| rooms::set_member(connection, &user, room, true))?;
             }

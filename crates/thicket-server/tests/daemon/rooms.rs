@@ -190,10 +190,8 @@ async fn identifier_of_left_private_room_does_not_select_open_room_with_that_nam
     let room = create_room(&amina, json!({"name": "security"})).await;
     // The API refuses such a name, but an older server does not.
     let description = Description { name: room.clone(), access: Access::Open, is_urgent: false };
-    let creation = server
-        .get_context()
-        .node
-        .call(|node, now| node.create_room_with_signing(now, &"amina".into(), description, Vec::new(), false));
+    let creation =
+        server.get_context().node.call(|node, now| node.create_room(now, &"amina".into(), description, Vec::new()));
     let open_room = creation.await.unwrap().unwrap();
     amina.call_api(&format!("POST /_matrix/client/v3/join/!{:x}:thicket", open_room.0), json!({})).await;
     assert_eq!(amina.fetch_status_code(&format!("POST /v1/rooms/{room}/leave")).await, 204);

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::LazyLock;
 
 use tempfile::TempDir;
-use thicket_core::directory::{Access, Change, Description, UserId};
+use thicket_core::directory::{Access, Change, Description, RoomOptions, UserId};
 use thicket_core::{Delivery, MessageId, MessageKind, RoomId, Storage, parse_log_state_key};
 use thicket_store::client::accounts::{Device, find_token, insert_token, insert_user, list_users};
 use thicket_store::rusqlite::Connection;
@@ -46,7 +46,13 @@ static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
         let now = network.now;
         let room = network
             .get_node(FIELD)
-            .create_room_with_signing(now, &"amina".into(), description, invitees, true)
+            .create_room_with_options(
+                now,
+                &"amina".into(),
+                description,
+                invitees,
+                RoomOptions { is_signed: true, ..RoomOptions::default() },
+            )
             .unwrap();
         network.run_for(60);
         let now = network.now;
@@ -425,8 +431,16 @@ fn own_tombstone_of_a_signed_room_returns_to_its_position_after_a_repair() {
     network.run_for(200);
     let (now, description) =
         (network.now, Description { name: "orders".into(), access: Access::Open, is_urgent: false });
-    let room =
-        network.get_node(FIELD).create_room_with_signing(now, &"amina".into(), description, Vec::new(), true).unwrap();
+    let room = network
+        .get_node(FIELD)
+        .create_room_with_options(
+            now,
+            &"amina".into(),
+            description,
+            Vec::new(),
+            RoomOptions { is_signed: true, ..RoomOptions::default() },
+        )
+        .unwrap();
     network.run_for(60);
     let now = network.now;
     network.get_node(HQ).change_room(now, room, &"amina".into(), Change::Join).unwrap();

@@ -79,6 +79,11 @@ impl CaseId {
         self.version >= GeneratorVersion::ShortHistories && self.mode == FuzzMode::Rooms && self.seed.is_multiple_of(2)
     }
 
+    /// Invite-only rooms that hide earlier messages from invitees.
+    pub(super) fn has_hidden_history(self) -> bool {
+        self.version >= GeneratorVersion::LargeRooms && self.seed % 7 == 6
+    }
+
     /// The period is odd, so that half of these cases have a short history.
     pub(super) fn has_large_rooms(self) -> bool {
         self.version >= GeneratorVersion::LargeRooms && self.mode == FuzzMode::Rooms && self.seed % 5 == 4

@@ -7,6 +7,7 @@ mod conditions;
 mod convergence;
 mod copies;
 mod faults;
+mod history_checks;
 mod random;
 mod relation_checks;
 mod relations;

@@ -4,17 +4,18 @@ use std::sync::Arc;
 
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
-use thicket_core::directory::{Access, Change, Description, Role, Room, UserId};
+use thicket_core::directory::{Access, Change, Description, Role, Room, RoomOptions, UserId};
 use thicket_core::{
     Draft, Instant, Message, MessageId, MessageKind, Node, Order, Payload, Priority, RoomId, SendError, ServerId,
     Storage,
 };
 
 use super::convergence::{POLL_INTERVAL_US, PROGRESS_TIMEOUT_US, has_permanent_outage};
+use super::history_checks::{DEFAULT_HISTORY_LIMIT, HistoryChecker};
 use super::random::{FuzzRng, choose_value};
 use super::relation_checks::{RelationChecker, check_enclosures};
 use super::room_checks::{PRIVATE_TEXT_BYTE, RoomChecker};
-use super::{CaseId, FuzzFailure, LARGE_ROOM_MODE_ACTORS};
+use super::{CaseId, FuzzFailure, LARGE_ROOM_MODE_ACTORS, SHORT_HISTORY_LIMIT};
 use crate::scenario::{Fault, FaultKind, MICROSECONDS_PER_SECOND, NodeFault};
 use crate::simulator::{Disk, SimulationError, Simulator};
 
@@ -41,6 +42,7 @@ pub(super) struct RoomDriver<'a, 'b> {
     /// Each message that had text, with its room and its author, oldest first.
     pub sent_texts: Vec<(Order, UserId)>,
     pub relations: RelationChecker,
+    history: HistoryChecker,
     case: CaseId,
 }
 
@@ -65,6 +67,7 @@ pub(super) fn run_room_changes(simulator: &mut Simulator, case: CaseId) -> Resul
         relation_rng: FuzzRng::seed_from_u64(!seed.rotate_left(32)),
         sent_texts: Vec::new(),
         relations: RelationChecker::default(),
+        history: HistoryChecker::default(),
         case,
     };
     for _ in 0..ACTION_COUNT {
@@ -90,6 +93,7 @@ pub(super) fn run_room_changes(simulator: &mut Simulator, case: CaseId) -> Resul
     }
     let text_ids = Vec::from_iter(driver.sent_texts.iter().map(|(order, _)| order.id));
     driver.relations.check_disks(driver.simulator, &text_ids).map_err(FuzzFailure::Rooms)?;
+    driver.history.check_timelines(driver.simulator, &driver.relations).map_err(FuzzFailure::Rooms)?;
     check_enclosures(driver.simulator, &text_ids).map_err(FuzzFailure::Rooms)?;
     driver.checker.check_history(driver.simulator, &driver.relations.list_withdrawn_ids()).map_err(FuzzFailure::Rooms)
 }
@@ -188,7 +192,12 @@ impl RoomDriver<'_, '_> {
                 && room.get_access() == Some(Access::InviteOnly)
                 && let Some(record) = record
             {
-                self.checker.record_invitation(self.simulator, id, record, invitee.clone());
+                let history_limit =
+                    if self.case.has_short_history() { SHORT_HISTORY_LIMIT } else { DEFAULT_HISTORY_LIMIT };
+                self.history.record_invitation(self.simulator, id, author.server, invitee, history_limit);
+                if !room.hides_earlier_messages() {
+                    self.checker.record_invitation(self.simulator, id, record, invitee.clone());
+                }
             }
             let is_direct_leave =
                 room.get_access() == Some(Access::Direct) && change == Change::Leave && record.is_some();
@@ -219,8 +228,16 @@ impl RoomDriver<'_, '_> {
         let invitees = if access == Access::Open { Vec::new() } else { users.clone() };
         let description = Description { name: "room".to_owned(), access, is_urgent: false };
         let is_signed = access != Access::Direct && self.key_rng.random_bool(SIGNED_ROOM_PROBABILITY);
+        let hides_earlier_messages =
+            access == Access::InviteOnly && self.case.has_hidden_history() && self.checker.rooms.len() < 2;
         let create_room = |core: &mut Node<Disk>, now| {
-            core.create_room_with_signing(now, &author.name, description, invitees, is_signed)
+            core.create_room_with_options(
+                now,
+                &author.name,
+                description,
+                invitees,
+                RoomOptions { is_signed, hides_earlier_messages },
+            )
         };
         let table = self.simulator.get_node(author.server.0.into()).and_then(|node| node.get_room_table()).cloned();
         let Some((room, _)) = self.commit_operation(author.server.0.into(), create_room)? else { return Ok(()) };
@@ -229,6 +246,7 @@ impl RoomDriver<'_, '_> {
             self.simulator.get_time_us() / 1000,
             room.0
         );
+        self.history.record_creation(room, users.iter().chain([&author]));
         let previous = table.as_ref().and_then(|table| table.get_room(room)).map(Arc::as_ref);
         self.checker.record_creation(room, previous, users.iter().chain([&author]).filter(|_| access != Access::Open));
         if access == Access::Open && other_count > 0 {
@@ -282,6 +300,7 @@ impl RoomDriver<'_, '_> {
                 self.checker.record_direct_text(self.simulator, previous, &author, &message);
             }
             self.checker.record_message(&view, &message, needs_authority);
+            self.history.record_message(&view, &message);
         }
         self.sent_texts.extend(is_text.then_some((Order { id, room }, author)));
         Ok(())

@@ -147,9 +147,9 @@ impl Storage for Disk {
     fn read_room_history(
         &mut self,
         room: thicket_core::RoomId,
-        limit: usize,
+        query: thicket_core::HistoryQuery,
     ) -> Result<Vec<Arc<Message>>, StorageError> {
-        self.contents.read_room_history(room, limit)
+        self.contents.read_room_history(room, query)
     }
 
     fn commit(&mut self) -> Result<(), StorageError> {

@@ -4,7 +4,7 @@ mod history;
 
 use std::sync::Arc;
 
-use thicket_core::directory::{Access, Change, Description, RoomError, UserId};
+use thicket_core::directory::{Access, Change, Description, RoomError, RoomOptions, UserId};
 use thicket_core::{
     Delivery, Draft, Event, Message, MessageId, MessageKind, Order, Priority, RoomId, SendError, ServerId, Storage,
     TimelineEntry,
@@ -35,7 +35,13 @@ impl<'a> Clients<'a> {
         let invitees = members.iter().filter(|_| access != Access::Open);
         let invitees = invitees.map(|&node| UserId { server: ServerId(node as u16), name: USER.into() }).collect();
         let created = clients.simulator.call_node(0, |core, now| {
-            core.create_room_with_signing(now, &USER.into(), description, invitees, is_signed)
+            core.create_room_with_options(
+                now,
+                &USER.into(),
+                description,
+                invitees,
+                RoomOptions { is_signed, ..RoomOptions::default() },
+            )
         });
         clients.room = created.unwrap().unwrap().unwrap();
         clients.advance_time(200.0);

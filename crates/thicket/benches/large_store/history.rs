@@ -145,9 +145,9 @@ impl Storage for OriginStorage {
     fn read_room_history(
         &mut self,
         room: thicket_core::RoomId,
-        limit: usize,
+        query: thicket_core::HistoryQuery,
     ) -> Result<Vec<Arc<Message>>, StorageError> {
-        self.database.borrow_mut().read_room_history(room, limit)
+        self.database.borrow_mut().read_room_history(room, query)
     }
 
     /// [`write_history`] commits for all origins at once.

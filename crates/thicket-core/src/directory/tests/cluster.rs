@@ -20,17 +20,6 @@ pub struct Server {
     pub unreadable_ids: Vec<MessageId>,
 }
 
-impl Server {
-    fn list_passed_ends(&self, messages: &[Arc<Message>], origins: &[ServerId]) -> Vec<MessageId> {
-        let find_end = |&origin: &ServerId| {
-            let ids = self.received.union(&self.skipped).map(|&index| messages[index].id);
-            let last = ids.filter(|id| id.log.origin == origin).last()?;
-            Some(MessageId { sequence: last.sequence + 1, ..last })
-        };
-        origins.iter().filter_map(find_end).collect()
-    }
-}
-
 pub struct Cluster {
     pub now: Instant,
     /// The wall clock of every server.
@@ -188,27 +177,11 @@ impl Cluster {
             let server = &mut self.servers[index];
             match action {
                 Action::Send(outgoing) => drop(self.append_message(index, outgoing)),
-                Action::Show(message, delivery) if message.kind == MessageKind::Text => {
+                Action::Show(message, delivery) if message.kind == MessageKind::Text || message.kind.is_revision() => {
                     let is_new = server.store.storage.show_message(&message, delivery).unwrap();
-                    if is_new {
-                        server.directory.handle_shown_message(
-                            self.now,
-                            &mut *server.store,
-                            &message,
-                            &mut compare_messages,
-                        );
-                        server.shown.push((message, delivery));
-                    }
-                }
-                Action::Show(message, delivery) if message.kind == MessageKind::WITHDRAWAL => {
-                    if server.store.storage.show_message(&message, delivery).unwrap() {
-                        server.directory.handle_shown_message(
-                            self.now,
-                            &mut *server.store,
-                            &message,
-                            &mut compare_messages,
-                        );
-                    }
+                    let (store, shown) = (&mut *server.store, (&*message, delivery));
+                    server.directory.handle_shown_message(self.now, store, shown, is_new, &mut compare_messages);
+                    server.shown.extend((is_new && message.kind == MessageKind::Text).then_some((message, delivery)));
                 }
                 Action::Show(message, delivery) if message.kind == MessageKind::Directory => {
                     server.store.storage.show_message(&message, delivery).unwrap();
@@ -237,16 +210,8 @@ impl Cluster {
                             || server.store.storage.is_shown(message.id).unwrap()
                     });
                 }
-                Action::ReportLogEnds { room, origins } => {
-                    let ends = server.list_passed_ends(&self.messages, &origins);
-                    server.directory.send_log_ends(self.now, &mut *server.store, room, &ends);
-                }
-                Action::RecordEntryPositions { room, origins } => {
-                    let ends = server.list_passed_ends(&self.messages, &origins);
-                    server.directory.record_entry_positions(&mut *server.store, room, &ends, &mut compare_messages);
-                }
-                Action::ShowUnlessBefore(message, delivery, position) => {
-                    if message.id.sequence >= position.sequence {
+                Action::ShowIfAfter(message, delivery, last) => {
+                    if message.id.sequence > last.sequence {
                         server.directory.actions.push_front(Action::Show(message, delivery));
                     }
                 }
@@ -257,16 +222,16 @@ impl Cluster {
         output
     }
 
-    /// Like the engine, serves the invitees of server `index` once it has shown all of its own messages.
+    /// Like the engine, serves the members of server `index` once it has shown all of its own messages.
     fn poll_action(&mut self, index: usize) -> Option<Action> {
         let is_own = |&other: &usize| usize::from(self.messages[other].id.log.origin.0) == index;
         let directory = &self.servers[index].directory;
         if directory.actions.is_empty()
-            && directory.has_unserved_invitees()
+            && directory.has_unserved_members()
             && !self.list_missing(index).iter().any(is_own)
         {
             let Server { directory, store, .. } = &mut self.servers[index];
-            directory.serve_invitees(self.now, &mut **store, &mut compare_messages);
+            directory.serve_members(self.now, &mut **store, &mut compare_messages);
         }
         self.servers[index].directory.poll_action()
     }
@@ -362,7 +327,7 @@ impl Cluster {
         let description = Description { name: "medical".to_owned(), access, is_urgent: false };
         let invitees = invitees.iter().copied().map(get_user).collect();
         self.commit_plan(author, |directory, store, name| {
-            directory.plan_creation(store, name, description, invitees, false)
+            directory.plan_creation(store, name, description, invitees, RoomOptions::default())
         })
         .unwrap()
     }

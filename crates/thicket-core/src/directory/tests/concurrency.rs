@@ -54,7 +54,13 @@ impl Run {
         let steps = vec![format!("{faults:?} is_signed={is_signed} invitees={invitees:?}")];
         let description = Description { name: "medical".to_owned(), access: Access::InviteOnly, is_urgent: false };
         let room = cluster.commit_plan("amina@0", |directory, store, name| {
-            directory.plan_creation(store, name, description, invitees, is_signed)
+            directory.plan_creation(
+                store,
+                name,
+                description,
+                invitees,
+                RoomOptions { is_signed, ..RoomOptions::default() },
+            )
         });
         Self {
             cluster,

@@ -172,7 +172,7 @@ fn account_that_is_enabled_after_its_leave_gets_direct_text() {
 }
 
 #[test]
-fn origin_whose_messages_have_expired_at_the_inviter_sends_only_the_latest() {
+fn origin_sends_no_messages_that_have_expired_at_the_inviter() {
     let mut cluster = Cluster::new();
     let room = cluster.create_joined_room(&["jean@1"]);
     let ids = [(); 250].map(|()| cluster.send_text("jean@1", room, "report").unwrap().id);
@@ -180,7 +180,7 @@ fn origin_whose_messages_have_expired_at_the_inviter_sends_only_the_latest() {
     cluster.servers[0].store.storage.delete_text(ids[0].log, u32::MAX).unwrap();
     cluster.invite_user("amina@0", room, "jean@2");
     cluster.synchronize_all();
-    assert_eq!(cluster.list_texts(2).len(), 100);
+    assert_eq!(cluster.list_texts(2).len(), 0);
 }
 
 #[test]
@@ -217,7 +217,7 @@ fn inviter_forwards_late_text_that_its_invitee_passed_before_it_subscribed() {
 }
 
 #[test]
-fn inviter_forwards_passed_text_of_a_concurrent_invitee_whose_clock_is_ahead() {
+fn invitee_fetches_passed_text_of_a_concurrent_invitee_whose_clock_is_ahead() {
     let mut cluster = Cluster::new();
     let room = create_large_room(&mut cluster);
     cluster.appoint_administrator("amina@0", room, "jean@1");
@@ -233,6 +233,8 @@ fn inviter_forwards_passed_text_of_a_concurrent_invitee_whose_clock_is_ahead() {
     cluster.synchronize_servers(&[0, 15]);
     [1, 14].into_iter().for_each(|origin| cluster.pass_whole_log(0, origin));
     cluster.synchronize_servers(&[0, 15]);
+    // The invitee has to request the text again, which the inviter has stored.
+    cluster.pass_whole_log(15, 14);
     assert_eq!(cluster.list_texts(15), ["concurrent"]);
 }
 
@@ -240,6 +242,19 @@ fn inviter_forwards_passed_text_of_a_concurrent_invitee_whose_clock_is_ahead() {
 fn create_large_room(cluster: &mut Cluster) -> RoomId {
     let members = Vec::from_iter((1..14).map(|index| format!("jean@{index}")));
     cluster.create_joined_room(&Vec::from_iter(members.iter().map(String::as_str)))
+}
+
+/// Like [`create_large_room`], without the mark by which every membership has a span.
+fn create_large_room_of_earlier_release(cluster: &mut Cluster) -> RoomId {
+    let room = create_large_room(cluster);
+    for index in 0..14 {
+        cluster.call_directory(index, |directory, now, store| {
+            let mut room = directory.copy_room(room);
+            room.state.marks = Default::default();
+            directory.save_room(now, store, room);
+        });
+    }
+    room
 }
 
 #[test]
@@ -382,7 +397,7 @@ fn inviter_of_large_room_passes_on_its_own_history_that_arrives_after_its_invita
 fn upgraded_invitee_of_an_earlier_release_gets_just_its_own_history_after_a_disk_loss() {
     for is_own_log_first in [true, false] {
         let mut cluster = Cluster::new();
-        let room = create_large_room(&mut cluster);
+        let room = create_large_room_of_earlier_release(&mut cluster);
         for author in ["jean@1", "jean@2"] {
             (0..110).for_each(|_| drop(cluster.send_text(author, room, "report")));
             cluster.synchronize_all();
@@ -390,8 +405,10 @@ fn upgraded_invitee_of_an_earlier_release_gets_just_its_own_history_after_a_disk
         (1..3).for_each(|origin| cluster.pass_whole_log(15, origin));
         cluster.send_text("jean@3", room, "cut off").unwrap();
         cluster.call_directory(0, |directory, now, store| {
-            let (mut room, mut history) =
-                (directory.copy_room(room), store.storage.read_room_history(room, 100).unwrap());
+            let (mut room, mut history) = (
+                directory.copy_room(room),
+                store.storage.read_room_history(room, HistoryQuery { limit: 100, ..HistoryQuery::ALL }).unwrap(),
+            );
             history.reverse();
             room.state.edit_member(&get_user("jean@15")).marks.add(marks::MarkKind::INVITED, 0);
             directory.send_whole_state(&mut room, &[ServerId(15)], &[], Priority::Normal);
@@ -401,7 +418,7 @@ fn upgraded_invitee_of_an_earlier_release_gets_just_its_own_history_after_a_disk
         cluster.synchronize_servers(&[0, 15]);
         cluster.send_text("jean@2", room, "later").unwrap();
         cluster.pass_whole_log(15, 2);
-        persistence::put_entry::<()>(&mut *cluster.servers[15].store, &persistence::EntryKey::Converted, None);
+        persistence::put_entry::<()>(&mut *cluster.servers[15].store, &persistence::EntryKey::ImportedHistories, None);
         cluster.restart_server(15);
 
         cluster.wipe_server(15);
@@ -420,7 +437,7 @@ fn upgraded_invitee_of_an_earlier_release_gets_just_its_own_history_after_a_disk
 #[should_panic(expected = "the invitee shows texts from before its history")]
 fn known_issue_upgraded_server_that_an_earlier_release_invites_gets_whole_history_after_a_disk_loss() {
     let mut cluster = Cluster::new();
-    let room = create_large_room(&mut cluster);
+    let room = create_large_room_of_earlier_release(&mut cluster);
     (0..150).for_each(|_| drop(cluster.send_text("jean@1", room, "report")));
     cluster.synchronize_all();
     cluster.pass_whole_log(15, 1);
@@ -438,6 +455,35 @@ fn known_issue_upgraded_server_that_an_earlier_release_invites_gets_whole_histor
     cluster.call_directory(15, |directory, now, store| directory.finish_recovery(now, store));
     cluster.synchronize_all();
     assert!(cluster.list_texts(15).len() <= 100, "the invitee shows texts from before its history");
+}
+
+/// Neither that exit nor that invitation has a boundary.
+#[test]
+#[should_panic(expected = "the server shows text_count=150")]
+fn known_issue_server_that_an_earlier_release_has_invited_again_shows_its_whole_absence_after_a_disk_loss() {
+    let mut cluster = Cluster::new();
+    let room = create_large_room_of_earlier_release(&mut cluster);
+    let edit_marks = |cluster: &mut Cluster, edit: fn(&mut marks::Marks)| {
+        cluster.call_directory(0, |directory, now, store| {
+            let (mut room, mut state) = (directory.copy_room(room), directory.copy_room(room).state);
+            edit(&mut state.edit_member(&get_user("jean@1")).marks);
+            room.apply_own_state(state);
+            room.local.outdated_servers.insert(ServerId(1));
+            directory.save_room(now, store, room);
+        });
+        (0..2).for_each(|_| cluster.synchronize_all());
+    };
+    edit_marks(&mut cluster, |marks| marks.add(marks::MarkKind::REMOVED, 1));
+    (0..150).for_each(|_| drop(cluster.send_text("jean@2", room, "report")));
+    cluster.pass_whole_log(1, 2);
+    edit_marks(&mut cluster, |marks| marks.cancel(&marks::MarkKind::EXITS));
+    cluster.wipe_server(1);
+    cluster.call_directory(1, |directory, _, store| directory.handle_rollback(store));
+    (0..2).for_each(|_| cluster.synchronize_all());
+    cluster.call_directory(1, |directory, now, store| directory.finish_recovery(now, store));
+    cluster.synchronize_all();
+    let text_count = cluster.list_texts(1).len();
+    assert!(text_count <= 100, "the server shows text_count={text_count}");
 }
 
 #[test]
@@ -563,7 +609,7 @@ fn history_of_large_room_does_not_depend_on_the_inviters_clock() {
 #[test]
 fn invitee_of_an_earlier_release_gets_a_cut_off_origins_text_again_after_a_disk_loss() {
     let mut cluster = Cluster::new();
-    let room = create_large_room(&mut cluster);
+    let room = create_large_room_of_earlier_release(&mut cluster);
     cluster.send_text("jean@1", room, "concurrent").unwrap();
     cluster.unix_time_s += 600;
     cluster.call_directory(0, |directory, now, store| {
@@ -593,12 +639,6 @@ fn member_that_has_recovered_its_disk_sends_a_returning_server_a_former_members_
     cluster.change_room("jean@2", room, Change::Leave).unwrap();
     cluster.wipe_server(0);
     cluster.synchronize_all();
-    // A refill that returns a leave before its user's invitation records no exit.
-    cluster.call_directory(0, |directory, now, store| {
-        let mut room = directory.copy_room(room);
-        room.extension.exit_ranks.clear();
-        directory.save_room(now, store, room);
-    });
     (0..101).for_each(|_| drop(cluster.send_text("amina@0", room, "report")));
     cluster.synchronize_all();
     cluster.invite_user("amina@0", room, "jean@3");
@@ -663,8 +703,7 @@ fn server_that_once_lost_its_disk_gets_only_the_latest_texts_of_a_later_absence(
 }
 
 #[test]
-#[should_panic(expected = "the server shows text_count=150")]
-fn known_issue_server_that_has_returned_to_a_large_room_shows_its_whole_absence_after_a_disk_loss() {
+fn server_that_has_returned_to_a_large_room_shows_only_the_latest_texts_of_its_absence_after_a_disk_loss() {
     let text_count = count_texts_of_absence(false);
     assert!(text_count == 100, "the server shows text_count={text_count}");
 }
@@ -733,12 +772,7 @@ fn later_member_of_large_room_sends_a_returning_server_no_correction_of_a_text_f
     cluster.change_room("jean@14", room, Change::Join).unwrap();
     let text = cluster.send_text("jean@14", room, "dose 50 mg").unwrap().id;
     let correction = cluster.force_relation("jean@14", room, MessageKind::CORRECTION, text);
-    // The fixture shows no corrections by itself.
     cluster.synchronize_all();
-    let plaintext = cluster.servers[14].directory.preview_message(&correction).unwrap();
-    for index in [0, 14] {
-        cluster.servers[index].store.storage.show_message(&plaintext, Delivery::InOrder).unwrap();
-    }
     (0..101).for_each(|_| drop(cluster.send_text("amina@0", room, "report")));
     cluster.synchronize_all();
     [0, 14].into_iter().for_each(|origin| cluster.pass_whole_log(1, origin));
@@ -749,23 +783,14 @@ fn later_member_of_large_room_sends_a_returning_server_no_correction_of_a_text_f
 }
 
 #[test]
-#[should_panic(expected = "the server is sent the correction")]
-fn known_issue_inviter_that_has_not_seen_the_exit_sends_the_corrections_of_the_whole_absence() {
+fn inviter_sends_a_returning_server_no_correction_of_a_text_from_its_absence() {
     let mut cluster = Cluster::new();
     let room = create_large_room(&mut cluster);
     cluster.change_room("jean@1", room, Change::Leave).unwrap();
     cluster.synchronize_all();
-    // An earlier release records no exit.
-    cluster.call_directory(0, |directory, now, store| {
-        let mut room = directory.copy_room(room);
-        room.extension.exit_ranks.clear();
-        directory.save_room(now, store, room);
-    });
     let text = cluster.send_text("amina@0", room, "dose 50 mg").unwrap().id;
     let correction = cluster.force_relation("amina@0", room, MessageKind::CORRECTION, text);
     cluster.synchronize_all();
-    let plaintext = cluster.servers[0].directory.preview_message(&correction).unwrap();
-    cluster.servers[0].store.storage.show_message(&plaintext, Delivery::InOrder).unwrap();
     (0..101).for_each(|_| drop(cluster.send_text("amina@0", room, "report")));
     cluster.synchronize_all();
     cluster.pass_whole_log(1, 0);
@@ -776,8 +801,7 @@ fn known_issue_inviter_that_has_not_seen_the_exit_sends_the_corrections_of_the_w
 }
 
 #[test]
-#[should_panic(expected = "the server shows text_count=150")]
-fn known_issue_server_that_returns_to_a_large_room_shows_the_texts_that_it_has_not_passed() {
+fn server_that_returns_to_a_large_room_shows_only_the_latest_texts_that_it_has_not_passed() {
     let mut cluster = Cluster::new();
     let room = create_large_room(&mut cluster);
     cluster.change_room("jean@1", room, Change::Leave).unwrap();

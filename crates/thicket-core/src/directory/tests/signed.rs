@@ -10,7 +10,13 @@ impl Cluster {
         let description = Description { name: "orders".to_owned(), access, is_urgent: false };
         let invitees = members.iter().copied().map(get_user).filter(|_| access != Access::Open).collect();
         let room = self.commit_plan("amina@0", |directory, store, name| {
-            directory.plan_creation(store, name, description, invitees, true)
+            directory.plan_creation(
+                store,
+                name,
+                description,
+                invitees,
+                RoomOptions { is_signed: true, ..RoomOptions::default() },
+            )
         });
         self.synchronize_all();
         members.iter().for_each(|member| self.change_room(member, room.clone().unwrap(), Change::Join).unwrap());

@@ -348,6 +348,19 @@ fn seed_in_which_a_recovering_inviter_gets_a_cut_off_origins_text_passes() {
 }
 
 #[test]
+fn seeds_in_which_invitees_lacked_messages_after_disk_losses_pass() {
+    for seed in [400_302_079, 400_325_740] {
+        assert_recorded_seeds_pass(seed..seed + 1, thicket_sim::fuzz::FuzzMode::Rooms);
+        assert_recorded_scenario_passes(seed, thicket_sim::fuzz::FuzzMode::Rooms, 0..30);
+    }
+}
+
+#[test]
+fn seed_in_which_a_preview_overtook_a_leave_passes() {
+    assert_recorded_seeds_pass(400_316_452..400_316_453, thicket_sim::fuzz::FuzzMode::Rooms);
+}
+
+#[test]
 fn returning_server_gets_the_revisions_of_an_author_who_has_left_from_another_member() {
     let scenario = build_network(20_000, (1..4).map(|node| (0, node)));
     let mut clients = Clients::start(&scenario, (Access::InviteOnly, false), &[1, 2]);
@@ -462,8 +475,7 @@ fn server_that_has_left_an_open_room_during_its_backfill_gets_the_remaining_revi
 }
 
 #[test]
-#[should_panic(expected = "the text stays uncorrected")]
-fn known_issue_server_that_follows_only_urgent_messages_for_a_while_misses_a_correction() {
+fn server_that_follows_only_urgent_messages_gets_corrections() {
     let scenario = build_chain(3, 20_000);
     let mut clients = Clients::start_in_configured_room(&scenario, START_S);
     let (room, dose) = (clients.room, clients.send_text(0, "dose 50 mg"));
@@ -478,7 +490,7 @@ fn known_issue_server_that_follows_only_urgent_messages_for_a_while_misses_a_cor
     // The server passes the correction only once a later message shows that it exists.
     let draft = Draft { priority: Priority::Urgent, ..clients.build_draft(MessageKind::Text, "order") };
     clients.simulator.call_node(0, |core, now| core.send_message(now, draft)).unwrap().unwrap().unwrap();
-    set_urgent_only(&mut clients, false);
-    assert!(clients.is_listed(2, dose));
-    assert!(clients.is_listed(2, correction), "the text stays uncorrected");
+    let skipped_text = clients.send_text(0, "report");
+    clients.advance_time(120.0);
+    assert_eq!([dose, correction, skipped_text].map(|id| clients.is_listed(2, id)), [true, true, false]);
 }

@@ -1,0 +1,186 @@
+//! Gets a server of a private room the *revisions*, which are the corrections and withdrawals, of every text that it shows.
+//!
+//! Only that server knows which texts it shows, so it asks. It sends the room a *query* when it returns, and after it has shown texts
+//! from before its invitation. Members answer with an *offer*: the IDs of their revisions that were not delivered to it, and of the
+//! targets. It then requests those whose targets it shows. No text leaves a member without that request.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::enclosures::is_enclosed;
+use super::record::{Attachment, Record};
+use super::room::Task;
+use super::state::RoomState;
+use super::{Directory, Room};
+use crate::message::{Message, MessageId, MessageKind, Priority, RoomId, ServerId};
+use crate::storage::{HistoryQuery, Store};
+use crate::time::Instant;
+
+/// Besides its inviters, this many members offer a server the revisions of other origins, which may have left.
+const SENIOR_MEMBER_COUNT: usize = 2;
+/// An offer or a request with this many entries fits in a record.
+const MAX_RECORD_ENTRIES: usize = 150;
+/// A query waits this long after the last text that needs it, since a window arrives in several enclosures.
+const QUERY_DELAY_S: f64 = 180.0;
+/// A query from this rank is also for the revisions within the server's spans, since its subscription was interrupted.
+const RETURN_RANK: u64 = 0;
+
+fn lower_rank(rank: &mut Option<u64>, other: u64) {
+    *rank = Some(rank.unwrap_or(u64::MAX).min(other));
+}
+
+/// Returns whether this server shows the text `id`, or a correction of it.
+fn is_text_shown(store: &mut Store, id: MessageId) -> bool {
+    let relations = store.run_operation(|storage| storage.list_relations(id));
+    let corrections = relations.into_iter().filter(|relation| relation.kind == MessageKind::CORRECTION);
+    [id].into_iter()
+        .chain(corrections.map(|relation| relation.message))
+        .any(|id| store.run_operation(|storage| storage.is_shown(id)))
+}
+
+impl Room {
+    fn queue_offer(&mut self, server: ServerId, min_rank: u64) {
+        lower_rank(&mut self.extension.tasks.entry(server).or_default().offer_rank, min_rank);
+    }
+
+    /// Returns the servers that have been in the room for longest, and so lack the fewest revisions.
+    fn list_senior_members(&self) -> Vec<ServerId> {
+        let mut servers = Vec::from_iter(self.list_servers());
+        servers.sort_by_cached_key(|&server| self.find_entry_clock(server).unwrap_or(u32::MAX));
+        servers.truncate(SENIOR_MEMBER_COUNT + 1);
+        servers
+    }
+
+    /// Returns whether `own_server` offers `server` the revisions of all origins. `seniors` is from [`Self::list_senior_members`].
+    fn offers_all_revisions(&self, own_server: ServerId, server: ServerId, seniors: &[ServerId]) -> bool {
+        self.local.sponsored_servers.contains(&server)
+            || seniors
+                .iter()
+                .filter(|&&senior| senior != server)
+                .take(SENIOR_MEMBER_COUNT)
+                .any(|&senior| senior == own_server)
+    }
+
+    /// Handles the query, offer or request `attachment` in a record of the other server `origin`.
+    pub(super) fn apply_revision_attachment(&mut self, store: &mut Store, origin: ServerId, attachment: &Attachment) {
+        match attachment {
+            &Attachment::RevisionQuery(min_rank) => self.queue_offer(origin, min_rank),
+            Attachment::RevisionOffer(entries) => {
+                for &(id, _) in entries.iter().filter(|&&(_, target)| is_text_shown(store, target)) {
+                    self.extension.tasks.entry(origin).or_default().offered_ids.insert(id);
+                }
+            }
+            Attachment::RevisionRequest(ids) => {
+                self.extension.tasks.entry(origin).or_default().requested_ids.extend(ids)
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Directory {
+    /// Queues a query and offers if this server has returned to the private `room` since `previous`, or other servers may think so.
+    pub(super) fn review_return(&mut self, now: Instant, store: &mut Store, room: &mut Room, previous: &Room) {
+        let get_last_start = |room: &Room| room.list_open_starts(self.server).max();
+        let was_present = previous.has_server(self.server);
+        let has_returned = room.has_server(self.server)
+            && room.state.count_exits(self.server) > 0
+            && (!was_present || get_last_start(room) > get_last_start(previous));
+        if has_returned && !store.read_room_history(room.id, HistoryQuery { limit: 1, ..HistoryQuery::ALL }).is_empty()
+        {
+            lower_rank(&mut room.extension.query_rank, RETURN_RANK + u64::from(was_present));
+            self.query_times.insert(room.id, now);
+            // This server has missed the queries of the others that have returned, and may have the only copy of a revision.
+            for server in room.list_servers().into_iter().filter(|&server| !was_present && server != self.server) {
+                if room.state.count_exits(server) > 0 {
+                    room.queue_offer(server, RETURN_RANK + 1);
+                }
+            }
+        }
+    }
+
+    /// Queues the query that the newly shown `message` needs, and the offers of it if it is a revision.
+    pub(super) fn review_shown_revisions(&mut self, now: Instant, room: &mut Room, message: &Message) {
+        if message.kind.has_text() && room.list_open_starts(self.server).any(|start| message.room_clock < start) {
+            if room.extension.query_rank.is_none_or(|rank| rank > RETURN_RANK + 1) {
+                self.query_times.insert(room.id, now.add_seconds(QUERY_DELAY_S));
+            }
+            lower_rank(&mut room.extension.query_rank, message.get_rank().max(RETURN_RANK + 1));
+        }
+        if message.kind.is_revision() {
+            let (is_own, seniors) = (message.id.log.origin == self.server, room.list_senior_members());
+            for server in room.list_servers().into_iter().filter(|&server| server != self.server) {
+                if !room.is_delivered(server, message)
+                    && (is_own || room.offers_all_revisions(self.server, server, &seniors))
+                {
+                    room.queue_offer(server, message.get_rank().max(RETURN_RANK + 1));
+                }
+            }
+        }
+    }
+
+    /// Returns when to call [`Self::send_query`] for `room`.
+    pub(super) fn find_query_time(&self, now: Instant, room: &Room) -> Option<Instant> {
+        let is_queued =
+            room.extension.query_rank.is_some() && room.has_server(self.server) && !self.is_recovering_room(room);
+        is_queued.then(|| self.query_times.get(&room.id).map_or(now, |&time| time.max(now)))
+    }
+
+    pub(super) fn send_query(&mut self, now: Instant, room: &mut Room) {
+        if self.find_query_time(now, room) == Some(now) {
+            self.query_times.remove(&room.id);
+            if let Some(rank) = room.extension.query_rank.take().filter(|_| room.count_servers() > 1) {
+                let record = Record::Private(RoomState::default());
+                self.send_record(room, &record, &[Attachment::RevisionQuery(rank)], Priority::Normal, true);
+            }
+        }
+    }
+
+    /// Returns those of the messages `ids` that are revisions which this server shows in `room`.
+    pub(super) fn read_requested_revisions(
+        &self,
+        store: &mut Store,
+        room: RoomId,
+        ids: &BTreeSet<MessageId>,
+    ) -> Vec<Arc<Message>> {
+        let read_revision = |&id: &MessageId| {
+            let message = store.read_message(id).filter(|message| message.kind.is_revision())?;
+            let is_in_room = self.preview_message(&message).is_some_and(|plaintext| plaintext.room == room);
+            (is_in_room && store.run_operation(|storage| storage.is_shown(id))).then_some(message)
+        };
+        ids.iter().filter_map(read_revision).collect()
+    }
+
+    /// Sends `server` the offer and the request of `task`. It has just been sent `sent_messages`.
+    pub(super) fn exchange_revisions(
+        &mut self,
+        store: &mut Store,
+        room: &mut Room,
+        server: ServerId,
+        task: Task,
+        sent_messages: &[Arc<Message>],
+    ) {
+        let mut entries = Vec::new();
+        if let Some(min_rank) = task.offer_rank {
+            let origin = Some(self.server)
+                .filter(|_| !room.offers_all_revisions(self.server, server, &room.list_senior_members()));
+            let query = HistoryQuery { min_rank, origin, has_only_revisions: true, ..HistoryQuery::ALL };
+            let sent_ids = BTreeSet::from_iter(sent_messages.iter().map(|message| message.id));
+            for message in store.read_room_history(room.id, query) {
+                let is_delivered =
+                    message.is_addressed_to(server) || min_rank > RETURN_RANK && room.is_delivered(server, &message);
+                if !is_delivered && !sent_ids.contains(&message.id) && !is_enclosed(store, server, &message) {
+                    let target = self.preview_message(&message).and_then(|plaintext| plaintext.get_target());
+                    entries.extend(target.map(|target| (message.id, target)));
+                }
+            }
+        }
+        let mut missing_ids = Vec::from_iter(task.offered_ids);
+        missing_ids.retain(|&id| !store.run_operation(|storage| storage.is_shown(id)));
+        let offers = entries.chunks(MAX_RECORD_ENTRIES).map(|chunk| Attachment::RevisionOffer(chunk.to_vec()));
+        let requests = missing_ids.chunks(MAX_RECORD_ENTRIES).map(|chunk| Attachment::RevisionRequest(chunk.to_vec()));
+        for attachment in offers.chain(requests) {
+            self.send_attachment(room, server, attachment);
+        }
+    }
+}

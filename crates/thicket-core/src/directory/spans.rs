@@ -1,0 +1,171 @@
+//! Where each membership of an invite-only room starts and ends in the room's history.
+//!
+//! An invitation and an exit each add a *boundary* to their user's marks: a value of the [room clock](Message::room_clock) above all
+//! that their server has shown. A server gives its messages at least the highest boundary that it knows. A message whose origin knew
+//! of the change is thus at or above its boundary, and one that the changing server had shown is below it. A *span* is the range of
+//! clocks between the two boundaries of a membership. Spans are replicated state, so every server derives the same ones.
+
+use std::ops::Range;
+
+use super::marks::MarkKind;
+use super::state::{Member, RoomState};
+use super::{Access, Room, UserId};
+use crate::message::{MAX_ROOM_CLOCK, Message, RANK_CLOCK_SHIFT, ServerId};
+
+/// The end of the span of a membership that lasts.
+const OPEN_END: u32 = u32::MAX;
+/// A boundary is this far above the clock of its server, so that concurrent messages are below it too. A larger step lengthens the code
+/// of the clock in later messages, and matters only if the room hides what is below.
+const CLOCK_STEP: u32 = 128;
+const HIDING_CLOCK_STEP: u32 = 1024;
+
+pub(super) fn get_clock(rank: u64) -> u32 {
+    (rank >> RANK_CLOCK_SHIFT) as u32
+}
+
+/// Returns a rank below those of all messages with `clock`, and above those with a lower one.
+pub(super) fn get_first_rank(clock: u32) -> u64 {
+    u64::from(clock) << RANK_CLOCK_SHIFT
+}
+
+impl Member {
+    pub fn list_boundaries(&self, kind: MarkKind) -> impl Iterator<Item = u32> {
+        self.marks.list_active_tags(kind).map(|tag| tag.min(MAX_ROOM_CLOCK.into()) as u32)
+    }
+
+    fn list_all_boundaries(&self) -> impl Iterator<Item = u32> {
+        self.list_boundaries(MarkKind::SPAN_START).chain(self.list_boundaries(MarkKind::SPAN_END))
+    }
+
+    /// Returns the start of the span that has no end, if there is one.
+    fn find_open_start(&self) -> Option<u32> {
+        let last_end = self.list_boundaries(MarkKind::SPAN_END).max();
+        self.list_boundaries(MarkKind::SPAN_START).find(|&start| Some(start) > last_end)
+    }
+
+    /// Lists the spans in ascending order. Unless `has_all_starts`, a membership may be older than boundaries.
+    fn list_spans(&self, has_all_starts: bool) -> Vec<Range<u32>> {
+        let starts = self.list_boundaries(MarkKind::SPAN_START).map(|clock| (clock, false));
+        let mut boundaries =
+            Vec::from_iter(starts.chain(self.list_boundaries(MarkKind::SPAN_END).map(|clock| (clock, true))));
+        boundaries.sort();
+        let is_old = !has_all_starts && boundaries.first().is_none_or(|&(_, is_end)| is_end);
+        let (mut spans, mut start) = (Vec::new(), is_old.then_some(0));
+        for (clock, is_end) in boundaries {
+            match is_end {
+                true => spans.extend(start.take().map(|start| start..clock)),
+                false => start = start.or(Some(clock)),
+            }
+        }
+        // An exit that a server has derived has no boundary, and leaves an empty span.
+        spans.extend(start.filter(|_| self.is_present()).map(|start| start..OPEN_END));
+        spans
+    }
+}
+
+impl Room {
+    /// Returns whether a user reads only the messages from the user's invitation on.
+    pub fn hides_earlier_messages(&self) -> bool {
+        self.state.marks.iter().any(|mark| mark.kind == MarkKind::HISTORY && mark.tag > 0)
+    }
+
+    /// Lists the [clocks](Message::room_clock) of the messages that `user` may read while in the room, in ascending order. A
+    /// correction or a withdrawal counts with the clock of its target.
+    pub fn list_readable_clocks(&self, user: &UserId) -> Vec<Range<u32>> {
+        match self.hides_earlier_messages() {
+            true => self.state.find_member(user).map(|member| member.list_spans(true)).unwrap_or_default(),
+            false => Vec::from_iter(Some(0..OPEN_END)),
+        }
+    }
+
+    /// Returns whether `room_clock` is among [`Self::list_readable_clocks`].
+    pub fn is_readable(&self, user: &UserId, room_clock: u32) -> bool {
+        self.list_readable_clocks(user).iter().any(|clocks| clocks.contains(&room_clock))
+    }
+
+    /// Returns whether 0.3.0 or an earlier release has created the room. Its memberships of that time have no start.
+    pub(super) fn predates_spans(&self) -> bool {
+        self.get_description().is_some() && self.state.marks.count(&[MarkKind::HISTORY]) == 0
+    }
+
+    /// Lists the clocks at which `server` had a user in the room, as disjoint ranges in ascending order.
+    pub(super) fn list_server_spans(&self, server: ServerId) -> Vec<Range<u32>> {
+        if self.get_access().is_some_and(|access| access != Access::InviteOnly) {
+            return Vec::from_iter(Some(0..OPEN_END));
+        }
+        let users = self.state.list_server_members(server).filter(|member| !member.is_server());
+        let mut spans = Vec::from_iter(users.flat_map(|member| member.list_spans(!self.predates_spans())));
+        spans.sort_by_key(|span| span.start);
+        spans.dedup_by(|span, previous| {
+            let is_adjacent = span.start <= previous.end;
+            previous.end = previous.end.max(if is_adjacent { span.end } else { 0 });
+            is_adjacent
+        });
+        spans
+    }
+
+    /// Returns the clock since which `server` has been in the room without interruption.
+    pub(super) fn find_entry_clock(&self, server: ServerId) -> Option<u32> {
+        self.list_server_spans(server).last().filter(|span| span.end == OPEN_END).map(|span| span.start)
+    }
+
+    pub(super) fn is_in_span(&self, server: ServerId, message: &Message) -> bool {
+        self.list_server_spans(server).iter().any(|span| span.contains(&message.room_clock))
+    }
+
+    /// Lists the starts of the present memberships of the users of `server`. Concurrent invitations give a user several.
+    pub(super) fn list_open_starts(&self, server: ServerId) -> impl Iterator<Item = u32> {
+        self.state.list_server_members(server).filter(|member| member.is_present()).flat_map(|member| {
+            let open_start = member.find_open_start().unwrap_or(OPEN_END);
+            member.list_boundaries(MarkKind::SPAN_START).filter(move |&start| start >= open_start)
+        })
+    }
+
+    /// Returns the lowest clock that a new message may have.
+    pub(super) fn get_min_clock(&self) -> u32 {
+        self.state.members.iter().flat_map(Member::list_all_boundaries).max().unwrap_or(0)
+    }
+
+    /// Returns the distance from the clock of a server to the boundary that it adds. In the upper half of the clock's range, that is 1.
+    fn get_clock_step(&self, clock: u32) -> u32 {
+        match clock < MAX_ROOM_CLOCK / 2 {
+            true if self.hides_earlier_messages() => HIDING_CLOCK_STEP,
+            true => CLOCK_STEP,
+            false => 1,
+        }
+    }
+
+    /// Returns the lowest clock of which the inviter that has added the boundary `start` is certain to have shown no message.
+    pub(super) fn get_first_due_clock(&self, start: u32) -> u32 {
+        (start + 1).saturating_sub(self.get_clock_step(start))
+    }
+
+    /// Returns whether `difference` has a boundary that was added without knowledge of the entry of `server`.
+    pub(super) fn may_precede_entry(&self, server: ServerId, difference: &RoomState) -> bool {
+        let entry = self.find_entry_clock(server).unwrap_or(0);
+        let mut boundaries = difference.members.iter().flat_map(Member::list_all_boundaries);
+        entry > 0 && boundaries.any(|boundary| boundary < entry + self.get_clock_step(entry))
+    }
+
+    /// Adds to `state`, which a local user's change has derived from that of this invite-only room, a boundary for each user who
+    /// enters or exits. `last_rank` is the highest that this server has shown.
+    pub(super) fn add_boundaries(&self, state: &mut RoomState, last_rank: u64) {
+        let clock = get_clock(last_rank).max(self.get_min_clock());
+        let boundary = match self.get_description() {
+            Some(_) => (clock + self.get_clock_step(clock)).min(MAX_ROOM_CLOCK),
+            None => 0,
+        };
+        for change in state.get_difference(&self.state).list_users() {
+            let (was_present, member) = (self.has_user(&change.user), state.edit_member(&change.user));
+            if member.is_present() && (!was_present || change.has_invitation_mark()) {
+                let unended_start = member.find_open_start().and(member.list_boundaries(MarkKind::SPAN_START).max());
+                if let Some(start) = unended_start.filter(|_| !was_present) {
+                    member.marks.add(MarkKind::SPAN_END, start.into());
+                }
+                member.marks.add(MarkKind::SPAN_START, boundary.into());
+            } else if was_present && !member.is_present() {
+                member.marks.add(MarkKind::SPAN_END, boundary.into());
+            }
+        }
+    }
+}
