@@ -185,6 +185,17 @@ fn line_rate_permits_burst_of_two_full_frames() {
 }
 
 #[test]
+fn line_rate_of_fast_link_tolerates_times_in_milliseconds() {
+    let exceeds_rate = |interval_us: u64| {
+        let mut model = build_model(Link { bps: 8_000_000, mtu_bytes: 100, ..build_link(1) });
+        let mut times_us = (0..1000).map(|index| index * interval_us / 1000 * 1000);
+        times_us
+            .any(|time_us| model.offer_frame(time_us, Medium::Link(0), 0, vec![0; 100]).violations.exceeds_line_rate)
+    };
+    assert_eq!([100, 99].map(exceeds_rate), [false, true]);
+}
+
+#[test]
 fn budget_applies_to_every_sliding_window() {
     let mut model = build_model(Link { budget: Some(Budget { bytes: 200, window_s: 60.0 }), ..build_link(1) });
     let mut exceeds_budget =

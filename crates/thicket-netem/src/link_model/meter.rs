@@ -6,8 +6,8 @@ use crate::scenario::{Budget, Link, Media, Medium, Node, Scenario, convert_secon
 
 /// A rate in bps times a duration in microseconds gives millionths of a bit.
 const MICROBITS_PER_BYTE: u64 = 8_000_000;
-/// Absorbs the rounding of recorded times to milliseconds.
-const ROUNDING_TOLERANCE_BYTES: u64 = 1;
+/// Records have times in milliseconds, so a meter tolerates what drains in this time, and at least a byte.
+const ROUNDING_TOLERANCE_US: u64 = 1000;
 
 /// In a longer window, spending that a lost disk and the neighbours have not recorded is not charged.
 const LONG_WINDOW_S: f64 = 3600.0;
@@ -63,8 +63,9 @@ impl Meter {
         self.backlog_microbits =
             self.backlog_microbits.saturating_sub(drained_microbits).saturating_add(wire_bytes * MICROBITS_PER_BYTE);
         self.last_offer_us = self.last_offer_us.max(now_us);
+        let tolerance_microbits = (ROUNDING_TOLERANCE_US * u64::from(bps)).max(MICROBITS_PER_BYTE);
         violations.exceeds_line_rate |=
-            self.backlog_microbits > (self.burst_bytes + ROUNDING_TOLERANCE_BYTES) * MICROBITS_PER_BYTE;
+            self.backlog_microbits > self.burst_bytes * MICROBITS_PER_BYTE + tolerance_microbits;
 
         let Some(budget) = budget else { return };
         let window_us = convert_seconds_to_us(budget.window_s);
