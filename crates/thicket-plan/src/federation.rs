@@ -1,5 +1,6 @@
 //! Converts a federation file to scenarios.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::{self, Path};
 
@@ -192,17 +193,13 @@ impl FederationModel {
     /// with every camp.
     fn add_rooms(&mut self, rooms: &[provision::Room], names: &NameIndex) {
         let all_nodes = || Vec::from_iter(0..self.traffic.staff_counts.len());
-        let list_members = |room: &provision::Room| match &room.camps {
-            Some(camps) => all_nodes()
-                .into_iter()
-                .filter(|&node| camps.iter().any(|name| names.resolve_name("camps", name) == Ok(node)))
-                .collect(),
-            None => all_nodes(),
+        let resolve_camps = |camps: &[String]| {
+            BTreeSet::from_iter(camps.iter().filter_map(|name| names.resolve_name("camps", name).ok()))
         };
         let build_room = |room: &provision::Room| {
-            let is_urgent_only =
-                |&node: &usize| room.urgent_only_camps.iter().any(|name| names.resolve_name("camps", name) == Ok(node));
-            let (urgent_only_nodes, nodes) = list_members(room).into_iter().partition(is_urgent_only);
+            let members = room.camps.as_deref().map_or_else(all_nodes, |camps| Vec::from_iter(resolve_camps(camps)));
+            let urgent_only_camps = resolve_camps(&room.urgent_only_camps);
+            let (urgent_only_nodes, nodes) = members.into_iter().partition(|node| urgent_only_camps.contains(node));
             Room { urgent_only_nodes, signed: room.signed, ..Room::new(room.name.clone(), nodes) }
         };
         let mut entries: Vec<_> =

@@ -9,11 +9,13 @@ mod upgrades;
 mod usage;
 mod verdict;
 
+use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::{iter, panic, thread};
 
 use anyhow::{Result, ensure};
 use indicatif::ProgressBar;
-use rayon::prelude::*;
 use serde::Serialize;
 use thicket_server::provision::FederationFile;
 
@@ -30,6 +32,8 @@ pub use verdict::{CampVerdict, Verdict};
 
 /// The full mesh counts a message as undelivered this long after the last send.
 const FULL_MESH_DRAIN_S: f64 = 3600.0;
+/// Simulations run side by side while they have at most this many nodes in all, which bounds their memory.
+const MAX_CONCURRENT_NODES: usize = 3000;
 
 #[derive(Clone, Debug)]
 pub struct PlanOptions {
@@ -96,18 +100,50 @@ impl Planner {
     pub fn compute_verdict(&self, output_directory: &Path) -> Result<Plan<'_>> {
         self.scenarios[0].save(output_directory)?;
         let progress = create_simulation_progress(&self.scenarios);
-        let runs = self.scenarios.par_iter().zip(&self.options.seeds).enumerate().map(|(index, (scenario, &seed))| {
-            self.run_simulation(scenario, seed, (index == 0).then_some(output_directory), &progress)
-        });
-        let reports: Vec<_> = runs.collect::<Result<_>>()?;
+        let reports = self.run_concurrently(self.scenarios.len(), |index, thread_count| {
+            let output_directory = (index == 0).then_some(output_directory);
+            self.run_simulation(
+                &self.scenarios[index],
+                self.options.seeds[index],
+                thread_count,
+                output_directory,
+                &progress,
+            )
+        })?;
         let verdict = Verdict::new(&reports, self.options.urgent_limit_s);
         Ok(Plan { planner: self, reports, verdict, usage: Vec::new(), recommendations: None, comparison: None })
+    }
+
+    /// Calls `run_job` with each index below `job_count` and the number of threads that the job may use.
+    fn run_concurrently<T: Send>(
+        &self,
+        job_count: usize,
+        run_job: impl Fn(usize, usize) -> Result<T> + Sync,
+    ) -> Result<Vec<T>> {
+        let core_count = rayon::current_num_threads();
+        let worker_count = (MAX_CONCURRENT_NODES / self.scenarios[0].nodes.len()).min(core_count).min(job_count).max(1);
+        let next_index = AtomicUsize::new(0);
+        let run_jobs = || {
+            let indexes =
+                iter::repeat_with(|| next_index.fetch_add(1, Ordering::Relaxed)).take_while(|&index| index < job_count);
+            Vec::from_iter(indexes.map(|index| (index, run_job(index, core_count / worker_count))))
+        };
+        // A thread of rayon's pool that waits within one simulation could start another one.
+        let results: BTreeMap<_, _> = thread::scope(|scope| {
+            let workers = Vec::from_iter((0..worker_count).map(|_| scope.spawn(run_jobs)));
+            workers
+                .into_iter()
+                .flat_map(|worker| worker.join().unwrap_or_else(|payload| panic::resume_unwind(payload)))
+                .collect()
+        });
+        results.into_values().collect()
     }
 
     fn run_simulation<'a>(
         &self,
         scenario: &'a Scenario,
         seed: u64,
+        thread_count: usize,
         output_directory: Option<&Path>,
         progress: &ProgressBar,
     ) -> Result<Report<'a>> {
@@ -119,7 +155,7 @@ impl Planner {
             ..defaults
         };
         let mut simulator = Simulator::new(scenario, options)?;
-        simulator.set_thread_count(rayon::current_num_threads().div_ceil(self.scenarios.len()))?;
+        simulator.set_thread_count(thread_count)?;
         simulator.set_late_threshold(convert_seconds_to_us(self.options.urgent_limit_s));
         if let Some(directory) = output_directory {
             simulator.create_files(directory, false)?;

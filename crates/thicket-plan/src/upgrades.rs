@@ -4,7 +4,6 @@ use std::cmp::Ordering;
 
 use anyhow::Result;
 use itertools::Itertools;
-use rayon::prelude::*;
 use serde::Serialize;
 
 use super::verdict::{Verdict, rank_late_resources};
@@ -91,15 +90,18 @@ impl Plan<'_> {
         let progress = create_simulation_progress(candidates.iter().map(|_| scenario));
         progress.set_message("trying upgrades");
         // Also returns the resource at which late messages then wait longest.
-        let simulate_changes = |description: String, changes: &[Change]| -> Result<(Upgrade, Option<Resource>)> {
-            let mut upgraded = scenario.clone();
-            changes.iter().for_each(|change| change.apply_to(&mut upgraded));
-            let report = planner.run_simulation(&upgraded, report.run.seed, None, &progress)?;
-            let bottleneck = rank_late_resources(&report, None).first().map(|activity| activity.resource);
-            Ok((Upgrade::new(description, &report, limit_s), bottleneck))
-        };
-        let simulate_change = |change: Change| simulate_changes(change.describe(scenario, report), &[change]);
-        let size_change = |mut change: Change| {
+        let simulate_changes =
+            |description: String, changes: &[Change], thread_count| -> Result<(Upgrade, Option<Resource>)> {
+                let mut upgraded = scenario.clone();
+                changes.iter().for_each(|change| change.apply_to(&mut upgraded));
+                let report = planner.run_simulation(&upgraded, report.run.seed, thread_count, None, &progress)?;
+                let bottleneck = rank_late_resources(&report, None).first().map(|activity| activity.resource);
+                Ok((Upgrade::new(description, &report, limit_s), bottleneck))
+            };
+        let size_change = |index: usize, thread_count| {
+            let simulate_change =
+                |change: Change| simulate_changes(change.describe(scenario, report), &[change], thread_count);
+            let mut change = candidates[index];
             let (mut upgrade, mut bottleneck) = simulate_change(change)?;
             for _ in 0..MAX_RATE_DOUBLINGS {
                 let Some(faster) = change.double_rate_of(bottleneck).filter(|_| upgrade.failing_camp_count > 0) else {
@@ -113,8 +115,7 @@ impl Plan<'_> {
             }
             Ok((upgrade, change))
         };
-        let results = candidates.par_iter().with_max_len(1).copied().map(size_change);
-        let mut results: Vec<_> = results.collect::<Result<_>>()?;
+        let mut results = planner.run_concurrently(candidates.len(), size_change)?;
         results.retain(|(upgrade, _)| upgrade.is_better_than(&current));
         results.sort_by(|x, y| x.0.compare_results(&y.0));
         // Overloaded runs vary enough for an unrelated upgrade to seem helpful. One that suffices makes those unnecessary.
@@ -124,7 +125,8 @@ impl Plan<'_> {
         let (upgrades, changes): (Vec<_>, Vec<_>) = results.into_iter().take(count).unzip();
         let combined = (upgrades.len() > 1 && upgrades[0].failing_camp_count > 0).then(|| {
             progress.inc_length(scenario.duration_s as u64);
-            simulate_changes("all of these together".to_owned(), &changes).map(|(upgrade, _)| upgrade)
+            simulate_changes("all of these together".to_owned(), &changes, rayon::current_num_threads())
+                .map(|(upgrade, _)| upgrade)
         });
         let (seed, candidate_count, combined) = (report.run.seed, candidates.len(), combined.transpose()?);
         self.recommendations = Some(Recommendations { seed, candidate_count, current, upgrades, combined });

@@ -37,7 +37,13 @@ impl Plan<'_> {
         let idle_scenario = planner.model.build_idle_scenario();
         let progress = create_simulation_progress([&idle_scenario]);
         progress.set_message("idle");
-        let idle_report = planner.run_simulation(&idle_scenario, planner.options.seeds[0], None, &progress)?;
+        let idle_report = planner.run_simulation(
+            &idle_scenario,
+            planner.options.seeds[0],
+            rayon::current_num_threads(),
+            None,
+            &progress,
+        )?;
         let traffic_rates: Vec<_> = planner.scenarios.iter().zip(&self.reports).map(compute_hourly_bytes).collect();
         let media = Media::new(scenario);
         let build_usage = |(key @ (resource, sender), idle_hour_bytes): ((Resource, usize), f64)| {
