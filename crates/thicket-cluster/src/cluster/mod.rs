@@ -1,5 +1,6 @@
 //! Runs a scenario with one process for each node, behind the link emulator. `docs/development/cluster.md` is its manual.
 
+mod assignment;
 pub(crate) mod client;
 pub(crate) mod config;
 pub(crate) mod directory;
@@ -23,11 +24,12 @@ use thicket_core::Status;
 
 use crate::emulator::ScenarioClock;
 use crate::interrupt::listen_for_interrupt;
+use assignment::HostAssignment;
 use directory::WorkDirectory;
 use nets::NetTracer;
 use record::{Event, HostEvent, OfferTimes, Record, Totals};
 use runner::{RecordSink, ResumeState, Runner};
-use setup::{HostShare, Setup};
+use setup::Setup;
 use thicket_sim::checker::CheckerOptions;
 use thicket_sim::link_model::LinkModel;
 use thicket_sim::recorder::Recorder;
@@ -75,7 +77,7 @@ pub async fn run_cluster<'a>(
     ScenarioClock::check_time_scale(options.time_scale)?;
     let mut directory = WorkDirectory::open(&options.nodes_directory)?;
     directory.reset_content("cluster on one host")?;
-    let setup = Setup::new(scenario, options, HostShare::ALL_NODES, &directory)?;
+    let setup = Setup::new(scenario, options, &HostAssignment::new(scenario, 1), 0, &directory)?;
     let mut output = RunOutput::create(scenario, options.settings, output_directory, is_tracing)?;
 
     let interrupt = listen_for_interrupt()?;
@@ -121,7 +123,7 @@ impl<'a> RunOutput<'a> {
         let RunSettings { seed, tree_count, redundancy, rate_scale } = self.settings;
         let run = RunInfo { driver: Driver::Cluster, seed, rate_scale, redundancy, end_time_us, is_interrupted: false };
         let mut media_counters = LinkModel::new(self.scenario, seed).collect_counters();
-        media_counters.nets.iter_mut().zip(self.totals.net_counters).for_each(|(net, counters)| *net = counters);
+        self.totals.net_counters.iter().for_each(|(net, counters)| media_counters.nets[*net].add_counters(counters));
         for (link, direction, counters) in &self.totals.link_counters {
             media_counters.links[*link][*direction].add_counters(counters);
         }

@@ -4,12 +4,15 @@
 
 use std::collections::VecDeque;
 
+use anyhow::{Result, ensure};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use thicket_sim::history::{FrameEvent, FrameRecord};
 use thicket_sim::link_model::Transmission;
 use thicket_sim::recorder::Recorder;
 use thicket_sim::scenario::{Media, Medium, Scenario};
+
+use super::record::{MAX_TIME_US, check_below};
 
 /// More frames than a net's modems and a paused receiver can hold.
 const MAX_REMEMBERED_OFFERS: usize = 4096;
@@ -36,6 +39,27 @@ pub(super) enum NetEvent {
         messages: Vec<String>,
         fingerprint: u32,
     },
+}
+
+impl NetEvent {
+    /// Checks that an event from a file refers only to stations of `scenario`, and that its numbers are in range.
+    pub(super) fn validate(&self, scenario: &Scenario, media: &Media) -> Result<()> {
+        let (net, node, bytes, time_us) = match *self {
+            Self::Unasked { from, .. } => return check_below("from", from, scenario.nodes.len()),
+            Self::Offer { net, from, bytes, .. } => (net, from, bytes, 0),
+            Self::Transmit(Transmission { net, from, bytes, offered_us, start_us, end_us }) => {
+                (net, from, bytes, offered_us.max(start_us).max(end_us))
+            }
+            Self::Arrive { net, to, .. } => (net, to, 0, 0),
+        };
+        check_below("net", net, scenario.nets.len())?;
+        ensure!(media.nets[net].find_station(node).is_some(), "node {node} is not a station of net {net}");
+        check_below("bytes", bytes, u32::MAX as usize).and(check_below(
+            "a time of the transmission",
+            time_us,
+            MAX_TIME_US,
+        ))
+    }
 }
 
 struct NetOffer {

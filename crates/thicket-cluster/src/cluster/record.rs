@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use thicket_core::Status;
 
@@ -11,7 +11,7 @@ use super::nets::NetEvent;
 use thicket_sim::history::{Delivery, FrameEvent, FrameRecord, HistoryEvent};
 use thicket_sim::link_model::{LinkCounters, NetCounters};
 use thicket_sim::recorder::{HintOutcome, Recorder};
-use thicket_sim::scenario::{Medium, Scenario};
+use thicket_sim::scenario::{Media, Medium, Scenario};
 
 /// Far beyond any run, and low enough that adding an interval cannot overflow.
 pub(super) const MAX_TIME_US: u64 = 1 << 60;
@@ -86,9 +86,8 @@ pub(super) struct Totals {
     pub figures: ClusterFigures,
     /// (link, direction, counters) for each used direction whose receiver is on this host.
     pub link_counters: Vec<(usize, usize, LinkCounters)>,
-    /// Empty with several hosts, which cannot share a net.
-    #[serde(skip)]
-    pub net_counters: Vec<NetCounters>,
+    /// (net, counters) for each net whose stations are on this host.
+    pub net_counters: Vec<(usize, NetCounters)>,
 }
 
 /// The recent offers of each link that have not arrived, newest first: the sender, the fingerprint and the time.
@@ -111,7 +110,7 @@ impl OfferTimes {
 
 impl Record {
     /// Checks that a record from a file refers only to what `scenario` has, and that its numbers are in range.
-    pub fn validate(&self, scenario: &Scenario) -> Result<()> {
+    pub fn validate(&self, scenario: &Scenario, media: &Media) -> Result<()> {
         let check_node = |node: &usize| check_below("node", *node, scenario.nodes.len());
         let check_link_end = |link: usize, node: &usize| {
             check_below("link", link, scenario.links.len())?;
@@ -138,9 +137,10 @@ impl Record {
                 check_link_end(*link, from).and(check_below("bytes", *bytes, u32::MAX as usize))
             }
             Event::Arrive { link, to, .. } => check_link_end(*link, to),
-            Event::Net(_) => bail!("the record concerns a net, which a run on several hosts cannot have"),
+            Event::Net(event) => event.validate(scenario, media),
             Event::Host(HostEvent::Reachability { since_us, .. }) => check_below("since_us", *since_us, MAX_TIME_US),
             Event::Host(HostEvent::Totals(totals)) => {
+                totals.net_counters.iter().try_for_each(|(net, _)| check_below("net", *net, scenario.nets.len()))?;
                 totals.link_counters.iter().try_for_each(|&(link, direction, _)| {
                     check_below("link", link, scenario.links.len()).and(check_below("direction", direction, 2))
                 })

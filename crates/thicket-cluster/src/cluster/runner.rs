@@ -19,7 +19,7 @@ use super::{ClusterFigures, ClusterOptions};
 use crate::emulator::{Emulator, EmulatorOptions, LagHistogram, Offer, ReachabilityChange, ScenarioClock, Tunnel};
 use thicket_sim::fault_schedule::{FaultPhase, FaultSchedule, FaultStep, NodeCondition};
 use thicket_sim::history::compute_body_crc32;
-use thicket_sim::link_model::{LinkCounters, MediaCounters};
+use thicket_sim::link_model::{LinkCounters, MediaCounters, NetCounters};
 use thicket_sim::progress::create_progress_bar;
 use thicket_sim::scenario::{
     ActionKind, FaultKind, MICROSECONDS_PER_SECOND, NodeFault, NodeSelector, RoomUser, Scenario, ScenarioNames,
@@ -28,8 +28,10 @@ use thicket_sim::scenario::{
 
 /// The real time between two reads of the nodes' traces. A record is released one interval after its time.
 const COLLECTION_INTERVAL: Duration = Duration::from_millis(250);
-/// Each process is sampled, and the totals are recorded, once in this many collections.
+/// Each process is sampled once in this many collections.
 const COLLECTIONS_PER_SAMPLE: usize = 20;
+/// The totals are recorded once in this many collections. They have the counters of every link, and serve only a host that fails.
+const COLLECTIONS_PER_TOTALS: usize = 240;
 
 /// The real time by which a process is paused before it loses its disk. A timer is always late, and a frame that the old
 /// process received meanwhile would count as a crossing to the new one.
@@ -184,6 +186,9 @@ impl<'a> Runner<'a> {
             let interval_us = self.clock.scale_duration(COLLECTION_INTERVAL);
             collection_count += 1;
             self.sample_processes(now_us, collection_count % COLLECTIONS_PER_SAMPLE)?;
+            if collection_count % COLLECTIONS_PER_TOTALS == 0 {
+                self.record_totals(now_us);
+            }
             let release_us = self.collect_records()?.min(now_us).saturating_sub(interval_us);
             self.queue.push_event(release_us, Event::Host(HostEvent::Alive));
             self.release_records(sink, release_us)?;
@@ -348,7 +353,6 @@ impl<'a> Runner<'a> {
     fn sample_processes(&mut self, now_us: u64, slot_index: usize) -> Result<()> {
         if slot_index == 0 {
             self.emulator.check_running()?;
-            self.record_totals(now_us);
         }
         let mut nodes = self.nodes.values_mut().skip(slot_index).step_by(COLLECTIONS_PER_SAMPLE);
         nodes.try_for_each(|node| node.sample_process(now_us))
@@ -403,8 +407,10 @@ impl<'a> Runner<'a> {
             ..self.figures.clone()
         };
         let mut link_counters = Vec::new();
-        let MediaCounters { links, nets: net_counters } =
-            self.emulator.access_links(|links, _| links.collect_counters());
+        let MediaCounters { links, nets } = self.emulator.access_links(|links, _| links.collect_counters());
+        let is_used =
+            |(_, counters): &(usize, NetCounters)| counters.stations.iter().any(|station| station.offered_frames > 0);
+        let net_counters = nets.into_iter().enumerate().filter(is_used).collect();
         for (index, counters) in links.into_iter().enumerate() {
             let link = &self.scenario.links[index];
             for (direction, receiver) in [link.b, link.a].into_iter().enumerate() {

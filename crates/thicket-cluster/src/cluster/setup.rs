@@ -12,6 +12,7 @@ use thicket_server::keys::ServerKey;
 use thicket_server::roster::Roster;
 use tokio::sync::mpsc;
 
+use super::assignment::HostAssignment;
 use super::client::{ClientEvent, NodeClient, create_http_client};
 use super::config::{build_roster, build_server_config};
 use super::directory::{WorkDirectory, ignore_not_found};
@@ -21,26 +22,6 @@ use super::{ClusterOptions, RunSettings};
 use crate::emulator::{Endpoint, Proxies};
 use thicket_sim::node_config::build_node_configs;
 use thicket_sim::scenario::{FaultKind, NodeFault, Scenario};
-
-/// The part of a scenario that one host runs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct HostShare {
-    pub host: usize,
-    pub host_count: usize,
-}
-
-impl HostShare {
-    pub const ALL_NODES: Self = Self { host: 0, host_count: 1 };
-
-    /// Nodes are assigned to the hosts round-robin.
-    pub fn find_host(node: usize, host_count: usize) -> usize {
-        node % host_count
-    }
-
-    pub fn iter_nodes(self, scenario: &Scenario) -> impl Iterator<Item = usize> + use<> {
-        (0..scenario.nodes.len()).filter(move |&node| Self::find_host(node, self.host_count) == self.host)
-    }
-}
 
 /// Everything that a run needs before time 0. No process runs yet.
 pub(super) struct Setup {
@@ -55,7 +36,8 @@ impl Setup {
     pub fn new(
         scenario: &Scenario,
         options: &ClusterOptions,
-        share: HostShare,
+        assignment: &HostAssignment,
+        host: usize,
         directory: &WorkDirectory,
     ) -> Result<Self> {
         let RunSettings { seed, tree_count, redundancy, .. } = options.settings;
@@ -66,11 +48,10 @@ impl Setup {
         Roster { tree_count, redundancy, layout, ..build_roster(scenario, &keys) }
             .save(&directory.get_roster_path())?;
 
-        let ports = reserve_ports(share.iter_nodes(scenario).count())?;
-        let mut endpoints: Vec<_> = (0..scenario.nodes.len())
-            .map(|node| Endpoint::Remote(HostShare::find_host(node, share.host_count)))
-            .collect();
-        for (node, port) in share.iter_nodes(scenario).zip(&ports) {
+        let ports = reserve_ports(assignment.iter_nodes(host).count())?;
+        let mut endpoints: Vec<_> =
+            (0..scenario.nodes.len()).map(|node| Endpoint::Remote(assignment.get_host(node))).collect();
+        for (node, port) in assignment.iter_nodes(host).zip(&ports) {
             endpoints[node] = Endpoint::Fixed(port.address);
         }
         let proxies = Proxies::bind(scenario, endpoints, (Ipv4Addr::LOCALHOST, 0).into())?;
@@ -82,7 +63,7 @@ impl Setup {
             matches!(fault.kind, FaultKind::Node { fault: NodeFault::DiskFull | NodeFault::ClockJump { .. }, .. })
         });
         let mut nodes = BTreeMap::new();
-        for (node, port) in share.iter_nodes(scenario).zip(&ports) {
+        for (node, port) in assignment.iter_nodes(host).zip(&ports) {
             let name = &scenario.nodes[node].name;
             let files = directory.create_node_files(name)?;
             [&files.key, &files.token].into_iter().try_for_each(|path| ignore_not_found(fs::remove_file(path)))?;

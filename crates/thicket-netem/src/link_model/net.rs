@@ -48,6 +48,14 @@ pub struct NetCounters {
     pub stations: Vec<LinkCounters>,
 }
 
+impl NetCounters {
+    pub fn add_counters(&mut self, other: &Self) {
+        self.busy_us += other.busy_us;
+        self.traffic_busy_us += other.traffic_busy_us;
+        self.stations.iter_mut().zip(&other.stations).for_each(|(station, other)| station.add_counters(other));
+    }
+}
+
 struct FrameOnAir {
     frame: OfferedFrame,
     interval_us: Range<u64>,

@@ -1,15 +1,16 @@
 use std::fs;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use thicket_cluster::cluster::RunSettings;
-use thicket_cluster::cluster::hosts::MergePlan;
+use thicket_cluster::cluster::hosts::{MergePlan, compress_block};
 use thicket_cluster::cluster::ports::{PortReservation, reserve_ports};
 use thicket_core::DEFAULT_TREE_COUNT;
 use thicket_sim::checker::check_files;
-use thicket_sim::scenario::Scenario;
+use thicket_sim::scenario::{Net, Scenario};
 
 use crate::support::{Program, create_scenario, list_node_processes, wait_until};
 
@@ -27,11 +28,18 @@ fn get_unix_time_s() -> u64 {
 
 fn list_logs(host_directory: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(host_directory).into_iter().flatten().map(|entry| entry.unwrap().path());
-    paths.filter(|path| path.extension().is_some_and(|extension| extension == "jsonl")).collect()
+    paths.filter(|path| path.extension().is_some_and(|extension| extension == "gz")).collect()
+}
+
+/// The log of a running host may end within a member.
+fn read_log(path: &Path) -> String {
+    let mut bytes = Vec::new();
+    let _ = flate2::read::MultiGzDecoder::new(fs::File::open(path).unwrap()).read_to_end(&mut bytes);
+    String::from_utf8_lossy(&bytes).into_owned()
 }
 
 fn count_records(host_directory: &Path, event: &str) -> usize {
-    let count_in_log = |path| fs::read_to_string(path).unwrap().matches(&format!("\"{event}\"")).count();
+    let count_in_log = |path: PathBuf| read_log(&path).matches(&format!("\"{event}\"")).count();
     list_logs(host_directory).into_iter().map(count_in_log).sum()
 }
 
@@ -76,12 +84,46 @@ fn merges_run_with_crashed_and_replaced_host() {
 
     // The failures of host 1 do not excuse a missing record of host 0.
     let log_path = &list_logs(&directory.join("logs/0"))[0];
-    let log = fs::read_to_string(log_path).unwrap();
+    let log = read_log(log_path);
     for (event, violation) in [("deliver", "undelivered"), ("ack", "no_reply"), ("arrive", "shown_without_arrival")] {
         let is_retained = |line: &&str| line.parse::<Value>().unwrap()["event"].get(event).is_none();
-        fs::write(log_path, log.split_inclusive('\n').filter(is_retained).collect::<String>()).unwrap();
+        fs::write(
+            log_path,
+            compress_block(log.split_inclusive('\n').filter(is_retained).collect::<String>().as_bytes()),
+        )
+        .unwrap();
         Program::spawn(directory, "cluster merge scenario.json logs --out out").expect_error(violation);
     }
+}
+
+#[test]
+fn merges_run_with_net_whose_host_has_crashed() {
+    let directory = create_scenario(200, json!([]));
+    let (directory, ports) = (directory.path(), reserve_ports(2).unwrap());
+    let mut scenario = Scenario::load(&directory.join("scenario.json")).unwrap();
+    // Stations n0 to n3 go to host 0, and n1 and n2 have no link.
+    for link in scenario.links.iter_mut().filter(|link| ["l01", "l12", "l23", "l03"].contains(&link.name.as_str())) {
+        (link.net, link.latency_ms) = (Some("valley".to_owned()), 300);
+    }
+    scenario.nets.push(Net::new("valley"));
+    scenario.save(directory).unwrap();
+    let start_unix_s = get_unix_time_s() + 2;
+    let spawn_host = |host| Program::spawn(directory, &format_host_command([&ports[0], &ports[1]], host, start_unix_s));
+    let (mut net_host, other_host, host_directory) = (spawn_host(0), spawn_host(1), directory.join("logs/0"));
+    net_host.wait_while_running(|_| count_records(&host_directory, "deliver") >= 60);
+    drop(net_host);
+    wait_until(|| list_node_processes(&host_directory).is_empty());
+    let log = fs::File::options().write(true).open(&list_logs(&host_directory)[0]).unwrap();
+    log.set_len(log.metadata().unwrap().len() / 2).unwrap();
+    spawn_host(0).expect_success();
+    other_host.expect_success();
+
+    let output = Program::spawn(directory, "cluster merge scenario.json logs --out out --trace").expect_success();
+    assert!(output.contains("net valley: 4 stations") && !output.contains("1,200 bps, 0% busy"), "{output}");
+    let derived_scenario = Scenario::load(&directory.join("out/derived/scenario.json")).unwrap();
+    let result = check_files(&derived_scenario, &directory.join("out"), 1).unwrap();
+    assert!(result.violations.is_empty() && result.undelivered_count == 0 && result.replies.ack >= 10, "{result:?}");
+    assert!(result.frames.unwrap().net_wire_bits_per_message.is_some());
 }
 
 #[test]

@@ -7,11 +7,12 @@ use std::ops::Range;
 use anyhow::{Context, Result};
 
 use super::log::{HostLog, LogHeader};
+use crate::cluster::assignment::HostAssignment;
 use crate::cluster::record::{Event, HostEvent, Record, Totals};
-use crate::cluster::setup::HostShare;
 use crate::emulator::HEARTBEAT_TIMEOUT;
 use thicket_sim::scenario::{
-    ActionKind, Fault, FaultKind, NodeFault, NodeSelector, Scenario, convert_seconds_to_us, convert_us_to_seconds,
+    ActionKind, Fault, FaultKind, Media, NodeFault, NodeSelector, Scenario, convert_seconds_to_us,
+    convert_us_to_seconds,
 };
 
 /// The end of an interval that lasts beyond the run.
@@ -56,10 +57,12 @@ impl LogSummary {
             is_finished: false,
             unreachable_intervals: Vec::new(),
         };
-        let mut unreachable_since_us = BTreeMap::new();
+        let (media, mut unreachable_since_us) = (Media::new(scenario), BTreeMap::new());
         for (record, line_number) in log.read_records()?.zip(2u64..) {
             let record = record?;
-            record.validate(scenario).with_context(|| format!("line {line_number} of {}", log.path.display()))?;
+            record
+                .validate(scenario, &media)
+                .with_context(|| format!("line {line_number} of {}", log.path.display()))?;
             observe_record(&record);
             summary.last_record_us = record.time_us;
             match record.event {
@@ -86,12 +89,12 @@ impl LogSummary {
     }
 
     /// Returns the time of the last record, or of an earlier send that was still waiting for its reply.
-    fn find_outage_start(&self, scenario: &Scenario) -> u64 {
-        let LogHeader { run, host, start_us, .. } = self.header;
+    fn find_outage_start(&self, scenario: &Scenario, assignment: &HostAssignment) -> u64 {
+        let LogHeader { host, start_us, .. } = self.header;
         let open_send = scenario.get_actions().iter().enumerate().find(|(line, action)| {
             action.at_us >= start_us
                 && matches!(action.kind, ActionKind::Message { .. })
-                && HostShare::find_host(action.node, run.host_count) == host
+                && assignment.get_host(action.node) == host
                 && self.answered_lines.binary_search(line).is_err()
         });
         open_send.map_or(NEVER_US, |(_, action)| action.at_us).min(self.last_record_us)
@@ -99,7 +102,11 @@ impl LogSummary {
 }
 
 /// Returns the failures in order of their start. `summaries` is sorted by host and start time.
-pub(super) fn find_failures(scenario: &Scenario, summaries: &[LogSummary]) -> Vec<HostFailure> {
+pub(super) fn find_failures(
+    scenario: &Scenario,
+    assignment: &HostAssignment,
+    summaries: &[LogSummary],
+) -> Vec<HostFailure> {
     let mut failures = Vec::new();
     for host_summaries in summaries.chunk_by(|first, second| first.header.host == second.header.host) {
         let host = host_summaries[0].header.host;
@@ -113,7 +120,7 @@ pub(super) fn find_failures(scenario: &Scenario, summaries: &[LogSummary]) -> Ve
                     add_failure(HostFailureKind::DiskLoss, start_us..start_us);
                 }
             }
-            outage_start_us = summary.find_outage_start(scenario);
+            outage_start_us = summary.find_outage_start(scenario, assignment);
         }
         if host_summaries.last().is_some_and(|summary| !summary.is_finished) {
             add_failure(HostFailureKind::Outage, outage_start_us..NEVER_US);
@@ -144,9 +151,9 @@ fn find_cuts(receiver: &LogSummary, summaries: &[LogSummary]) -> Vec<HostFailure
 
 impl HostFailure {
     /// Returns one fault for each affected node or link direction.
-    pub(super) fn list_faults(&self, scenario: &Scenario, host_count: usize) -> Vec<Fault> {
+    pub(super) fn list_faults(&self, scenario: &Scenario, assignment: &HostAssignment) -> Vec<Fault> {
         let list_node_faults = |fault| {
-            let nodes = HostShare { host: self.host, host_count }.iter_nodes(scenario);
+            let nodes = assignment.iter_nodes(self.host);
             nodes.map(|node| FaultKind::Node { node: NodeSelector::Index(node), fault }).collect()
         };
         let kinds: Vec<_> = match self.kind {
@@ -156,7 +163,7 @@ impl HostFailure {
                 let links = scenario.links.iter().enumerate();
                 links
                     .flat_map(|(index, link)| [(index, [link.a, link.b]), (index, [link.b, link.a])])
-                    .filter(|(_, ends)| ends.map(|node| HostShare::find_host(node, host_count)) == [sender, self.host])
+                    .filter(|(_, ends)| ends.map(|node| assignment.get_host(node)) == [sender, self.host])
                     .map(|(link, [from, _])| FaultKind::CutLink { link, from: Some(from) })
                     .collect()
             }

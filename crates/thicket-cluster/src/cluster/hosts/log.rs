@@ -1,14 +1,19 @@
 //! The log that each start of a host's command writes: a [`LogHeader`] and then its records, as JSON Lines.
+//!
+//! The file is a series of gzip members, each with whole lines and a checksum, so a power loss damages only the last ones.
 
 use std::cmp::Reverse;
 use std::fs::File;
-use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::io::{self, BufRead, BufReader, Cursor, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use flate2::Compression;
+use flate2::bufread::{GzDecoder, GzEncoder};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 
@@ -18,7 +23,7 @@ use crate::cluster::{ClusterOptions, RunSettings};
 use thicket_sim::scenario::Scenario;
 
 const FILE_NAME_PREFIX: &str = "host-";
-const FILE_NAME_SUFFIX: &str = ".jsonl";
+const FILE_NAME_SUFFIX: &str = ".jsonl.gz";
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The arguments on which all hosts of a run must agree.
@@ -59,7 +64,9 @@ pub(super) struct LogHeader {
 
 pub(super) struct LogWriter {
     path: PathBuf,
-    output: BufWriter<File>,
+    file: File,
+    /// The lines that are not yet in `file`.
+    block: Vec<u8>,
     /// Dropping it ends the thread that calls fsync, which would otherwise delay the clients.
     _sync_guard: mpsc::Sender<()>,
 }
@@ -70,7 +77,7 @@ impl LogWriter {
         let path = output_directory.join(file_name);
         let file = File::create_new(&path).with_context(|| format!("cannot create {}", path.display()))?;
         let (sync_guard, stop_receiver) = mpsc::channel();
-        let mut writer = Self { path, output: BufWriter::new(file.try_clone()?), _sync_guard: sync_guard };
+        let mut writer = Self { path, file: file.try_clone()?, block: Vec::new(), _sync_guard: sync_guard };
         writer.write_line(header, true)?;
         file.sync_all()?;
         File::open(output_directory)?.sync_all()?;
@@ -85,16 +92,41 @@ impl LogWriter {
 
     /// Makes the log durable and returns its path.
     pub fn finish(mut self) -> Result<PathBuf> {
-        let result = self.output.flush().and_then(|()| self.output.get_ref().sync_all());
+        let result = self.write_block().and_then(|()| self.file.sync_all());
         result.with_context(|| format!("cannot write {}", self.path.display()))?;
         Ok(self.path)
     }
 
     fn write_line(&mut self, value: &impl Serialize, should_flush: bool) -> Result<()> {
-        let result = writeln!(self.output, "{}", serde_json::to_string(value)?);
-        let result = result.and_then(|()| if should_flush { self.output.flush() } else { Ok(()) });
+        serde_json::to_writer(&mut self.block, value)?;
+        self.block.push(b'\n');
+        let result = if should_flush { self.write_block() } else { Ok(()) };
         result.with_context(|| format!("cannot write {}", self.path.display()))
     }
+
+    fn write_block(&mut self) -> io::Result<()> {
+        self.file.write_all(&compress_block(&std::mem::take(&mut self.block)))
+    }
+}
+
+/// Returns `lines` as one gzip member of a log.
+pub fn compress_block(lines: &[u8]) -> Vec<u8> {
+    let mut member = Vec::new();
+    GzEncoder::new(lines, Compression::default()).read_to_end(&mut member).expect("a slice has no read errors");
+    member
+}
+
+/// Ends at a member that is incomplete or damaged, which is what a power loss leaves of unsynced writes.
+fn read_lines(path: &Path) -> io::Result<impl Iterator<Item = io::Result<String>> + use<>> {
+    let mut reader = BufReader::new(File::open(path)?);
+    let read_block = move || {
+        let mut block = Vec::new();
+        match GzDecoder::new(&mut reader).read_to_end(&mut block) {
+            Err(error) if matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::InvalidInput) => None,
+            result => Some(result.map(|_| Cursor::new(block).lines())),
+        }
+    };
+    Ok(std::iter::from_fn(read_block).fuse().flatten_ok().map(Result::flatten))
 }
 
 impl RecordSink for LogWriter {
@@ -132,29 +164,37 @@ impl HostLog {
         Ok(logs)
     }
 
-    /// Returns `None` for an empty file, which a power loss during the host's start can leave.
+    /// Returns `None` for a file without a whole member, which a power loss during the host's start can leave.
     fn open(path: &Path) -> Result<Option<Self>> {
-        let file = File::open(path)?;
-        let byte_count = file.metadata()?.len();
-        let Some(line) = BufReader::new(file).lines().next() else { return Ok(None) };
+        let byte_count = path.metadata()?.len();
+        let Some(line) = read_lines(path)?.next() else { return Ok(None) };
         let header: LogHeader = serde_json::from_str(&line?)?;
         check_below("host", header.host, header.run.host_count)?;
         check_below("start_us", header.start_us, MAX_TIME_US)?;
         Ok(Some(Self { path: path.to_owned(), header, byte_count }))
     }
 
-    /// Ends at an unterminated last line or at a block of zeros, which are what a power loss leaves of unsynced writes.
     pub fn read_records(&self) -> Result<impl Iterator<Item = Result<Record>>> {
         let describe_failure = || format!("cannot read {}", self.path.display());
-        let mut reader = BufReader::new(File::open(&self.path).with_context(describe_failure)?);
-        reader.skip_until(b'\n').with_context(describe_failure)?;
-        let mut line = Vec::new();
-        let mut read_record = move || -> Result<Option<Record>> {
-            line.clear();
-            reader.read_until(b'\n', &mut line)?;
-            let is_complete = line.ends_with(b"\n") && !line.contains(&0);
-            Ok(is_complete.then(|| serde_json::from_slice(&line)).transpose()?)
-        };
-        Ok(std::iter::from_fn(move || read_record().with_context(describe_failure).transpose()).fuse())
+        let parse_line = |line: io::Result<String>| -> Result<Record> { Ok(serde_json::from_str(&line?)?) };
+        let lines = read_lines(&self.path).with_context(describe_failure)?.skip(1);
+        Ok(lines.map(move |line| parse_line(line).with_context(describe_failure)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_whole_members_before_truncation_or_zeros() {
+        let members = [compress_block(b"first\nsecond\n"), compress_block(&b"third\n".repeat(50))];
+        let file = tempfile::NamedTempFile::new().unwrap();
+        // The last bytes of a member are zeros in any case.
+        for (length, zero_count) in (0..members[1].len() - 2).cartesian_product([0, 4096]) {
+            std::fs::write(&file, [&members[0], &members[1][..length], &vec![0; zero_count]].concat()).unwrap();
+            let lines: Vec<_> = read_lines(file.path()).unwrap().try_collect().unwrap();
+            assert_eq!(lines, ["first", "second"], "length={length} zero_count={zero_count}");
+        }
     }
 }

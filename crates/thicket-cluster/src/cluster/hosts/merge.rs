@@ -8,6 +8,7 @@ use itertools::{Either, Itertools};
 use super::failures::{HostFailure, LogSummary, find_failures};
 use super::log::{HostLog, RunIdentity, compute_scenario_crc32};
 use super::placeholders::{ArrivalAudit, PlaceholderCounts, Placeholders};
+use crate::cluster::assignment::HostAssignment;
 use crate::cluster::record::{Event, Record, Totals};
 use crate::cluster::runner::RecordSink;
 use crate::cluster::{RunOutput, RunSettings};
@@ -20,6 +21,7 @@ pub struct MergePlan {
     pub derived_scenario: Scenario,
     pub failures: Vec<HostFailure>,
     run: RunIdentity,
+    assignment: HostAssignment,
     logs: Vec<HostLog>,
     summaries: Vec<LogSummary>,
     audit: ArrivalAudit,
@@ -40,19 +42,18 @@ impl MergePlan {
         };
         let summaries: Vec<_> =
             logs.iter().map(|log| LogSummary::read_log(scenario, log, &mut observe_record)).try_collect()?;
-        let failures = find_failures(scenario, &summaries);
+        let assignment = HostAssignment::new(scenario, run.host_count);
+        let failures = find_failures(scenario, &assignment, &summaries);
         let mut derived_scenario = scenario.clone();
-        derived_scenario
-            .faults
-            .extend(failures.iter().flat_map(|failure| failure.list_faults(scenario, run.host_count)));
+        derived_scenario.faults.extend(failures.iter().flat_map(|failure| failure.list_faults(scenario, &assignment)));
         is_fault_recorded.resize(derived_scenario.faults.len(), false);
-        Ok(Self { derived_scenario, failures, run, logs, summaries, audit, is_fault_recorded })
+        Ok(Self { derived_scenario, failures, run, assignment, logs, summaries, audit, is_fault_recorded })
     }
 
     /// Checks the merged records, and writes `history.jsonl`, and `frames.jsonl` if `is_tracing`.
     pub fn write_results(&self, output_directory: &Path, is_tracing: bool) -> Result<(Report<'_>, PlaceholderCounts)> {
         let scenario = &self.derived_scenario;
-        let mut placeholders = Placeholders::new(scenario, &self.failures, self.run.host_count);
+        let mut placeholders = Placeholders::new(scenario, &self.failures, &self.assignment);
         let unrecorded_faults = scenario.faults.iter().enumerate().filter(|&(index, _)| !self.is_fault_recorded[index]);
         let derived_records = unrecorded_faults
             .map(|(index, fault)| build_fault_record(index, fault))
@@ -84,6 +85,7 @@ impl MergePlan {
         for summary in &self.summaries {
             output.totals.figures.merge_figures(&summary.totals.figures);
             output.totals.link_counters.extend(&summary.totals.link_counters);
+            output.totals.net_counters.extend_from_slice(&summary.totals.net_counters);
         }
         Ok((output.into_report(end_time_us)?, placeholders.counts))
     }

@@ -15,15 +15,16 @@ use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 
 use super::ClusterOptions;
+use super::assignment::HostAssignment;
 use super::directory::WorkDirectory;
 use super::record::Event;
 use super::runner::{ResumeState, Runner};
-use super::setup::{HostShare, Setup};
+use super::setup::Setup;
 use crate::emulator::{ScenarioClock, Tunnel};
 use crate::interrupt::listen_for_interrupt;
 pub use failures::{HostFailure, HostFailureKind};
-pub use log::compute_scenario_crc32;
 use log::{HostLog, LogHeader, LogWriter, RunIdentity};
+pub use log::{compress_block, compute_scenario_crc32};
 pub use merge::MergePlan;
 pub use placeholders::PlaceholderCounts;
 use thicket_sim::scenario::{FaultKind, NodeFault, NodeSelector, Scenario};
@@ -52,9 +53,6 @@ pub async fn run_host(
     let host_count = addresses.len();
     ensure!(host < host_count, "host_index is {host}, expected less than the host count, {host_count}");
     ensure!(addresses.iter().all_unique(), "the host addresses {addresses:?} are not distinct");
-    if let Some(net) = scenario.nets.first() {
-        bail!("net {:?} requires one host: its collisions depend on the timing of all its stations", net.name);
-    }
     check_faults(scenario)?;
     let start_time = UNIX_EPOCH.checked_add(Duration::from_secs(start_unix_s));
     let start_time = start_time.with_context(|| format!("start_at is {start_unix_s}, which is not a Unix time"))?;
@@ -76,7 +74,7 @@ pub async fn run_host(
     if has_empty_disks {
         directory.reset_content(&identity)?;
     }
-    let setup = Setup::new(scenario, options, HostShare { host, host_count }, &directory)?;
+    let setup = Setup::new(scenario, options, &HostAssignment::new(scenario, host_count), host, &directory)?;
     let mut resume = read_resume_state(scenario, &earlier_logs, has_empty_disks)?;
 
     let is_late = clock.get_now_us() > 0;

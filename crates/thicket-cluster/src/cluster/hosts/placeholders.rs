@@ -9,8 +9,9 @@ use std::ops::Range;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::failures::{HostFailure, HostFailureKind, LogSummary};
+use crate::cluster::assignment::HostAssignment;
+use crate::cluster::nets::NetEvent;
 use crate::cluster::record::{Event, Record};
-use crate::cluster::setup::HostShare;
 use thicket_sim::scenario::{ActionKind, MICROSECONDS_PER_SECOND, Scenario};
 
 /// A frame offered during an outage may arrive until this long after its end.
@@ -52,7 +53,7 @@ impl ArrivalAudit {
                 self.lines.insert(message_id.clone(), *line);
                 return;
             }
-            Event::Arrive { to, messages, .. } => {
+            Event::Arrive { to, messages, .. } | Event::Net(NetEvent::Arrive { to, messages, .. }) => {
                 for message_id in messages {
                     self.receivers.entry(message_id.clone()).or_default().insert(*to);
                 }
@@ -69,16 +70,16 @@ impl ArrivalAudit {
 pub(super) struct Placeholders<'a> {
     scenario: &'a Scenario,
     failures: &'a [HostFailure],
-    host_count: usize,
+    assignment: &'a HostAssignment,
     /// Offers minus arrivals, by (link, sender).
     in_flight_counts: FxHashMap<(usize, usize), u64>,
     pub counts: PlaceholderCounts,
 }
 
 impl<'a> Placeholders<'a> {
-    pub fn new(scenario: &'a Scenario, failures: &'a [HostFailure], host_count: usize) -> Self {
+    pub fn new(scenario: &'a Scenario, failures: &'a [HostFailure], assignment: &'a HostAssignment) -> Self {
         let (in_flight_counts, counts) = Default::default();
-        Self { scenario, failures, host_count, in_flight_counts, counts }
+        Self { scenario, failures, assignment, in_flight_counts, counts }
     }
 
     /// Returns an `error` for each unanswered send that was due during an outage of its host.
@@ -109,16 +110,26 @@ impl<'a> Placeholders<'a> {
             }
         }
         let links_by_node = self.scenario.list_links_by_node();
-        let mut records = Vec::new();
+        let (mut records, mut net_offers) = (Vec::new(), FxHashSet::default());
         for ((time_us, to), messages) in messages_by_outage {
-            let Some(&link) = links_by_node[to].first() else { continue };
+            let find_net_link = || self.scenario.links.iter().position(|link| link.get_ends().contains(&to));
+            let Some(link) = links_by_node[to].first().copied().or_else(find_net_link) else { continue };
             self.counts.arrivals += messages.len();
             let from = self.scenario.links[link].get_peer(to);
-            let events = [
-                Event::Offer { link, from, bytes: 0, fingerprint: 0 },
-                Event::Arrive { link, to, messages, fingerprint: 0, is_accepted: true, is_late: false },
-            ];
-            records.extend(events.map(|event| Record { time_us, event }));
+            let events = match self.scenario.find_net(&self.scenario.links[link]) {
+                None => [
+                    Some(Event::Offer { link, from, bytes: 0, fingerprint: 0 }),
+                    Some(Event::Arrive { link, to, messages, fingerprint: 0, is_accepted: true, is_late: false }),
+                ],
+                // One frame serves all stations, since several at once could exceed the line rate.
+                Some(net) => {
+                    let fingerprint = from as u32;
+                    let offer = Event::Net(NetEvent::Offer { net, from, bytes: 0, fingerprint });
+                    let arrival = Event::Net(NetEvent::Arrive { net, to, messages, fingerprint });
+                    [net_offers.insert((time_us, net, from)).then_some(offer), Some(arrival)]
+                }
+            };
+            records.extend(events.into_iter().flatten().map(|event| Record { time_us, event }));
         }
         records
     }
@@ -145,7 +156,7 @@ impl<'a> Placeholders<'a> {
     }
 
     fn iter_outages(&self, node: usize) -> impl Iterator<Item = &'a Range<u64>> + use<'a> {
-        let host = HostShare::find_host(node, self.host_count);
+        let host = self.assignment.get_host(node);
         let is_outage = move |failure: &&HostFailure| failure.host == host && failure.kind == HostFailureKind::Outage;
         self.failures.iter().filter(is_outage).map(|failure| &failure.interval_us)
     }

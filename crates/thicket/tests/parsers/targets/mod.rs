@@ -108,9 +108,9 @@ pub fn parse_run_file(file_index: usize, input: &[u8]) -> bool {
 /// Merges `input` as the log of a cluster's only host, with the scenario's checksum for `$CRC`. Returns whether it is valid.
 pub fn merge_host_log(input: &[u8]) -> bool {
     let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("host-0.jsonl");
-    fs::write(&path, String::from_utf8_lossy(input).replace("$CRC", &compute_scenario_crc32(&SCENARIO).to_string()))
-        .unwrap();
+    let path = directory.path().join("host-0.jsonl.gz");
+    let lines = String::from_utf8_lossy(input).replace("$CRC", &compute_scenario_crc32(&SCENARIO).to_string());
+    fs::write(&path, thicket_cluster::cluster::hosts::compress_block(lines.as_bytes())).unwrap();
     let settings = RunSettings { seed: 1, tree_count: 1, redundancy: 1, rate_scale: 1.0 };
     MergePlan::read_logs(&SCENARIO, settings, &[path])
         .is_ok_and(|plan| plan.write_results(directory.path(), true).is_ok())
