@@ -85,7 +85,7 @@ def check_unasked_transmissions(record):
 
 
 def compute_hop_bound(record, arrival, ready_time):
-    """Returns the formula of docs/protocol/latency-bound.md, for a message that its sender has had since `ready_time`."""
+    """Returns the formula of docs/protocol/latency-bound.md, for a message that is ready since `ready_time`."""
     frame, idle_time, queued_airtime = arrival["frame"], 0, 0
     for other in record["frames"]:
         if (other["link"], other["sender"]) == (frame["link"], frame["sender"]) and other["time"] <= frame["time"]:
