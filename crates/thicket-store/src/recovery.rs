@@ -6,6 +6,7 @@ use rusqlite::{Connection, OptionalExtension, Result};
 use thicket_core::{LogId, MessageId, ServerId};
 
 use crate::client::accounts::{advance_access_version, lock_all_passwords};
+use crate::client::alerts::limit_refill;
 use crate::client::rooms::carry_over_rooms;
 use crate::new_accounts::{record_revealed_log, set_whole_lineage};
 use crate::repair::RepairReport;
@@ -287,5 +288,6 @@ pub(crate) fn secure_repaired_database(connection: &Connection, report: &RepairR
         || is_incomplete("expected_logs");
     mark_rewritten(connection)?;
     set_whole_lineage(connection, false)?;
-    begin_recovery(connection, !may_have_lost_logs)
+    begin_recovery(connection, !may_have_lost_logs)?;
+    if has_unknown_losses { Ok(()) } else { limit_refill(connection, connection) }
 }

@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 use thicket_server::Server;
 use thicket_server::testing::InjectedFaults;
+use thicket_store::{UnsentPolicy, create_backup, restore_backup};
 
 use crate::alert_client::*;
 use crate::client::*;
@@ -82,6 +83,31 @@ async fn refill_after_a_lost_disk_alerts_nobody_but_a_later_order_with_a_wrong_c
     amina.send_urgent_text("wrong clock").await;
     assert_eq!(poll_texts_until(&jean, &topic, &["wrong clock"]).await, ["during the refill", "wrong clock"]);
     assert_eq!(wait_for_command_input(&deployment, "wrong clock").await, json!(["during the refill", "wrong clock"]));
+}
+
+#[tokio::test]
+async fn restore_keeps_the_topic_and_alerts_only_what_the_server_had_not_shown() {
+    let deployment = Deployment::new(&build_chain(""));
+    let [hq, _relay, field] = crate::federation::start_chain_servers(&deployment).await;
+    let (amina, jean) = (Client::add_user(&hq, "amina"), Client::add_user(&field, "jean"));
+    let (data_directory, backup_path) =
+        (deployment.load_config("field").data_directory, deployment.get_path("backup.db"));
+    create_backup(&data_directory, &backup_path).unwrap();
+    let topic = enable_alerts(&jean).await;
+    for server in [&hq, &field] {
+        inject_faults(server, InjectedFaults { clock_offset_s: -7200.0, ..Default::default() }).await;
+    }
+    amina.send_urgent_text("shown two hours ago").await;
+    wait_for_texts(&field, &["shown two hours ago"]).await;
+    field.stop().await.unwrap();
+    inject_faults(&hq, InjectedFaults { clock_offset_s: -3600.0, ..Default::default() }).await;
+    amina.send_urgent_text("sent during the outage").await;
+
+    restore_backup(&backup_path, &data_directory, &deployment.load_identity("field"), UnsentPolicy::Discard).unwrap();
+    let field = deployment.start_server("field").await;
+    let jean = Client::new(&field, &jean.token);
+    jean.wait_for_bodies("operations", &["shown two hours ago", "sent during the outage"]).await;
+    assert_eq!(poll_texts_until(&jean, &topic, &["sent during the outage"]).await, ["sent during the outage"]);
 }
 
 #[tokio::test]

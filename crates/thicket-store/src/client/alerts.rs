@@ -102,6 +102,14 @@ pub fn list_arrivals(connection: &Connection, start: u64, end: u64, is_urgent: b
     statement.query_map(params![clamp_integer(start), clamp_integer(end), is_urgent], decode_arrival)?.collect()
 }
 
+/// Excludes from the refill of `target` what was sent after the last row of `source`, which is the server's latest state. Nobody
+/// here has seen such a message.
+pub(crate) fn limit_refill(source: &Connection, target: &Connection) -> Result<()> {
+    let sql = "SELECT shown_at_ms / 60000 + 1 FROM timeline ORDER BY position DESC LIMIT 1";
+    let end_minute: Option<i64> = source.query_row(sql, [], |row| row.get(0)).optional()?;
+    target.execute("UPDATE refill SET start_minute = ?1 WHERE start_minute > ?1", [end_minute]).map(drop)
+}
+
 pub fn is_refilling(connection: &Connection) -> Result<bool> {
     connection.prepare_cached("SELECT 1 FROM refill WHERE end_position ISNULL")?.exists([])
 }

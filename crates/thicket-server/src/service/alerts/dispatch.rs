@@ -114,12 +114,17 @@ fn examine_normal_rows(
     for arrival in alerts::list_arrivals(connection, start, end, false)? {
         let access = recipients.table.get_room(arrival.room).and_then(|room| room.get_access());
         let topics = recipients.list_topics(&arrival)?;
+        if topics.is_empty() {
+            continue;
+        }
+        let TimelineItem::Message(message, _) = timeline::read_row(connection, arrival.position)?.item else {
+            continue;
+        };
+        // A direct message is decoded here too, so that a stream's later urgent alert does not wait for that.
+        let body = history.read_body(connection, cache, &message, Some(arrival.position))?;
         if access == Some(Access::Direct) {
             batch.alerts.extend(topics.iter().map(|topic| (topic.id, AlertKind::Direct, arrival.id)));
-        } else if !topics.is_empty()
-            && let TimelineItem::Message(message, _) = timeline::read_row(connection, arrival.position)?.item
-            && let Ok(body) = history.read_body(connection, cache, &message, Some(arrival.position))?
-        {
+        } else if let Ok(body) = body {
             let names = list_mentioned_users(&body, &history.context.config.name);
             let mentioned = topics.iter().filter(|topic| names.contains(&topic.user));
             batch.alerts.extend(mentioned.map(|topic| (topic.id, AlertKind::Mention, arrival.id)));
