@@ -51,6 +51,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [search.md](search.md) | A scan of packed text instead of an inverted index; text in CSV |
 | [accounts.md](accounts.md) | Importing staff, devices, and passwords after a restore |
 | [survey.md](survey.md) | The view of all camps, and its cost |
+| [alerts.md](alerts.md) | Waking a phone through ntfy: topics, stored alerts, refills and their speed |
 | [clients.md](clients.md) | Previews, unread messages, tabs, and what people are told about reachability and delay |
 
 ## Storage and operation

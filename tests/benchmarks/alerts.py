@@ -1,4 +1,4 @@
-"""Times alerts from an order's arrival at its server to many open topics, and to ntfy's client if it is on PATH."""
+"""Times alerts from an order's send, or the end of a cut, to many open topics, and to ntfy's client if it is on PATH."""
 
 import argparse
 import contextlib
@@ -12,7 +12,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from federation import Client, Federation, Json, create_federation, load_texts, print_result, start_thread, wait_until
+from federation import Federation, Json, create_federation, load_texts, print_result, start_thread, wait_until
 
 ROOM = "operations"
 USER_COUNT = 20
@@ -45,10 +45,8 @@ def run_ntfy(federation: Federation, receipts: Receipts) -> Iterator[None]:
             process.kill()
 
 
-def summarize_delays(client: Client, case: str, receipts: Receipts, count: int) -> Json:
-    """Returns the delays of the last `count` orders of `case`."""
-    messages = client.fetch_json(f"/v1/search?query={case}&limit={count}&user=user-0")["messages"]
-    delays_ms = [time_ms - message["shown_at_ms"] for message in messages for time_ms in receipts[message["body"]]]
+def summarize_delays(receipts: Receipts, start_times_ms: dict[str, float]) -> Json:
+    delays_ms = [time_ms - start_ms for body, start_ms in start_times_ms.items() for time_ms in receipts[body]]
     return {"count": len(delays_ms), "median_ms": round(statistics.median(delays_ms)), "max_ms": round(max(delays_ms))}
 
 
@@ -77,12 +75,15 @@ def measure_alerts(binary: Path, topic_count: int, backlog_count: int) -> None:
                 for index in range(backlog_count):
                     sender.send_message(ROOM, "amina", texts[index % len(texts)])
             bodies = [f"{case} order {index}" for index in range(order_count)]
+            start_times_ms: dict[str, float] = {}
             start_cpu_s = federation.read_cpu_seconds("field")
             for body in bodies:
                 if case == "overtaking":
                     sender.send_message(ROOM, "amina", " ".join(random.sample(texts, 100)), "urgent")
+                start_times_ms[body] = time.time() * 1000
                 sender.send_message(ROOM, "amina", body, "urgent")
                 if case == "backlog":
+                    start_times_ms[body] = time.time() * 1000
                     federation.change_link("heal", "link")
                 if case != "burst" or body == bodies[-1]:
                     wait_until(lambda body=body: len(receipts[body]) >= topic_count, 300, "every topic has the order")  # type: ignore[misc]
@@ -91,19 +92,14 @@ def measure_alerts(binary: Path, topic_count: int, backlog_count: int) -> None:
             assert all(len(receipts[body]) == topic_count for body in bodies), (
                 f"an alert of case={case} is lost or repeated"
             )
-            client = federation.connect_client("field")
-            result = {"case": case, "topics": topic_count, "cpu_s": cpu_s} | summarize_delays(
-                client, case, receipts, order_count
-            )
-            print_result(
-                result | ({"ntfy": summarize_delays(client, case, ntfy_receipts, order_count)} if ntfy_receipts else {})
-            )
+            result = {"case": case, "topics": topic_count, "cpu_s": cpu_s} | summarize_delays(receipts, start_times_ms)
+            print_result(result | ({"ntfy": summarize_delays(ntfy_receipts, start_times_ms)} if ntfy_receipts else {}))
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
     parser.add_argument("--topics", type=int, default=40)
-    parser.add_argument("--backlog", type=int, default=5000)
+    parser.add_argument("--backlog", type=int, default=2000)
     arguments = parser.parse_args()
     measure_alerts(arguments.binary, arguments.topics, arguments.backlog)

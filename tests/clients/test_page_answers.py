@@ -189,3 +189,21 @@ async def test_phone_shows_the_mark_signed_and_two_lines_of_a_quotation_in_frenc
     await expect(summary).to_contain_text("signé")
     assert await summary.evaluate(COUNT_VISIBLE_CHARACTERS) == len(await summary.inner_text())
     assert await find_row(page, "ok").locator(".quotation bdi").evaluate(COUNT_VISIBLE_CHARACTERS) >= 50
+
+
+async def test_new_member_of_a_room_that_hides_its_history_is_told_so(colleagues, open_page):
+    amina, jean = colleagues
+    page = await open_page(amina, **PHONE)
+    await click_button(page, "New room")
+    await page.locator("[name=name]").fill("ward")
+    await page.get_by_label("New members cannot read").check()
+    await click_button(page, "Create")
+    await expect(page.locator("#room-name")).to_have_text("ward")
+    amina.send_message("ward", "patient Okoro")
+    amina.call_api("rooms/ward/invite", {"user": "jean@hq"})
+    amina.send_message("ward", "welcome")
+    jean.call_api("rooms/ward/join", {})
+    page = await open_page(jean, **PHONE)
+    await open_room(page, "ward")
+    await expect(page.locator("#timeline .body")).to_have_text(["welcome"])
+    await expect(page.locator("#timeline-start")).to_contain_text("only the messages since their invitation")

@@ -48,3 +48,4 @@
 - [matrix-js-sdk showed a wrong text after the last correction was withdrawn](withdrawn-edit-leaves-wrong-text.md)
 - [The key of a withdrawn message swallowed a different message](withdrawn-key-swallows-send.md)
 - [A reaction acknowledged a correction that its sender had not seen](reaction-confirms-unseen-correction.md)
+- [Element's default request for a private or direct room got 403](element-default-room-refused.md)

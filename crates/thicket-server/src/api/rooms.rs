@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use thicket_core::directory::{Access, Change, Description, Role, UserId};
+use thicket_core::directory::{Access, Change, Description, Role, RoomOptions, UserId};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
@@ -82,6 +82,9 @@ struct CreateRequest {
     /// Adds its origin's 64-byte signature to every message and change. Not for a direct room.
     #[serde(default)]
     signed: bool,
+    /// Lets a member of an invite-only room read only the messages since their invitation.
+    #[serde(default)]
+    hides_earlier_messages: bool,
     /// Users as `USER@SERVER`: exactly one for a direct room, and none for an open room.
     #[serde(default)]
     invite: Vec<String>,
@@ -97,7 +100,8 @@ async fn create_room(
     let invitees = request.invite.iter().map(|address| parse_user(&service, address)).collect::<Result<_>>()?;
     let access = request.access.unwrap_or(Access::InviteOnly);
     let description = Description { name: request.name, access, is_urgent: request.urgent };
-    let room = service.room_changes.create_room(&mut session, description, invitees, request.signed).await?;
+    let options = RoomOptions { is_signed: request.signed, hides_earlier_messages: request.hides_earlier_messages };
+    let room = service.room_changes.create_room(&mut session, description, invitees, options).await?;
     Ok((StatusCode::CREATED, Json(service.rooms.describe_room(&session, room)?)))
 }
 

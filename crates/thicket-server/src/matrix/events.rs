@@ -257,7 +257,10 @@ pub fn format_room_state(room: &RoomView, members: &[MemberView]) -> Vec<Event> 
         ("m.room.create", creation),
         ("m.room.power_levels", super::power_levels::format_power_levels(room, members)),
         ("m.room.join_rules", json!({"join_rule": if room.access == Access::Open { "public" } else { "invite" }})),
-        ("m.room.history_visibility", json!({"history_visibility": "shared"})),
+        (
+            "m.room.history_visibility",
+            json!({"history_visibility": if room.hides_earlier_messages { "invited" } else { "shared" }}),
+        ),
         ("m.room.name", json!({"name": room.name})),
     ];
     let notes = [

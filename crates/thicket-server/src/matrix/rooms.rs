@@ -8,7 +8,7 @@ use axum::routing::{get, post};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use thicket_core::Priority;
-use thicket_core::directory::{Access, Change, Description, Membership};
+use thicket_core::directory::{Access, Change, Description, Membership, RoomOptions};
 
 use super::events::{
     PRIORITY_KEY, SIGNED_KEY, format_display_name, format_listed_member, format_room_state, list_senders,
@@ -74,7 +74,8 @@ async fn create_room(
     // A room must not be more open than its creator has asked for.
     for event in &request.initial_state {
         let (field, supported_values) = match event["type"].as_str() {
-            Some("m.room.history_visibility") => ("history_visibility", &["shared", "world_readable"][..]),
+            Some("m.room.history_visibility") if is_open => ("history_visibility", &["shared", "world_readable"][..]),
+            Some("m.room.history_visibility") => ("history_visibility", &["invited", "shared", "world_readable"][..]),
             Some("m.room.join_rules") => ("join_rule", if is_open { &["public"][..] } else { &["invite"] }),
             _ => continue,
         };
@@ -99,7 +100,11 @@ async fn create_room(
             Error::Invalid(format!("creation_content.{SIGNED_KEY} must be true or false, not {value}"))
         })?,
     };
-    let room = service.room_changes.create_room(&mut session, description, invitees, is_signed).await?;
+    let hides_earlier_messages = request.initial_state.iter().any(|event| {
+        event["type"] == "m.room.history_visibility" && event["content"]["history_visibility"] == "invited"
+    });
+    let options = RoomOptions { is_signed, hides_earlier_messages };
+    let room = service.room_changes.create_room(&mut session, description, invitees, options).await?;
     Ok(Json(json!({"room_id": format_room_id(room)})))
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use thicket_core::{Draft, MessageKind, Order, Priority, RoomId, SendError};
+use thicket_store::client::messages::find_original_clock;
 use thicket_store::relations::{list_acknowledgements, list_relations};
 use thicket_store::rusqlite::{self, Connection};
 use thicket_store::timeline::{TimelineItem, find_position, read_row};
@@ -101,8 +102,11 @@ impl Acknowledgements {
     ) -> Result<AcknowledgementReport> {
         let order = self.parse_order(session, room, message_id)?;
         let members = self.rooms.list_members(&self.rooms.describe_room(session, room)?).await?;
-        let report =
-            self.database.read_with(self, move |part, connection| part.build_report(connection, order, &members));
+        let clocks = session.get_readable_clocks(room);
+        let report = self.database.read_with(self, move |part, connection| {
+            let is_readable = clocks.contains(find_original_clock(connection, order.id)?);
+            if is_readable { part.build_report(connection, order, &members) } else { Ok(None) }
+        });
         report.await?.ok_or_else(|| describe_absent_message(order.id))
     }
 

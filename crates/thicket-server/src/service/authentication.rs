@@ -103,14 +103,17 @@ impl Authenticator {
         self.rooms.describe_joined_room(&self.fetch_current_session(session).await?, room).map(drop)
     }
 
-    /// Returns those of `messages` whose room `session` is still in.
+    /// Returns those of `messages` that `session` may still read.
     pub async fn filter_readable_messages(
         self: &Arc<Self>,
         session: &Session,
         messages: Vec<MessageView>,
     ) -> Result<Vec<MessageView>> {
         let session = self.fetch_current_session(session).await?;
-        Ok(messages.into_iter().filter(|message| session.has_joined(message.room_id)).collect())
+        Ok(messages
+            .into_iter()
+            .filter(|message| session.has_joined(message.room_id) && session.may_read_message(message))
+            .collect())
     }
 
     pub(super) async fn load_session(

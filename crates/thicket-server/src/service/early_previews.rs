@@ -132,6 +132,7 @@ impl History {
     /// Returns previews of the last `limit` urgent rows of `room` within `positions`, which a limited Matrix sync skips.
     pub async fn read_skipped_previews(
         self: &Arc<Self>,
+        session: &Session,
         room: RoomId,
         positions: Range<u64>,
         limit: usize,
@@ -141,7 +142,9 @@ impl History {
                 TimelineQuery { rooms: Some(&[room]), positions: positions.clone(), is_newest_first: true, limit };
             Ok(history.query_previews(connection, cache, &query, |position| position < positions.start)?.0)
         };
-        self.read_views(query).await
+        let mut previews = self.read_views(query).await?;
+        self.adapt_entries(session, &mut previews);
+        Ok(previews)
     }
 
     /// Returns the previews of the urgent rows that match `query`, oldest first, and the positions that those rows span.

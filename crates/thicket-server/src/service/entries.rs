@@ -8,7 +8,7 @@ use thicket_store::rusqlite::{self, Connection};
 use thicket_store::timeline::{self, GAP_ROOM, TimelineItem, TimelineQuery, TimelineRow};
 
 use super::profiles::find_display_name;
-use super::{Entry, GapView, History, Item, MessageView, ViewCache, WithdrawalView};
+use super::{Entry, GapView, History, Item, MessageView, Session, ViewCache, WithdrawalView};
 
 pub(super) const MS_PER_MINUTE: u64 = 60_000;
 
@@ -91,6 +91,25 @@ impl History {
         Ok(Some(Entry { cursor: timeline::get_cursor(connection, row.position)?, item, is_undecoded }))
     }
 
+    /// Like [`Self::build_entry`], but also returns `None` if the room's history setting hides the row from `reader`.
+    pub(super) fn build_readable_entry(
+        &self,
+        connection: &Connection,
+        cache: &mut ViewCache,
+        row: TimelineRow,
+        room: Option<RoomId>,
+        reader: &Session,
+    ) -> rusqlite::Result<Option<Entry>> {
+        // Most hidden rows are plain text, which must not be decoded just to be dropped.
+        if let TimelineItem::Message(message, _) = &row.item
+            && message.kind == MessageKind::Text
+            && !reader.get_readable_clocks(message.room).contains(Some(message.room_clock))
+        {
+            return Ok(None);
+        }
+        Ok(self.build_entry(connection, cache, row, room)?.filter(|entry| reader.may_read_item(&entry.item)))
+    }
+
     pub(super) fn build_message_view(
         &self,
         connection: &Connection,
@@ -122,6 +141,7 @@ impl History {
             withdrawal: None,
             acknowledgements: None,
             unread: None,
+            original_clock: Some(message.room_clock),
             edit_time_ms: None,
             lacks_original: false,
             last_revision: None,

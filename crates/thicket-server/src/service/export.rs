@@ -114,7 +114,7 @@ impl RoomExport {
             let row = timeline::read_row(connection, key.position)?;
             if matches!(&row.item, TimelineItem::Message(message, _) if self.sent_minutes.contains(&message.sent_minute))
                 && let Some(Item::Message(message)) =
-                    history.build_entry(connection, cache, row, None)?.map(|entry| entry.item)
+                    history.build_readable_entry(connection, cache, row, None, &self.session)?.map(|entry| entry.item)
             {
                 text += &self.format_message(&message);
             }
@@ -143,6 +143,7 @@ impl RoomExport {
                 None,
             )?;
             if let Some(Item::Message(message) | Item::Preview(message)) = entry.map(|entry| entry.item)
+                && self.session.may_read_message(&message)
                 && history.is_preview_for_user(&message, &self.session)
                 && self.sent_minutes.contains(&((message.sent_at_ms / MS_PER_MINUTE) as u32))
             {

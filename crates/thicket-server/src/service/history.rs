@@ -31,6 +31,8 @@ pub(super) const DECODING_TIMEOUT: Duration = Duration::from_millis(250);
 pub struct PageQuery {
     /// `None` is for the feed. It selects all rooms.
     pub(super) rooms: Option<Vec<RoomId>>,
+    /// If set, the page and its limit have only what this client may read.
+    pub(super) reader: Option<Session>,
     /// `None` is the start of the timeline, or its end if `is_backward`.
     pub from: Option<Cursor>,
     pub is_backward: bool,
@@ -40,7 +42,7 @@ pub struct PageQuery {
 
 impl PageQuery {
     pub fn new(from: Option<Cursor>, is_backward: bool, limit: usize) -> Self {
-        Self { rooms: None, from, is_backward, limit }
+        Self { rooms: None, reader: None, from, is_backward, limit }
     }
 
     fn into_view_query(self) -> impl ViewQuery<Result<Page>> {
@@ -100,7 +102,8 @@ impl History {
 
     pub async fn read_room_page(self: &Arc<Self>, session: &Session, room: RoomId, query: PageQuery) -> Result<Page> {
         self.rooms.describe_joined_room(session, room)?;
-        let mut page = self.read_page(PageQuery { rooms: Some(vec![room]), ..query }).await?;
+        let mut page =
+            self.read_page(PageQuery { rooms: Some(vec![room]), reader: Some(session.clone()), ..query }).await?;
         self.adapt_entries(session, &mut page.entries);
         Ok(page)
     }
@@ -167,9 +170,12 @@ impl History {
                 let next_position = row.position - u64::from(query.is_backward);
                 *(if query.is_backward { &mut positions.end } else { &mut positions.start }) = next_position + 1;
                 let only_room = query.rooms.as_deref().and_then(|rooms| <[RoomId; 1]>::try_from(rooms).ok());
-                let Some(entry) = self.build_entry(connection, cache, row, only_room.map(|[room]| room))? else {
-                    continue;
+                let only_room = only_room.map(|[room]| room);
+                let entry = match &query.reader {
+                    Some(reader) => self.build_readable_entry(connection, cache, row, only_room, reader)?,
+                    None => self.build_entry(connection, cache, row, only_room)?,
                 };
+                let Some(entry) = entry else { continue };
                 message_count += usize::from(matches!(entry.item, Item::Message(_)));
                 byte_count += entry.item.count_page_bytes();
                 if query
@@ -215,8 +221,9 @@ impl History {
         message
     }
 
-    /// Removes the previews that are not for `session`, and adapts the other entries like [`Self::adapt_message`].
+    /// Removes the entries that are not for `session`, and adapts the others like [`Self::adapt_message`].
     pub(super) fn adapt_entries(&self, session: &Session, entries: &mut Vec<Arc<Entry>>) {
+        entries.retain(|entry| session.may_read_item(&entry.item));
         entries.retain(
             |entry| !matches!(&entry.item, Item::Preview(message) if !self.is_preview_for_user(message, session)),
         );
@@ -248,7 +255,7 @@ impl History {
         let entry = self.read_views(move |history: &History, connection: &Connection, cache: &mut ViewCache| {
             find_row(connection, room, id)?.map_or(Ok(None), |row| history.build_entry(connection, cache, row, None))
         });
-        Ok(entry.await?.map(|entry| entry.item))
+        Ok(entry.await?.map(|entry| entry.item).filter(|item| session.may_read_item(item)))
     }
 
     /// Returns the shown message `message_id` of `room`.

@@ -48,7 +48,7 @@ impl RoomChanges {
         session: &mut Session,
         description: Description,
         invitees: Vec<UserId>,
-        is_signed: bool,
+        options: RoomOptions,
     ) -> Result<RoomId> {
         let (user, mut viewer) = (session.get_user()?.clone(), session.clone());
         if normalize_room_name(&description.name)
@@ -70,7 +70,6 @@ impl RoomChanges {
                 ));
             }
             let is_open = description.access == Access::Open;
-            let options = RoomOptions { is_signed, ..RoomOptions::default() };
             let room = node.create_room_with_options(now, &user, description, invitees, options)?;
             if is_open {
                 node.get_storage_mut().write(|connection| rooms::set_member(connection, &user, room, true))?;

@@ -184,6 +184,7 @@ impl History {
         let revisions = cache.relations.load_revisions(connection, Order { id: original.unwrap_or(id), room })?;
         let mut later_corrections = &revisions.corrections[..];
         if let Some(original) = original {
+            view.original_clock = messages::find_original_clock(connection, original)?;
             let index = later_corrections.iter().position(|correction| correction.message.id == id);
             let (earlier, rest) = later_corrections.split_at(index.unwrap_or(later_corrections.len()));
             view.edit_time_ms = rest.first().map(|correction| correction.edit_time_ms);
@@ -295,6 +296,7 @@ impl History {
             correction_ids: corrections.iter().map(|relation| relation.message.to_string()).collect(),
             sent_at_ms: convert_minute_to_ms(message.sent_minute),
             shown_at_ms,
+            original_clock: messages::find_original_clock(connection, target)?,
             withdraws_correction: original.is_some(),
             previewed_ids: previewed_ids.into(),
             detached_ids: detached_ids.into(),
@@ -330,6 +332,7 @@ impl History {
             users: users.collect::<rusqlite::Result<_>>()?,
             shown_at_ms,
             original_id: original_id.filter(|_| has_original),
+            original_clock: messages::find_original_clock(connection, order.id)?,
             is_outdated: has_original && find_current_text(original.id, &revisions.corrections) != order.id,
             carrier,
             room_id: order.room,

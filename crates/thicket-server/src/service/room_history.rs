@@ -68,13 +68,13 @@ impl RoomHistory {
         request: HistoryRequest,
     ) -> Result<HistoryPage> {
         self.rooms.describe_joined_room(session, room)?;
-        let part = self.clone();
+        let (part, reader) = (self.clone(), session.clone());
         let page = self.history.read_views(move |_: &History, connection: &Connection, cache: &mut ViewCache| {
             match request.from {
                 Some(from) if !timeline::is_cursor_valid(connection, from.arrival)? => {
                     Ok(Err(Error::StaleCursor(from.arrival)))
                 }
-                _ => part.collect_page(connection, cache, room, request).map(Ok),
+                _ => part.collect_page(connection, cache, &reader, room, request).map(Ok),
             }
         });
         let mut page = page.await??;
@@ -133,6 +133,7 @@ impl RoomHistory {
         &self,
         connection: &Connection,
         cache: &mut ViewCache,
+        reader: &Session,
         room: RoomId,
         request: HistoryRequest,
     ) -> rusqlite::Result<HistoryPage> {
@@ -148,7 +149,11 @@ impl RoomHistory {
             for &key in keys {
                 let row = timeline::read_row(connection, key.position)?;
                 let is_skipped = matches!(&row.item, TimelineItem::Message(message, _) if message.kind.is_acknowledgement() && !has_acknowledgements);
-                let entry = if is_skipped { None } else { self.history.build_entry(connection, cache, row, None)? };
+                let entry = if is_skipped {
+                    None
+                } else {
+                    self.history.build_readable_entry(connection, cache, row, None, reader)?
+                };
                 if let Some(Entry { item: Item::Message(_), .. }) = &entry {
                     has_more = message_count == limit || byte_count > MAX_PAGE_BYTES;
                     message_count += 1;

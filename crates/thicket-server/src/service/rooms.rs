@@ -177,6 +177,7 @@ impl Rooms {
             server_count: room.count_servers(),
             restricted: room.is_restricted(),
             signed: room.is_signed(),
+            hides_earlier_messages: room.hides_earlier_messages(),
             administrator: user.as_ref().is_some_and(|user| room.is_administrator(user)),
             may_post: user.is_some_and(|user| room.may_post(&user)),
             seeded: room.is_seeded(),

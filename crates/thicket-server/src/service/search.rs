@@ -126,13 +126,16 @@ impl SearchVisitor for Collector<'_> {
     }
 
     fn handle_match(&mut self, position: u64) -> rusqlite::Result<ControlFlow<()>> {
+        let row = timeline::read_row(self.connection, position)?;
+        let Some(Entry { item, .. }) =
+            self.history.build_readable_entry(self.connection, self.cache, row, None, self.session)?
+        else {
+            return Ok(ControlFlow::Continue(()));
+        };
+        // This comes second, since a cursor would otherwise reveal that a hidden message matches.
         if self.page.messages.len() == self.request.limit || self.byte_count > MAX_PAGE_BYTES {
             return Ok(ControlFlow::Break(()));
         }
-        let row = timeline::read_row(self.connection, position)?;
-        let Some(Entry { item, .. }) = self.history.build_entry(self.connection, self.cache, row, None)? else {
-            return Ok(ControlFlow::Continue(()));
-        };
         let byte_count = item.count_page_bytes();
         if let Item::Message(message) | Item::Preview(message) = item
             && (message.shown_at_ms.is_some() || self.history.is_preview_for_user(&message, self.session))

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use thicket_core::directory::{AccountId, Membership, Room, RoomTable, UserId};
 use thicket_core::{RoomId, ServerId};
-use thicket_store::client::unread::ReadRanges;
+use thicket_store::client::unread::{ReadRanges, ReadableClocks};
 
-use super::{Error, Result};
+use super::{Error, Item, MessageView, Result};
 use crate::accounts::TokenHash;
 
 /// The versions of the account tables and of the directory, which together determine every session's rooms.
@@ -104,6 +104,30 @@ impl Session {
 
     pub fn has_joined(&self, room: RoomId) -> bool {
         self.table.get_room(room).is_some_and(|room| self.get_membership(room) == Membership::Joined)
+    }
+
+    /// A service token reads all that the server has.
+    pub(super) fn get_readable_clocks(&self, room: RoomId) -> ReadableClocks {
+        let room = self.table.get_room(room).filter(|room| self.account.is_some() && room.hides_earlier_messages());
+        room.zip(self.get_user_id())
+            .map_or(ReadableClocks::All, |(room, user)| ReadableClocks::Ranges(room.list_readable_clocks(&user)))
+    }
+
+    /// Returns whether the room's history setting lets the client read `message`. It does not check the membership.
+    pub(super) fn may_read_message(&self, message: &MessageView) -> bool {
+        self.get_readable_clocks(message.room_id).contains(message.original_clock)
+    }
+
+    /// Like [`Self::may_read_message`]. What refers to a message is as readable as that message.
+    pub fn may_read_item(&self, item: &Item) -> bool {
+        match item {
+            Item::Message(message) | Item::Preview(message) => self.may_read_message(message),
+            Item::Withdrawal(withdrawal) => {
+                self.get_readable_clocks(withdrawal.room_id).contains(withdrawal.original_clock)
+            }
+            Item::Acknowledgements(batch) => self.get_readable_clocks(batch.room_id).contains(batch.original_clock),
+            Item::Gap(_) => true,
+        }
     }
 
     /// Lists the rooms that the client has joined or is invited to, in ascending order.

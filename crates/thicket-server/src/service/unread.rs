@@ -128,7 +128,15 @@ impl Unread {
             let Some(user) = &session.user else { return Ok(vec![UnreadCount::default(); room_ids.len()]) };
             let mut ranges = unread::list_read_ranges(connection, user)?;
             let count_room = |room| match session.has_joined(room) {
-                true => part.count_room(connection, room, Reader { user, ranges: ranges.entry(room).or_default() }),
+                true => part.count_room(
+                    connection,
+                    room,
+                    Reader {
+                        user,
+                        ranges: ranges.entry(room).or_default(),
+                        clocks: &session.get_readable_clocks(room),
+                    },
+                ),
                 false => Ok(UnreadCount::default()),
             };
             room_ids.into_iter().map(count_room).collect()
@@ -152,7 +160,11 @@ impl Unread {
         };
         let latest = self.recent_messages.find_messages(room, self.feed.get_end().position)?;
         let no_ranges = ReadRanges::default();
-        let reader = Reader { user, ranges: session.read_ranges.as_ref()?.get(&room).unwrap_or(&no_ranges) };
+        let reader = Reader {
+            user,
+            ranges: session.read_ranges.as_ref()?.get(&room).unwrap_or(&no_ranges),
+            clocks: &session.get_readable_clocks(room),
+        };
         let [total, urgent] = latest.each_ref().map(|messages| count_cached_messages(messages, reader));
         Some(UnreadCount { total: total?, urgent: urgent? })
     }
@@ -173,11 +185,15 @@ impl Unread {
     pub async fn find_first_unread(&self, session: &Session, room: RoomId) -> Result<UnreadView> {
         self.rooms.describe_joined_room(session, room)?;
         let (user, filters) = (session.get_user()?.clone(), self.recent_messages.get_filters(room));
+        let clocks = session.get_readable_clocks(room);
         let query = move |connection: &Connection| {
             let ranges = unread::list_read_ranges(connection, &user)?.remove(&room).unwrap_or_default();
             let [first, first_urgent] = filters.map(|filter| -> rusqlite::Result<_> {
-                let messages =
-                    filter.list_unread(connection, Reader { user: &user, ranges: &ranges }, MAX_SCAN_COUNT)?;
+                let messages = filter.list_unread(
+                    connection,
+                    Reader { user: &user, ranges: &ranges, clocks: &clocks },
+                    MAX_SCAN_COUNT,
+                )?;
                 let Some(key) = messages.iter().map(|message| message.key).min() else { return Ok(None) };
                 Ok(match timeline::read_row(connection, key.position)?.item {
                     TimelineItem::Message(message, _) | TimelineItem::Preview(message) => Some(message.id.to_string()),
@@ -192,10 +208,11 @@ impl Unread {
     pub async fn mark_read(&self, session: &Session, room: RoomId, mark: ReadMark) -> Result<()> {
         self.rooms.describe_joined_room(session, room)?;
         let (user, server_id) = (session.get_user()?.clone(), self.server_id);
+        let clocks = session.get_readable_clocks(room);
         let notice = Notice::Read { room, user: user.clone() };
         // In the same transaction, since a message may replace its preview at any time.
         let statements = move |connection: &Connection| match mark.list_positions(connection, room) {
-            Ok(positions) => unread::mark_read(connection, server_id, &user, room, positions).map(Ok),
+            Ok(positions) => unread::mark_read(connection, server_id, (&user, &clocks), room, positions).map(Ok),
             Err(PositionError::Request(error)) => Ok(Err(error)),
             Err(PositionError::Database(error)) => Err(error),
         };

@@ -112,6 +112,9 @@ pub struct MessageView {
     pub forwarded: Option<bool>,
     #[serde(skip)]
     pub room_id: RoomId,
+    /// Decides who may read it: its room clock, or for a correction that of its original, if that is stored.
+    #[serde(skip)]
+    pub original_clock: Option<u32>,
     /// For a correction, the same as [`CorrectionView::edit_time_ms`].
     #[serde(skip)]
     pub edit_time_ms: Option<u64>,
@@ -176,6 +179,9 @@ pub struct WithdrawalView {
     pub correction_ids: Arc<[String]>,
     pub sent_at_ms: u64,
     pub shown_at_ms: u64,
+    /// That of the withdrawn message.
+    #[serde(skip)]
+    pub original_clock: Option<u32>,
     /// Whether the withdrawn message is itself a correction.
     #[serde(skip)]
     pub withdraws_correction: bool,
@@ -236,6 +242,9 @@ pub struct AcknowledgementBatch {
     /// The message that `acknowledges` corrects, if the room's timeline has it.
     #[serde(skip)]
     pub original_id: Option<MessageId>,
+    /// That of the acknowledged message.
+    #[serde(skip)]
+    pub original_clock: Option<u32>,
     /// Whether a correction or its withdrawal has replaced the acknowledged text.
     #[serde(skip)]
     pub is_outdated: bool,
@@ -350,6 +359,8 @@ pub struct RoomView {
     pub restricted: bool,
     /// Whether every message and change carries its origin's signature.
     pub signed: bool,
+    /// Whether a member reads only the messages since their invitation.
+    pub hides_earlier_messages: bool,
     /// Whether the user is an administrator.
     pub administrator: bool,
     /// Whether the user may post, once joined.

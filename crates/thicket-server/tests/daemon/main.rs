@@ -19,6 +19,7 @@ mod early_images;
 mod federation;
 mod fixture;
 mod forwarded;
+mod hidden_history;
 mod history;
 mod idempotency_keys;
 mod incomplete_answers;

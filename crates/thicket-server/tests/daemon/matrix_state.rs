@@ -14,6 +14,8 @@ async fn room_is_not_created_with_less_privacy_than_requested() {
     for (preset, event_type, content, expected) in [
         ("private_chat", "m.room.history_visibility", json!({"history_visibility": "joined"}), 403),
         ("private_chat", "m.room.history_visibility", json!({"history_visibility": "shared"}), 200),
+        ("private_chat", "m.room.history_visibility", json!({"history_visibility": "invited"}), 200),
+        ("public_chat", "m.room.history_visibility", json!({"history_visibility": "invited"}), 403),
         ("public_chat", "m.room.join_rules", json!({"join_rule": "invite"}), 403),
         ("public_chat", "m.room.join_rules", json!({"join_rule": "public"}), 200),
     ] {

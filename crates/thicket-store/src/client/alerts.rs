@@ -4,6 +4,7 @@ use rusqlite::{Connection, OptionalExtension, Result, Row, params};
 use thicket_core::{MessageId, RoomId};
 
 use super::accounts::advance_access_version;
+use super::messages::ORIGINAL_CLOCK;
 use crate::rows::{decode_id, encode_log};
 use crate::timeline::{clamp_integer, get_last_position};
 
@@ -178,6 +179,7 @@ pub struct AlertRow {
     pub created_at_ms: u64,
     /// The room and the position of its message or of that message's preview. `None` for a test.
     pub target: Option<(RoomId, u64)>,
+    pub original_clock: Option<u32>,
 }
 
 /// Selects the alerts of the topic `?1` that are tests, or whose message has its text and is unread for the user `?2`.
@@ -191,15 +193,16 @@ const PENDING_ALERTS: &str = "alerts INDEXED BY alerts_by_topic LEFT JOIN messag
 /// Returns the first `limit` pending alerts of `topic` after `after_id`.
 pub fn list_pending_alerts(connection: &Connection, topic: &Topic, after_id: i64, limit: u32) -> Result<Vec<AlertRow>> {
     let mut statement = connection.prepare_cached(&format!(
-        "SELECT alerts.id, alerts.kind, created_at_ms, timeline.room, position FROM {PENDING_ALERTS} AND alerts.id > ?3
-         ORDER BY alerts.id"
+        "SELECT alerts.id, alerts.kind, created_at_ms, timeline.room, position, {ORIGINAL_CLOCK}
+         FROM {PENDING_ALERTS} AND alerts.id > ?3 ORDER BY alerts.id"
     ))?;
     let decode_alert = |row: &Row<'_>| {
-        let (id, code, created_at_ms, room, position): (_, u8, i64, Option<i64>, Option<i64>) = row.try_into()?;
+        let (id, code, created_at_ms, room, position, original_clock): (_, u8, i64, Option<i64>, Option<i64>, _) =
+            row.try_into()?;
         let kinds = [AlertKind::Test, AlertKind::Urgent, AlertKind::Direct, AlertKind::Mention];
         let kind = *kinds.get(usize::from(code)).ok_or(rusqlite::Error::IntegralValueOutOfRange(1, code.into()))?;
         let target = room.zip(position).map(|(room, position)| (RoomId(room as u64), position as u64));
-        Ok(AlertRow { id, kind, created_at_ms: created_at_ms as u64, target })
+        Ok(AlertRow { id, kind, created_at_ms: created_at_ms as u64, target, original_clock })
     };
     statement.query_map(params![topic.id, topic.user, after_id], decode_alert)?.take(limit as usize).collect()
 }

@@ -267,6 +267,21 @@ pub fn find_room(connection: &Connection, id: MessageId) -> Result<Option<RoomId
         .optional()
 }
 
+/// For a row of `messages`: the room clock of its original if it is a correction, and otherwise its own.
+pub(super) const ORIGINAL_CLOCK: &str = "iif(
+    messages.kind = 7 OR messages.kind = 10 AND EXISTS (SELECT 1 FROM relations WHERE message = messages.id AND kind = 7),
+    (SELECT original.room_clock FROM relations JOIN messages AS original
+         ON original.log = target_log AND original.sequence = target_sequence
+     WHERE relations.message = messages.id AND relations.kind = 7),
+    messages.room_clock)";
+
+/// Returns the room clock of the message `id`, or that of its original if it is a correction. `None` if that is not stored.
+pub fn find_original_clock(connection: &Connection, id: MessageId) -> Result<Option<u32>> {
+    let mut statement =
+        connection.prepare_cached(&format!("SELECT {ORIGINAL_CLOCK} FROM messages WHERE log = ? AND sequence = ?"))?;
+    statement.query_row(params![encode_log(id.log), id.sequence], |row| row.get(0)).optional().map(Option::flatten)
+}
+
 /// Returns whether `user` of `server` wrote one of the last `limit` messages of `room`.
 pub fn is_recent_author(
     connection: &Connection,

@@ -6,6 +6,7 @@ use std::ops::Range;
 use rusqlite::{Connection, Result, Row, params};
 use thicket_core::{RoomId, ServerId};
 
+use super::messages::ORIGINAL_CLOCK;
 use crate::history::OrderKey;
 use crate::timeline::clamp_integer;
 
@@ -49,10 +50,30 @@ pub struct MessageSummary {
     pub key: OrderKey,
     /// `None` if the sender is a user of another server.
     local_sender: Option<String>,
+    original_clock: Option<u32>,
 }
 
-const SUMMARY_QUERY: &str = "SELECT rank, position, iif(log >> 32 = ?1, user, NULL)
-    FROM timeline JOIN messages ON messages.id = timeline.message
+/// The messages of one room that a user may read.
+#[derive(Clone, Debug)]
+pub enum ReadableClocks {
+    All,
+    /// Those whose room clock, or that of whose original, is in one of these.
+    Ranges(Vec<Range<u32>>),
+}
+
+impl ReadableClocks {
+    /// `original_clock` is `None` if the original is not stored.
+    pub fn contains(&self, original_clock: Option<u32>) -> bool {
+        match self {
+            Self::All => true,
+            Self::Ranges(ranges) => {
+                original_clock.is_some_and(|clock| ranges.iter().any(|range| range.contains(&clock)))
+            }
+        }
+    }
+}
+
+const SUMMARY_SOURCE: &str = "timeline JOIN messages ON messages.id = timeline.message
     WHERE timeline.room = ?2 AND position >= ?3 AND position < ?4 AND has_text AND (delivery != 3 OR timeline.is_urgent)";
 
 /// Selects the messages of one room, as one server shows them.
@@ -74,12 +95,15 @@ impl MessageFilter {
         predicate: impl Fn(&MessageSummary) -> bool,
     ) -> Result<Vec<MessageSummary>> {
         let condition = if self.is_urgent_only { "AND timeline.is_urgent" } else { "" };
-        let mut statement =
-            connection.prepare_cached(&format!("{SUMMARY_QUERY} {condition} ORDER BY position {order}"))?;
+        let mut statement = connection.prepare_cached(&format!(
+            "SELECT rank, position, iif(log >> 32 = ?1, user, NULL), {ORIGINAL_CLOCK} FROM {SUMMARY_SOURCE} {condition}
+             ORDER BY position {order}"
+        ))?;
         let parameters =
             params![self.server.0, self.room.0 as i64, clamp_integer(positions.start), clamp_integer(positions.end)];
-        let decode_summary =
-            |row: &Row<'_>| Ok(MessageSummary { key: OrderKey::decode(row)?, local_sender: row.get(2)? });
+        let decode_summary = |row: &Row<'_>| {
+            Ok(MessageSummary { key: OrderKey::decode(row)?, local_sender: row.get(2)?, original_clock: row.get(3)? })
+        };
         let summaries = statement.query_map(parameters, decode_summary)?;
         summaries.filter(|summary| summary.as_ref().map_or(true, &predicate)).take(limit).collect()
     }
@@ -105,11 +129,14 @@ impl MessageFilter {
 pub struct Reader<'a> {
     pub user: &'a str,
     pub ranges: &'a ReadRanges,
+    pub clocks: &'a ReadableClocks,
 }
 
 impl Reader<'_> {
     pub fn has_unread(&self, message: &MessageSummary) -> bool {
-        message.local_sender.as_deref() != Some(self.user) && !self.ranges.contains(message.key.position)
+        message.local_sender.as_deref() != Some(self.user)
+            && !self.ranges.contains(message.key.position)
+            && self.clocks.contains(message.original_clock)
     }
 }
 
@@ -118,14 +145,15 @@ impl Reader<'_> {
 pub fn mark_read(
     connection: &Connection,
     server: ServerId,
-    user: &str,
+    (user, clocks): (&str, &ReadableClocks),
     room: RoomId,
     positions: Vec<Range<u64>>,
 ) -> Result<()> {
     let previous = list_read_ranges(connection, user)?.remove(&room).unwrap_or_default();
     let mut ranges = [previous.0.clone(), positions].concat();
     ranges.sort_by_key(|range| range.start);
-    let (filter, reader) = (MessageFilter { server, room, is_urgent_only: false }, Reader { user, ranges: &previous });
+    let (filter, reader) =
+        (MessageFilter { server, room, is_urgent_only: false }, Reader { user, ranges: &previous, clocks });
     let mut merged = Vec::from_iter(std::iter::once(0..0));
     for range in ranges {
         let last = merged.last_mut().expect("merged starts with one range");

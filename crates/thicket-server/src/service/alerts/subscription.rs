@@ -169,7 +169,12 @@ impl Subscription {
         let mut rows = self.alerts.database.read(query).await?;
         self.session = self.alerts.authenticator.fetch_current_session(&self.session).await?;
         let rooms = self.session.list_rooms();
-        rows.retain(|row| row.target.is_none_or(|(room, _)| rooms.binary_search(&room).is_ok()));
+        rows.retain(|row| {
+            row.target.is_none_or(|(room, _)| {
+                rooms.binary_search(&room).is_ok()
+                    && self.session.get_readable_clocks(room).contains(row.original_clock)
+            })
+        });
         Ok(rows)
     }
 
@@ -207,7 +212,9 @@ impl Subscription {
     fn build_alert(&self, AlertRow { id, kind, created_at_ms, .. }: AlertRow, item: Option<Item>) -> Option<Alert> {
         let alert = Alert { id, kind, created_at_ms, room: None, message: None, unread_count: None };
         match item {
-            Some(Item::Message(message) | Item::Preview(message)) if !message.withdrawn => {
+            Some(Item::Message(message) | Item::Preview(message))
+                if !message.withdrawn && self.session.may_read_message(&message) =>
+            {
                 let room = self.find_room(message.room_id)?;
                 let message = (room.membership == Membership::Joined).then_some(*message);
                 Some(Alert { room: Some(room), message, ..alert })

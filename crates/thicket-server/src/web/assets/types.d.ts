@@ -56,6 +56,7 @@ interface Room {
   peer_membership?: Exclude<Member["membership"], "invited">;
   restricted: boolean;
   signed: boolean;
+  hides_earlier_messages: boolean;
   seeded: boolean;
   administrator: boolean;
   may_post: boolean;

@@ -17,13 +17,22 @@ export function openCreateDialog() {
       <input type="radio" name="access" value="invite_only" checked /> ${getText("access.invite_only")}
     </label>
     <label class="choice"><input type="radio" name="access" value="open" /> ${getText("create.open")}</label>
+    <label class="choice" id="history-choice">
+      <input type="checkbox" name="hides_history" /> ${getText("create.hides_history")}
+    </label>
     <label class="choice"><input type="checkbox" name="urgent" /> ${getText("create.urgent")}</label>
     <label class="choice"><input type="checkbox" name="signed" /> ${getText("create.signed")}</label>
   `;
   const form = { title: getText("create.title"), submitLabel: getText("create.submit"), fields };
   dialog.open(() =>
-    dialog.renderForm(form, ({ name, access, urgent, signed }) =>
-      createRoom({ name: name.trim(), access, urgent: Boolean(urgent), signed: Boolean(signed) }),
+    dialog.renderForm(form, ({ name, access, urgent, signed, hides_history: hidesHistory }) =>
+      createRoom({
+        name: name.trim(),
+        access,
+        urgent: Boolean(urgent),
+        signed: Boolean(signed),
+        hides_earlier_messages: access !== "open" && Boolean(hidesHistory),
+      }),
     ),
   );
 }

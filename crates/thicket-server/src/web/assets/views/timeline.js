@@ -36,6 +36,7 @@ function renderStart(room, timeline, isEmpty) {
   if (!timeline.next) return renderNote("timeline.loading");
   if (timeline.start) return renderButton("load-older", getText("timeline.earlier"), loadMessages);
   if (timeline.isFetchingEarlier) return renderNote("timeline.fetching");
+  if (room.hides_earlier_messages) return renderNote("timeline.since_invitation");
   // What an invitation has left out cannot be fetched.
   if (timeline.hasEarlier && room.access !== "open") return renderNote("timeline.incomplete");
   if (timeline.hasEarlier)
