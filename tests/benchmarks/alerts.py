@@ -1,4 +1,4 @@
-"""Times alerts from an order's send, or the end of a cut, to many open topics, and to ntfy's client if it is on PATH."""
+"""Times alerts from an order's send, or the end of a cut, to many open topics, and to ntfy's client if installed."""
 
 import argparse
 import contextlib

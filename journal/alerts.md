@@ -1,0 +1,52 @@
+# Alerts without the internet
+
+An order ended at the server while the phone was in a pocket. Web Push needs the internet, and a native app is a second product. ntfy's Android app holds a plain
+HTTP stream to any server, so the server speaks that subscription API. [The manual](../docs/manual/alerts.md) describes the result.
+
+## What ntfy's clients do
+
+These are from its documentation and from the source of its Go client and Android app.
+
+| Behaviour | Consequence |
+|---|---|
+| The command line reconnects after 10 s and sends no `since` | ntfy's own server would replay nothing, so an order during a restart would be missed. Each topic stores the last alert that a stream has had |
+| The app follows all topics of a server on one connection | A revoked topic in the list is ignored. Refusing it would silence the phone's new topic |
+| The app resumes with the ID of its last message | A repeat has a new ID that starts with that of the last alert |
+| The app times out after 77 s, and does not reconnect after a WebSocket close frame | Keepalives every 45 s, and the connection is dropped without that frame |
+
+`axum-server` turns off upgrades with `http1_only`, so the first WebSocket test got a closed connection. HTTP/2 is now allowed no streams instead.
+
+## Choices
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What a topic is | A token of its own, which would outlive a sign-out on a shared phone | Columns of the device's token row, so every revocation, restore and repair already covers it. Its name is derived from the token, so only a hash is stored and the page can still show it again |
+| What alerts | Deriving alerts from the unread messages. A user who joins a room would be alerted for all its old orders | A row for each topic and message, written once on arrival, without text. Access, withdrawals and read marks are checked at each sending |
+| One cursor or two | One, with which an order would wait for a backlog to be decoded in search of mentions | Urgent rows have their own, which needs no text |
+| What a refill is | Age alone, which would silence an origin with a wrong clock for ever. Everything while catching up, which would silence new orders for hours | Both together: it arrived during the recovery, and was sent before that began, or before the server last showed a message if that is known |
+| When an order is read | As soon as it is on a screen. An unattended laptop would end the phone's repeats | [Only while the page is in use](bugs/page/page-third-review.md) |
+
+## Speed
+
+Real processes, a development build, single runs on a host with a load of about twice its cores. The delay is from the order's row in the timeline to its receipt.
+
+| Open topics | Orders | Median | Slowest | ntfy's client, slowest |
+|---|---|---|---|---|
+| 40 | 10, one at a time | 21 ms | 68 ms | 36 ms |
+| 40 | 50 at once | 72 ms | 263 ms | 223 ms |
+| 1,000 | 10, one at a time | 162 ms | 484 ms | 160 ms |
+| 1,000 | 50 at once | 3.0 s | 6.1 s | 6.1 s |
+
+The last row misses the target of 2 s. Its 50,000 alerts took 13.8 s of CPU, or 0.28 ms each. Each is a row of its own, and each stream builds its own view of the
+message. Sharing both between the topics of one message is the next step; it has not been profiled. A camp has about 40 users.
+
+An order that overtakes a long text or a backlog is alerted as a preview, before it is shown, which gave negative delays. `tests/benchmarks/alerts.py` therefore
+now counts from the send.
+
+## Open
+
+- No real phone has been tried. Try a locked Android phone first: the `ntfy://` link from a camera app, a private certificate, and Doze.
+- After a lost disk, orders that were sent during the outage count as refill and do not alert. Neighbours know what they had delivered, and could say so.
+- The trigger `recovery_begun` marks a refill from the table `recovery`. It has to follow when the recovery state moves into the core.
+- A withdrawal does not remove a notification that a phone already has.
+- Forms and files come next. A form's reminder can be a further `AlertKind`.
