@@ -1,6 +1,5 @@
 //! The settings that all servers of a federation share.
 
-use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
@@ -9,11 +8,13 @@ use sha2::{Digest, Sha256};
 
 use crate::config_error::{ConfigError, check_value};
 use crate::message::{RoomId, ServerId};
-use crate::room_set::RoomSet;
+use crate::room_set::{RoomSet, ServerRooms};
 
 pub const DEFAULT_TREE_COUNT: usize = 16;
 pub const MAX_TREE_COUNT: usize = 32;
 pub const MAX_REDUNDANCY: usize = 4;
+/// Few of the members of a larger room post in it, since its traffic has to fit the thinnest link.
+const MAX_PEER_ROOM_SERVERS: usize = 256;
 
 /// The result of [`crate::plan_layout`]. One that no longer fits the links costs time, never a message.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +44,7 @@ pub struct Federation {
     /// The cached results of [`Self::get_member_shares`].
     member_shares: OnceLock<Vec<Vec<f32>>>,
     /// The configured rooms of each server, by server index.
-    rooms_by_server: Vec<RoomSet>,
+    rooms_by_server: Vec<ServerRooms>,
     /// Indexes of the configured rooms, largest room first. A room's rank in this list is its code on the wire.
     pub(crate) rooms_by_rank: Vec<usize>,
     pub(crate) ranks_by_room: Vec<usize>,
@@ -74,7 +75,7 @@ impl Federation {
             for member in members {
                 hasher.update(member.0.to_be_bytes());
                 let server_index = usize::from(member.0);
-                rooms_by_server.resize_with(rooms_by_server.len().max(server_index + 1), RoomSet::default);
+                rooms_by_server.resize_with(rooms_by_server.len().max(server_index + 1), ServerRooms::default);
                 rooms_by_server[server_index].insert(RoomId::from_configured_index(index));
             }
         }
@@ -127,7 +128,7 @@ impl Federation {
         for (index, servers) in (0..self.rooms.len()).zip(servers_by_room) {
             for server in BTreeSet::from_iter(servers) {
                 let server_index = usize::from(server.0);
-                self.rooms_by_server.resize_with(self.rooms_by_server.len().max(server_index + 1), RoomSet::default);
+                self.rooms_by_server.resize_with(self.rooms_by_server.len().max(server_index + 1), ServerRooms::default);
                 self.rooms_by_server[server_index].insert(RoomId::from_urgent_index(index));
                 let hasher = Sha256::new_with_prefix(self.digest.to_be_bytes()).chain_update(server.0.to_be_bytes());
                 self.digest = finish_digest(hasher.chain_update((index as u32).to_be_bytes()));
@@ -162,8 +163,18 @@ impl Federation {
         self.tree_count
     }
 
-    pub(crate) fn get_configured_rooms(&self, server: ServerId) -> Option<&RoomSet> {
+    pub(crate) fn get_configured_rooms(&self, server: ServerId) -> Option<&ServerRooms> {
         self.rooms_by_server.get(usize::from(server.0))
+    }
+
+    /// Returns whether `rooms` has a configured room of `origin` that is small enough to predict messages from it.
+    pub(crate) fn is_room_peer(&self, origin: ServerId, rooms: &RoomSet) -> bool {
+        let is_small = |room: RoomId| {
+            let index = room.get_configured_index().or(room.get_urgent_index());
+            index.is_some_and(|index| self.rooms[index].len() <= MAX_PEER_ROOM_SERVERS)
+        };
+        let mut origin_rooms = self.get_configured_rooms(origin).into_iter().flat_map(ServerRooms::iter);
+        origin_rooms.any(|room| is_small(room) && rooms.contains_urgent(room))
     }
 
     /// Returns what `servers` subscribe to, given the `changes` that they have made at run time: rooms that they joined,
@@ -177,12 +188,10 @@ impl Federation {
         let mut rooms = RoomSet::default();
         for server in servers {
             rooms.insert_server(server);
-            let Some(configured) = self.get_configured_rooms(server) else { continue };
-            let mut configured = Cow::Borrowed(configured);
-            for &(_, index) in opt_outs.iter().filter(|(opted_out, _)| *opted_out == server) {
-                configured.to_mut().restrict_to_urgent(index);
+            for room in self.get_configured_rooms(server).into_iter().flat_map(ServerRooms::iter) {
+                let opted_out = room.get_configured_index().filter(|&index| opt_outs.contains(&(server, index)));
+                rooms.insert(opted_out.map_or(room, RoomId::from_urgent_index));
             }
-            rooms.union_with(&configured);
         }
         let joined_rooms = changes.iter().filter(|room| room.get_opt_out().is_none());
         joined_rooms.for_each(|&room| rooms.insert(self.resolve_room_alias(room)));

@@ -148,9 +148,64 @@ impl PartialEq for RoomSet {
     }
 }
 
+/// The configured rooms of one server, and the urgent aliases that it follows. As a [`RoomSet`], each server of the roster would
+/// take a bit for every room of the federation.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ServerRooms(Vec<RoomId>);
+
+impl ServerRooms {
+    pub fn insert(&mut self, room: RoomId) {
+        if let Err(index) = self.0.binary_search(&room) {
+            self.0.insert(index, room);
+        }
+    }
+
+    pub fn contains(&self, room: RoomId) -> bool {
+        room == RoomId::FEDERATION || self.0.binary_search(&room).is_ok() || self.is_subsumed(room)
+    }
+
+    fn is_subsumed(&self, room: RoomId) -> bool {
+        room.get_urgent_index().is_some_and(|index| self.contains(RoomId::from_configured_index(index)))
+    }
+
+    /// Returns whether the set contains `room` or its urgent alias.
+    pub fn contains_urgent(&self, room: RoomId) -> bool {
+        self.contains(room.get_urgent_alias().unwrap_or(room))
+    }
+
+    /// Returns whether the server follows `message` through one of the rooms.
+    pub fn matches(&self, message: &Message) -> bool {
+        self.contains(message.room) || message.priority == Priority::Urgent && self.contains_urgent(message.room)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = RoomId> {
+        self.0.iter().copied().filter(|&room| !self.is_subsumed(room))
+    }
+
+    /// Iterates over the rooms that are not in `other`.
+    pub fn iter_difference(&self, other: &RoomSet) -> impl Iterator<Item = RoomId> {
+        self.iter().filter(|&room| !other.contains(room))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn server_rooms_contain_the_same_rooms_as_a_room_set() {
+        let [whole, urgent] = [RoomId::from_configured_index, RoomId::from_urgent_index];
+        let (mut sparse, mut dense) = (ServerRooms::default(), RoomSet::default());
+        for room in [urgent(2), whole(9000), whole(1), urgent(1)] {
+            sparse.insert(room);
+            dense.insert(room);
+        }
+        assert_eq!(Vec::from_iter(sparse.iter()), Vec::from_iter(dense.iter()));
+        for room in (0..4).flat_map(|index| [whole(index), urgent(index), RoomId::from_seed_index(index)]) {
+            assert_eq!(sparse.contains(room), dense.contains(room), "{room:?}");
+            assert_eq!(sparse.contains_urgent(room), dense.contains_urgent(room), "{room:?}");
+        }
+    }
 
     #[test]
     fn treats_urgent_alias_as_subset_of_its_room() {

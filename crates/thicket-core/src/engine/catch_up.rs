@@ -57,7 +57,7 @@ impl CatchUp {
         self.sampled_at = view.now;
         self.record_answers(view.logs, elapsed_s);
         let mut owed_by_tree = vec![0; view.config.federation.tree_count];
-        for log in 0..view.logs.count_logs() {
+        for log in view.logs.list_incomplete_logs() {
             let (owed_count, origin) = (count_owed(view.logs, log), view.logs[log].id.origin);
             let tree = view.get_tree(log, 0);
             if owed_count > 0

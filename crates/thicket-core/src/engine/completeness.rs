@@ -57,7 +57,7 @@ impl Engine {
         let (logs, awaited_ends) = (&self.logs, &mut self.completeness.awaited_ends);
         awaited_ends.retain(|&log, &mut (end, _)| is_awaited(logs, log, end));
         self.completeness.audited_logs.retain(|log| awaited_ends.contains_key(log));
-        for log in (0..logs.count_logs()).filter(|&log| is_awaited(logs, log, logs[log].state.known_end)) {
+        for log in logs.list_incomplete_logs() {
             awaited_ends.entry(log).or_insert((logs[log].state.known_end, now));
         }
         let is_waiting = |at: &Instant| {

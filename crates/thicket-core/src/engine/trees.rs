@@ -87,19 +87,22 @@ impl Engine {
     /// Starts or ends the requests on behalf of absent servers in the bit set `trees`. Where such a server had no request, as
     /// when it was the root, they start at the end of the log. The root of a minority starts at the earliest open request.
     pub(super) fn update_absent_needs(&mut self, now: Instant, store: &mut Store, trees: u32) {
-        for log in (0..self.logs.count_logs()).take_while(|_| trees != 0) {
-            let (tree, known_end) =
-                (self.logs[log].get_tree(&self.config.federation, 0), self.logs[log].state.known_end);
-            let needs = self.logs.get_absent_needs(log);
-            if !self.forest.has_absent_servers(tree) {
-                *needs = RangeSet::default();
-            } else if needs.is_empty() {
-                needs.insert(known_end..OPEN_END);
-            }
-            if trees >> tree & 1 == 1 && self.forest.fetches_for_minority(tree) && self.forest.is_in_minority() {
-                let needs = self.call_replicator(now, store, |replicator, view| replicator.find_needs(view, log));
-                if let Some(first) = needs.get_first() {
-                    self.logs.get_absent_needs(log).insert(first.start..OPEN_END);
+        for tree in (0..self.config.federation.tree_count).filter(|tree| trees >> tree & 1 == 1) {
+            let has_absent_servers = self.forest.has_absent_servers(tree);
+            let is_minority_root = self.forest.fetches_for_minority(tree) && self.forest.is_in_minority();
+            for (log, _) in Vec::from_iter(self.logs.list_tree_logs(tree).filter(|&(_, replica)| replica == 0)) {
+                let known_end = self.logs[log].state.known_end;
+                let needs = self.logs.get_absent_needs(log);
+                if !has_absent_servers {
+                    *needs = RangeSet::default();
+                } else if needs.is_empty() {
+                    needs.insert(known_end..OPEN_END);
+                }
+                if is_minority_root {
+                    let needs = self.call_replicator(now, store, |replicator, view| replicator.find_needs(view, log));
+                    if let Some(first) = needs.get_first() {
+                        self.logs.get_absent_needs(log).insert(first.start..OPEN_END);
+                    }
                 }
             }
         }

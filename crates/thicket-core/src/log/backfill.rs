@@ -121,7 +121,7 @@ impl Logs {
     }
 
     pub fn is_backfilling(&self) -> bool {
-        self.logs.iter().any(|log| !log.state.backfill.is_empty())
+        self.list_incomplete_logs().any(|index| self[index].is_backfilling())
     }
 
     /// Passes one run of messages or one gap of the backfill.

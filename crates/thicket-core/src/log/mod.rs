@@ -128,6 +128,11 @@ impl Log {
         !self.state.backfill.is_empty()
     }
 
+    /// Counts the existing sequence numbers that the timeline has yet to pass.
+    fn count_missing(&self) -> u64 {
+        u64::from(self.state.known_end - self.state.shown_end) + self.state.backfill.len() as u64
+    }
+
     /// Returns whether a later log declares all that is known of this one.
     pub fn is_settled(&self) -> bool {
         self.state.declared_end == Some(self.state.known_end)
@@ -156,6 +161,10 @@ pub struct Logs {
     by_id: FxHashMap<LogId, LogIndex>,
     /// By server index.
     by_origin: Vec<SmallVec<[LogIndex; 2]>>,
+    /// By the tree of the first replica.
+    by_tree: Vec<Vec<LogIndex>>,
+    /// A superset of the logs with sequence numbers that the timeline has yet to pass.
+    incomplete: BTreeSet<LogIndex>,
     writer: origin::Writer,
     repaired: repair::RepairedLogs,
     /// What the server has subscribed to without interruption since the founding.
@@ -222,6 +231,20 @@ impl Logs {
         self.by_origin.get(usize::from(origin.0)).map_or(&[], SmallVec::as_slice)
     }
 
+    /// Iterates over the logs of which a replica travels on `tree`, each with that replica.
+    pub fn list_tree_logs(&self, tree: usize) -> impl Iterator<Item = (LogIndex, usize)> {
+        let Federation { tree_count, redundancy, .. } = *self.federation;
+        (0..redundancy).flat_map(move |replica| {
+            let first_tree = (tree + tree_count - replica * (tree_count / redundancy)) % tree_count;
+            self.by_tree[first_tree].iter().map(move |&index| (index, replica))
+        })
+    }
+
+    /// Iterates over the logs with sequence numbers that the timeline has yet to pass, in ascending order.
+    pub fn list_incomplete_logs(&self) -> impl Iterator<Item = LogIndex> {
+        self.incomplete.iter().copied().filter(|&index| self[index].count_missing() > 0)
+    }
+
     /// Counts the servers of which a log is known.
     pub fn count_origins(&self) -> usize {
         self.by_origin.iter().filter(|logs| !logs.is_empty()).count()
@@ -264,6 +287,7 @@ impl Logs {
             let (index, origin_index) = (self.logs.len(), usize::from(id.origin.0));
             self.by_origin.resize_with(self.by_origin.len().max(origin_index + 1), SmallVec::new);
             self.by_origin[origin_index].push(index);
+            self.by_tree[self.federation.get_log_tree(id.origin, descriptor.placement.tree_offset, 0)].push(index);
             self.logs.push(Log {
                 id,
                 state: LogState { text_model: descriptor.text_model, ..LogState::default() },
@@ -298,6 +322,7 @@ impl Logs {
     fn edit_state(&mut self, index: LogIndex) -> &mut LogState {
         self.mark_changed(index);
         push_unless_last(&mut self.unsaved, index);
+        self.incomplete.insert(index);
         &mut self.logs[index].state
     }
 
@@ -420,8 +445,7 @@ impl Logs {
     }
 
     pub fn count_missing(&self) -> u64 {
-        let states = self.logs.iter().map(|log| &log.state);
-        states.map(|state| u64::from(state.known_end - state.shown_end) + state.backfill.len() as u64).sum()
+        self.incomplete.iter().map(|&index| self[index].count_missing()).sum()
     }
 
     /// `get_absent_rooms` returns the rooms of the absent servers in a tree. Their needs end once they are covered, or they

@@ -29,8 +29,7 @@ impl Logs {
         store: &mut Store,
         draw_incarnation: impl FnMut() -> u32,
     ) -> Result<Self, StorageError> {
-        let mut configured_rooms = config.federation.get_configured_rooms(config.server).cloned().unwrap_or_default();
-        configured_rooms.insert_server(config.server);
+        let mut configured_rooms = config.federation.build_room_set([config.server].into_iter(), &BTreeSet::new());
         let urgent_only_overrides: BTreeMap<u16, bool> =
             stored.get_value(StateKey::UrgentOnlyOverrides)?.unwrap_or_default();
         urgent_only_overrides.keys().for_each(|&index| configured_rooms.restrict_to_urgent(index.into()));
@@ -44,6 +43,8 @@ impl Logs {
             logs: Vec::new(),
             by_id: Default::default(),
             by_origin: Vec::new(),
+            by_tree: vec![Vec::new(); config.federation.tree_count],
+            incomplete: BTreeSet::new(),
             writer: Default::default(),
             repaired: Default::default(),
             own_rooms: configured_rooms.clone(),
@@ -104,9 +105,10 @@ impl Logs {
         if state.known_end == OPEN_END || ends.any(|end| end > state.known_end) || !extension.placement.is_valid() {
             return Err(describe_damage(format!("{id:?} has a value out of range in {state:?} or {extension:?}")));
         }
-        let index = self.add_log(id, LogDescriptor::default());
+        let index = self.add_log(id, LogDescriptor { placement: extension.placement, ..LogDescriptor::default() });
         let log = &mut self.logs[index];
         (log.state, log.extension) = (state, extension);
+        self.incomplete.extend((log.count_missing() > 0).then_some(index));
         log.was_announced_at_start = log.needs_announcement();
         // The server has always been in its configured rooms, but may have joined the others at any point of the log.
         let covered = RangeSet::from(0..log.state.shown_end).get_difference(&log.get_gaps());
@@ -144,6 +146,9 @@ impl Logs {
     pub fn save<'a>(&mut self, store: &mut Store, get_tree_rooms: impl Fn(usize) -> &'a Arc<RoomSet>) {
         for index in take_sorted(&mut self.unsaved) {
             let log = &mut self.logs[index];
+            if log.count_missing() == 0 {
+                self.incomplete.remove(&index);
+            }
             let tree = log.get_tree(&self.federation, 0);
             let (rooms, (digested_rooms, digest)) = (get_tree_rooms(tree), self.room_digests.entry(tree).or_default());
             if !Arc::ptr_eq(rooms, digested_rooms) {

@@ -157,8 +157,8 @@ impl Replicator {
             let has_waiting_data = peer.get_waiting_time() != Instant::NEVER;
             peer.deferred_names.release_names(view, &mut peer.session, has_waiting_data);
         }
-        if changed_trees != 0 {
-            for log in view.list_tree_logs(changed_trees) {
+        for tree in (0..view.config.federation.tree_count).filter(|tree| changed_trees >> tree & 1 == 1) {
+            for (log, _) in view.logs.list_tree_logs(tree) {
                 self.peers.values_mut().for_each(|peer| peer.subscriptions.schedule_due_scans(view, log, true));
                 changed_logs.push(log);
             }
@@ -251,8 +251,7 @@ impl Replicator {
         if view.forest.get_child_rooms(tree, link).is_none_or(|rooms| old_rooms.is_superset(rooms)) {
             return;
         }
-        for log in view.list_tree_logs(1 << tree) {
-            let replica = view.list_replicas().find(|&replica| view.get_tree(log, replica) == tree).unwrap_or(0);
+        for (log, replica) in view.logs.list_tree_logs(tree) {
             let subscription = peer.subscriptions.find_channel(log).map(|channel| &channel.subscriptions[replica]);
             if subscription.is_some_and(|subscription| {
                 subscription.outgoing.is_some_and(|stream| !stream.is_unfiltered)

@@ -92,12 +92,6 @@ impl View<'_> {
         0..self.config.federation.redundancy
     }
 
-    /// Iterates over the logs that travel on any tree in the bit set `trees`.
-    pub fn list_tree_logs(&self, trees: u32) -> impl Iterator<Item = LogIndex> {
-        let logs = 0..self.logs.count_logs();
-        logs.filter(move |&log| self.list_replicas().any(|replica| trees >> self.get_tree(log, replica) & 1 == 1))
-    }
-
     /// Returns whether `message` was sent shortly before now, at a time when it could reach `link`.
     ///
     /// A lineage record has no send time. One that follows the header counts as recent, since it holds all later messages.

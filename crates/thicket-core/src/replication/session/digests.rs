@@ -20,7 +20,7 @@ pub struct SentDigest {
 /// Returns the logs of `tree` that are announced on its links, in the order of their IDs.
 fn list_announced_logs(view: &View, tree: usize, is_from_start: bool) -> Vec<LogIndex> {
     let is_announced = |log: &Log| if is_from_start { log.was_announced_at_start } else { log.needs_announcement() };
-    let mut logs: Vec<_> = view.list_tree_logs(1 << tree).filter(|&log| is_announced(&view.logs[log])).collect();
+    let mut logs: Vec<_> = view.logs.list_tree_logs(tree).map(|(log, _)| log).filter(|&log| is_announced(&view.logs[log])).collect();
     logs.sort_unstable_by_key(|&log| view.logs[log].id);
     logs
 }
@@ -71,7 +71,7 @@ impl Session {
         let error = DecodeError::InvalidValue { field: "unanswered digest count", value: 0 };
         let SentDigest { tree, logs, .. } = self.sent_digests.pop_front().ok_or(error)?;
         self.awaits_digest_replies &= !self.sent_digests.is_empty();
-        self.actions.extend(view.list_tree_logs(1 << tree).map(Action::Review));
+        self.actions.extend(view.logs.list_tree_logs(tree).map(|(log, _)| Action::Review(log)));
         logs.into_iter().filter(|_| is_match).try_for_each(|log| self.add_name(log, false))
     }
 }

@@ -231,7 +231,7 @@ impl Subscriptions {
     /// Makes the deferred filtered ranges of `tree` due, because the peer is about to move to another parent. From stale
     /// positions, that parent would fetch old messages that nobody needs.
     pub fn handle_flush(&mut self, view: &View, session: &mut Session, tree: usize) {
-        for log in view.list_tree_logs(1 << tree) {
+        for (log, _) in view.logs.list_tree_logs(tree) {
             if let Some(channel) = self.channels.get_mut(&log) {
                 channel.flush_end = view.logs[log].state.known_end;
                 session.add_action(Action::Review(log));
