@@ -128,7 +128,8 @@ impl Federation {
         for (index, servers) in (0..self.rooms.len()).zip(servers_by_room) {
             for server in BTreeSet::from_iter(servers) {
                 let server_index = usize::from(server.0);
-                self.rooms_by_server.resize_with(self.rooms_by_server.len().max(server_index + 1), ServerRooms::default);
+                self.rooms_by_server
+                    .resize_with(self.rooms_by_server.len().max(server_index + 1), ServerRooms::default);
                 self.rooms_by_server[server_index].insert(RoomId::from_urgent_index(index));
                 let hasher = Sha256::new_with_prefix(self.digest.to_be_bytes()).chain_update(server.0.to_be_bytes());
                 self.digest = finish_digest(hasher.chain_update((index as u32).to_be_bytes()));

@@ -275,7 +275,8 @@ fn is_minor_room(
 ) -> bool {
     let count_members = |room: RoomId| Some(federation.get_rooms()[room.get_configured_index()?].len());
     let member_rooms = delayed_members.iter().filter_map(|&(server, _)| federation.get_configured_rooms(server));
-    let larger_rooms = member_rooms.flat_map(ServerRooms::iter).filter(|&other| count_members(other) > count_members(room));
+    let larger_rooms =
+        member_rooms.flat_map(ServerRooms::iter).filter(|&other| count_members(other) > count_members(room));
     let mean_bps = larger_rooms.map(&get_room_bps).sum::<f64>() / delayed_members.len() as f64;
     count_members(room).is_some() && get_room_bps(room) < MINOR_ROOM_TRAFFIC_RATIO * mean_bps
 }

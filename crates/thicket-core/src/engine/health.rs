@@ -33,7 +33,7 @@ impl Engine {
     /// Ignores an optional record of another kind.
     pub(super) fn handle_report(&mut self, peer: ReportPeer, kind: u32, body: &Payload) -> DecodeResult<()> {
         match HealthRecord::decode(kind, body)? {
-            Some(HealthRecord::Unreachable(servers)) => self.reachability.handle_report(peer, servers),
+            Some(HealthRecord::Unreachable(report)) => self.reachability.handle_report(peer, report),
             Some(HealthRecord::Lag(lag)) => self.lag_reports.handle_report(peer, lag),
             Some(HealthRecord::Backlog(backlog)) => self.backlog_reports.handle_report(peer, backlog),
             Some(HealthRecord::Delays(delays)) => self.delay_reports.handle_report(peer, delays),
@@ -221,8 +221,8 @@ impl Engine {
         }
         let links = tree_links.into_iter().filter(|link| heard_links.contains(link)).map(ReportPeer::Link);
         for peer in links.chain(self.list_supplied_nets().into_iter().map(ReportPeer::NetChildren)) {
-            if let Some(servers) = self.reachability.poll_report(now, peer) {
-                self.send_report(peer, HealthRecord::Unreachable(servers));
+            if let Some(report) = self.reachability.poll_report(now, peer) {
+                self.send_report(peer, HealthRecord::Unreachable(report));
             }
         }
     }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::ReportPeer;
 use crate::message::ServerId;
 use crate::time::Instant;
+use crate::wire::health::UnreachableReport;
 
 /// A suspicion counts after this long, which lets most fades end and most orphaned subtrees find a new parent.
 const SUSPICION_DELAY_S: f64 = 40.0;
@@ -21,6 +22,8 @@ const DAMPING_PERIOD_S: f64 = 7200.0;
 const START_DELAY_S: f64 = 120.0;
 /// The least time between two reports to one peer.
 const REPORT_INTERVAL_S: f64 = 30.0;
+/// A long list extends that time to this much for each server. That is about 4 bps on a net, whose lists are always whole.
+const NET_INTERVAL_PER_SERVER_S: f64 = 1.0;
 /// A peer that has restarted repeats its report within this time.
 const REPETITION_TIMEOUT_S: f64 = START_DELAY_S + REPORT_INTERVAL_S;
 
@@ -41,7 +44,7 @@ pub enum Route {
 #[derive(Default)]
 struct Reports {
     received: BTreeSet<ServerId>,
-    sent: Vec<ServerId>,
+    sent: BTreeSet<ServerId>,
     is_repeat_due: bool,
     next_report_at: Instant,
 }
@@ -57,7 +60,7 @@ pub struct Reachability {
     /// The delay of each server that has returned after a report, and until when it applies.
     damped_delays: BTreeMap<ServerId, (f64, Instant)>,
     /// Each unreachable server, and the peer that reported it.
-    unreachable: Vec<(ServerId, Option<ReportPeer>)>,
+    unreachable: BTreeMap<ServerId, Option<ReportPeer>>,
 }
 
 impl Reachability {
@@ -67,12 +70,16 @@ impl Reachability {
     }
 
     pub fn list_unreachable_servers(&self) -> Vec<ServerId> {
-        self.unreachable.iter().map(|&(server, _)| server).collect()
+        self.unreachable.keys().copied().collect()
     }
 
-    pub fn handle_report(&mut self, peer: ReportPeer, servers: Vec<ServerId>) {
+    pub fn handle_report(&mut self, peer: ReportPeer, report: UnreachableReport) {
         self.previous_reports.retain(|_, &mut (source, _)| source != peer);
-        self.peers.entry(peer).or_default().received = servers.into_iter().collect();
+        let received = &mut self.peers.entry(peer).or_default().received;
+        *received = match report {
+            UnreachableReport::All(servers) => servers.into_iter().collect(),
+            UnreachableReport::Changes(servers) => &*received ^ &servers.into_iter().collect(),
+        };
     }
 
     /// Returns whether the last report of `peer` names a server.
@@ -121,7 +128,7 @@ impl Reachability {
                 }
                 Route::Beyond(peer) if is_reported(peer) => (now, Some(peer)),
                 Route::Beyond(_) | Route::Direct => {
-                    if previous_unreachable.contains(&(server, None)) {
+                    if previous_unreachable.get(&server) == Some(&None) {
                         let delay_s = (2.0 * delay_s).min(MAX_SUSPICION_DELAY_S);
                         self.damped_delays.insert(server, (delay_s, now.add_seconds(DAMPING_PERIOD_S)));
                     }
@@ -130,7 +137,7 @@ impl Reachability {
             };
             self.deadlines.insert(server, deadline);
             self.unreachable.extend(match route {
-                Route::Silent => previous_unreachable.iter().copied().find(|&(other, _)| other == server),
+                Route::Silent => previous_unreachable.get(&server).map(|&source| (server, source)),
                 _ => (deadline <= now).then_some((server, source)),
             });
         }
@@ -142,19 +149,26 @@ impl Reachability {
     }
 
     /// Returns the report that is due for `peer`, a working neighbour in the tree.
-    pub fn poll_report(&mut self, now: Instant, peer: ReportPeer) -> Option<Vec<ServerId>> {
+    pub fn poll_report(&mut self, now: Instant, peer: ReportPeer) -> Option<UnreachableReport> {
         for (_, expires_at) in self.previous_reports.values_mut().filter(|(source, _)| *source == peer) {
             expires_at.get_or_insert(now.add_seconds(REPETITION_TIMEOUT_S));
         }
-        let own_side = self.unreachable.iter().filter(|(_, source)| *source != Some(peer));
-        let (servers, reports) =
-            (Vec::from_iter(own_side.map(|&(server, _)| server)), self.peers.entry(peer).or_default());
-        if servers == reports.sent && !reports.is_repeat_due || now < reports.next_report_at {
+        let reports = self.peers.entry(peer).or_default();
+        let own_side = self.unreachable.iter().filter(|(_, source)| **source != Some(peer)).map(|(server, _)| server);
+        if now < reports.next_report_at || own_side.clone().eq(&reports.sent) && !reports.is_repeat_due {
             return None;
         }
-        (reports.sent, reports.is_repeat_due) = (servers.clone(), false);
-        reports.next_report_at = now.add_seconds(REPORT_INTERVAL_S);
-        Some(servers)
+        let previous = std::mem::replace(&mut reports.sent, own_side.copied().collect());
+        let changes = Vec::from_iter(previous.symmetric_difference(&reports.sent).copied());
+        // A station may have missed the previous report.
+        let is_link = matches!(peer, ReportPeer::Link(_));
+        let list_s = if is_link { 0.0 } else { NET_INTERVAL_PER_SERVER_S * reports.sent.len() as f64 };
+        (reports.is_repeat_due, reports.next_report_at) = (false, now.add_seconds(REPORT_INTERVAL_S.max(list_s)));
+        Some(if is_link && changes.len() < reports.sent.len() {
+            UnreachableReport::Changes(changes)
+        } else {
+            UnreachableReport::All(reports.sent.iter().copied().collect())
+        })
     }
 }
 
@@ -170,7 +184,29 @@ mod tests {
     fn update_route(reachability: &mut Reachability, time_s: f64, route: Route) -> [Option<Vec<ServerId>>; 2] {
         let now = Instant::default().add_seconds(time_s);
         reachability.update_routes(now, [(SERVER, route)].into_iter());
-        [PARENT, CHILD].map(|peer| reachability.poll_report(now, peer))
+        [PARENT, CHILD].map(|peer| match reachability.poll_report(now, peer)? {
+            UnreachableReport::All(servers) => Some(servers),
+            UnreachableReport::Changes(_) => panic!("a list of one server is sent whole"),
+        })
+    }
+
+    #[test]
+    fn long_list_is_sent_as_changes_on_a_link_and_less_often_on_a_net() {
+        let [mut sender, mut receiver] = [(); 2].map(|()| Reachability::new(Instant::default()));
+        let source = ReportPeer::Link(crate::LinkId(2));
+        let list_servers = |indexes: std::ops::Range<u16>| indexes.map(ServerId);
+        let mut poll_reports = |time_s, indexes| {
+            let now = Instant::default().add_seconds(time_s);
+            sender.handle_report(source, UnreachableReport::All(list_servers(indexes).collect()));
+            sender.update_routes(now, list_servers(0..200).map(|server| (server, Route::Beyond(source))));
+            [PARENT, CHILD].map(|peer| sender.poll_report(now, peer))
+        };
+        let ([_, first], [on_net, second]) = (poll_reports(0.0, 0..100), poll_reports(30.0, 1..101));
+        assert_eq!((on_net, &second), (None, &Some(UnreachableReport::Changes(vec![ServerId(0), ServerId(100)]))));
+        assert_eq!(poll_reports(100.0, 1..101), [Some(UnreachableReport::All(list_servers(1..101).collect())), None]);
+        [first, second].into_iter().flatten().for_each(|report| receiver.handle_report(CHILD, report));
+        receiver.update_routes(Instant::default(), list_servers(0..200).map(|server| (server, Route::Beyond(CHILD))));
+        assert_eq!(receiver.list_unreachable_servers(), Vec::from_iter(list_servers(1..101)));
     }
 
     #[test]
@@ -195,7 +231,7 @@ mod tests {
     #[test]
     fn silence_of_the_reporting_link_withdraws_no_report() {
         let mut reachability = Reachability::new(Instant::default());
-        reachability.handle_report(PARENT, vec![SERVER]);
+        reachability.handle_report(PARENT, UnreachableReport::All(vec![SERVER]));
         update_route(&mut reachability, 1000.0, Route::Beyond(PARENT));
         assert_eq!(update_route(&mut reachability, 2000.0, Route::Silent), [None, None]);
     }
@@ -215,7 +251,7 @@ mod tests {
     #[test]
     fn report_of_an_earlier_session_ends_once_its_peer_could_have_repeated_it() {
         let mut reachability = Reachability::new(Instant::default());
-        reachability.handle_report(PARENT, vec![SERVER]);
+        reachability.handle_report(PARENT, UnreachableReport::All(vec![SERVER]));
         reachability.end_session(PARENT);
         for (time_s, expected) in [(1000.0, Some(vec![SERVER])), (1149.0, None), (1150.0, Some(vec![]))] {
             assert_eq!(update_route(&mut reachability, time_s, Route::Beyond(PARENT)), [None, expected]);
@@ -226,7 +262,7 @@ mod tests {
     #[test]
     fn report_of_an_earlier_session_also_ends_while_its_server_has_no_route() {
         let mut reachability = Reachability::new(Instant::default());
-        reachability.handle_report(CHILD, vec![SERVER]);
+        reachability.handle_report(CHILD, UnreachableReport::All(vec![SERVER]));
         reachability.end_session(CHILD);
         for (time_s, route) in [(1000.0, Route::Broken), (1400.0, Route::Broken), (1410.0, Route::Beyond(CHILD))] {
             update_route(&mut reachability, time_s, route);
@@ -237,9 +273,9 @@ mod tests {
     #[test]
     fn report_is_passed_on_but_not_returned_and_is_withdrawn_once() {
         let mut reachability = Reachability::new(Instant::default());
-        reachability.handle_report(PARENT, vec![SERVER]);
+        reachability.handle_report(PARENT, UnreachableReport::All(vec![SERVER]));
         assert_eq!(update_route(&mut reachability, 1.0, Route::Beyond(PARENT)), [None, Some(vec![SERVER])]);
-        reachability.handle_report(PARENT, Vec::new());
+        reachability.handle_report(PARENT, UnreachableReport::All(Vec::new()));
         assert_eq!(update_route(&mut reachability, 2.0, Route::Beyond(PARENT)), [None, None]);
         assert_eq!(reachability.list_unreachable_servers(), []);
         assert_eq!(update_route(&mut reachability, 31.0, Route::Beyond(PARENT)), [None, Some(vec![])]);

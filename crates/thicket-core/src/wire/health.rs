@@ -9,6 +9,7 @@ use crate::message::{Message, Payload, Priority, RoomId, ServerId};
 use crate::status::Lag;
 
 const UNREACHABLE_KIND: u32 = 0;
+const UNREACHABLE_CHANGES_KIND: u32 = 4;
 const LAG_KIND: u32 = 1;
 const LAG_ORDER: u32 = 8;
 const BACKLOG_KIND: u32 = 5;
@@ -160,11 +161,18 @@ impl Delays {
     }
 }
 
+/// The servers on the sender's side of a link that cannot be reached. Each list is in ascending order.
+#[derive(Clone, Debug, PartialEq)]
+pub enum UnreachableReport {
+    All(Vec<ServerId>),
+    /// The servers that have entered or left the list since the session's previous report.
+    Changes(Vec<ServerId>),
+}
+
 /// Each replaces the session's previous record of its kind.
 #[derive(Clone, Debug, PartialEq)]
 pub enum HealthRecord {
-    /// The servers on the sender's side of the link that cannot be reached, in ascending order.
-    Unreachable(Vec<ServerId>),
+    Unreachable(UnreachableReport),
     /// How far the receiver is behind the sender.
     Lag(Lag),
     Backlog(Backlog),
@@ -176,9 +184,13 @@ impl HealthRecord {
     pub fn encode(&self) -> (u32, Payload) {
         let mut writer = BitWriter::default();
         let kind = match self {
-            Self::Unreachable(servers) => {
+            Self::Unreachable(UnreachableReport::All(servers)) => {
                 write_servers(servers, &mut writer);
                 UNREACHABLE_KIND
+            }
+            Self::Unreachable(UnreachableReport::Changes(servers)) => {
+                write_servers(servers, &mut writer);
+                UNREACHABLE_CHANGES_KIND
             }
             Self::Lag(lag) => {
                 writer.write_golomb(lag.delay_s, LAG_ORDER);
@@ -201,7 +213,8 @@ impl HealthRecord {
     pub fn decode(kind: u32, body: &Payload) -> DecodeResult<Option<Self>> {
         let mut reader = BitReader::new(body);
         Ok(match kind {
-            UNREACHABLE_KIND => Some(Self::Unreachable(read_servers(&mut reader)?)),
+            UNREACHABLE_KIND => Some(Self::Unreachable(UnreachableReport::All(read_servers(&mut reader)?))),
+            UNREACHABLE_CHANGES_KIND => Some(Self::Unreachable(UnreachableReport::Changes(read_servers(&mut reader)?))),
             LAG_KIND => Some(Self::Lag(Lag {
                 delay_s: reader.read_golomb(LAG_ORDER)?,
                 message_count: reader.read_golomb(LAG_ORDER)?,
@@ -229,8 +242,10 @@ mod tests {
 
     #[test]
     fn records_have_fixed_bytes() {
+        let servers = vec![ServerId(2), ServerId(5)];
         for (record, expected_kind, expected_bytes) in [
-            (HealthRecord::Unreachable(vec![ServerId(2), ServerId(5)]), 0, &[0x48, 0x50, 0x80][..]),
+            (HealthRecord::Unreachable(UnreachableReport::All(servers.clone())), 0, &[0x48, 0x50, 0x80][..]),
+            (HealthRecord::Unreachable(UnreachableReport::Changes(servers)), 4, &[0x48, 0x50, 0x80]),
             (HealthRecord::Lag(Lag { delay_s: 180, message_count: 141 }), 1, &[0xda, 0x63, 0x40]),
             (HealthRecord::Backlog(Backlog { unannounced_count: 5, tree_counts: [(1, 2)].into() }), 5, &[0xab, 0xb0]),
         ] {

@@ -20,7 +20,8 @@ pub struct SentDigest {
 /// Returns the logs of `tree` that are announced on its links, in the order of their IDs.
 fn list_announced_logs(view: &View, tree: usize, is_from_start: bool) -> Vec<LogIndex> {
     let is_announced = |log: &Log| if is_from_start { log.was_announced_at_start } else { log.needs_announcement() };
-    let mut logs: Vec<_> = view.logs.list_tree_logs(tree).map(|(log, _)| log).filter(|&log| is_announced(&view.logs[log])).collect();
+    let mut logs: Vec<_> =
+        view.logs.list_tree_logs(tree).map(|(log, _)| log).filter(|&log| is_announced(&view.logs[log])).collect();
     logs.sort_unstable_by_key(|&log| view.logs[log].id);
     logs
 }
