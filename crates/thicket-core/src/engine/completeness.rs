@@ -82,17 +82,13 @@ impl Engine {
         if self.config.nets.is_empty() {
             return;
         }
-        let mut due_ids = BTreeSet::new();
+        let mut due_logs = Vec::new();
         for (&log, &(_, known_at)) in &self.completeness.awaited_ends {
             if now.get_seconds_since(known_at) >= AUDIT_DELAY_S && self.completeness.audited_logs.insert(log) {
-                due_ids.insert(self.logs[log].id);
+                due_logs.push(log);
             }
         }
-        if !due_ids.is_empty() {
-            self.call_replicator(now, store, |replicator, view| {
-                replicator.audit_requests(view, |log| due_ids.contains(&log.id))
-            });
-        }
+        self.call_replicator(now, store, |replicator, view| replicator.audit_requests(view, &due_logs));
     }
 
     fn is_cut_off(&self, now: Instant) -> bool {

@@ -85,7 +85,8 @@ impl Engine {
                 self.logs.age_logs(store, timer.get_interval_s());
                 self.replicator.copies.flush_durations();
                 self.broadcaster.audit_logs(&build_view!(self, now, store));
-                self.call_replicator(now, store, |replicator, view| replicator.audit_requests(view, |_| true));
+                let logs = Vec::from_iter(0..self.logs.count_logs());
+                self.call_replicator(now, store, |replicator, view| replicator.audit_requests(view, &logs));
             }
             Timer::Compact => self.compact_logs(now, store),
         }

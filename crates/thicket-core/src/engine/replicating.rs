@@ -238,6 +238,11 @@ impl Engine {
     pub(super) fn advance_searches(&mut self, now: Instant, store: &mut Store) {
         self.logs.declare_earlier_logs(store);
         self.exchange_net_queries(now, store);
+        // The root searches for an absent origin's messages only if it knows that they exist.
+        let unreachable = self.reachability.list_unreachable_servers();
+        let logs = unreachable.iter().flat_map(|&origin| self.logs.list_origin_logs(origin)).copied();
+        let logs = Vec::from_iter(logs.filter(|&log| !self.logs[log].is_settled()));
+        self.call_replicator(now, store, |replicator, view| replicator.audit_requests(view, &logs));
         for (log, sequences) in self.call_replicator(now, store, Replicator::advance_searches) {
             self.declare_lost(store, log, &sequences);
         }

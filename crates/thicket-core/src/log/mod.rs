@@ -124,6 +124,10 @@ impl Log {
         if self.state.declared_end.is_some() || self.is_own { self.state.known_end } else { OPEN_END }
     }
 
+    pub fn is_stripe(&self) -> bool {
+        self.extension.placement.last_stripe > 0
+    }
+
     pub fn is_backfilling(&self) -> bool {
         !self.state.backfill.is_empty()
     }

@@ -45,7 +45,7 @@ pub use view::{Action, View};
 
 use crate::config::Config;
 use crate::link::{FrameBuilder, Links};
-use crate::log::{Log, LogIndex, Logs};
+use crate::log::{LogIndex, Logs};
 use crate::message::{LinkId, Message, MessageId, RoomId};
 use crate::range_set::RangeSet;
 use crate::room_set::RoomSet;
@@ -308,11 +308,11 @@ impl Replicator {
     ///
     /// Returns the messages of this server, or of a retired one, for which the wait for a copy has ended.
     pub fn advance_searches(&mut self, view: &View) -> Vec<(LogIndex, RangeSet)> {
+        let stripes = Vec::from_iter(view.logs.list_incomplete_logs().filter(|&log| view.logs[log].is_stripe()));
         for peer in
             self.peers.values_mut().filter(|peer| view.links[peer.session.link].path.has_allowance_at_either_end())
         {
-            let is_stripe = |log: &Log| log.extension.placement.last_stripe > 0;
-            peer.subscriptions.request_deferred_answers(view, &mut peer.session, is_stripe);
+            peer.subscriptions.request_deferred_answers(view, &mut peer.session, &stripes);
         }
         self.peers.values_mut().for_each(|peer| peer.subscriptions.review_overdue_cancels(view, &mut peer.session));
         self.searches.advance_searches(view, &mut self.peers)
@@ -350,10 +350,10 @@ impl Replicator {
         requested
     }
 
-    /// Asks the suppliers for the answers that they have deferred in the logs that satisfy `is_selected`.
-    pub fn audit_requests(&mut self, view: &View, is_selected: impl Fn(&Log) -> bool) {
+    /// Asks the suppliers for the answers that they have deferred in `logs`.
+    pub fn audit_requests(&mut self, view: &View, logs: &[LogIndex]) {
         for peer in self.peers.values_mut() {
-            peer.subscriptions.request_deferred_answers(view, &mut peer.session, &is_selected);
+            peer.subscriptions.request_deferred_answers(view, &mut peer.session, logs);
         }
     }
 

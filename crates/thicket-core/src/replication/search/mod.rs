@@ -4,6 +4,9 @@
 //! node floods a `Query` against the direction of the requests. Holders answer with the lazy announcement `Have`, and
 //! each message then moves toward the top by `Fetch`, from one holder at a time. From there it spreads as usual.
 //!
+//! Most absent origins have left nothing behind. So a root searches only once it knows that a message exists, which the holders'
+//! requests and `Extent` records tell it.
+//!
 //! A node that has lost messages to damage or to a supplier's retention asks all its neighbours with a `Repair`, which goes no further.
 
 mod exchange;
@@ -185,7 +188,10 @@ impl Searches {
             };
             let (is_own, is_retired) = (view.logs[log].is_own, view.logs.is_retired(log));
             if let Some(since) = search.unsupplied_since.filter(|_| !search.is_top && !needs.is_empty()) {
-                let is_absent = is_on_net || is_retired || view.now.get_seconds_since(since) >= ABSENCE_TIMEOUT_S;
+                let is_absent = is_on_net
+                    || is_retired
+                    || view.now.get_seconds_since(since) >= ABSENCE_TIMEOUT_S
+                        && needs.count_below(view.logs[log].state.known_end) > 0;
                 search.is_top = is_own || is_absent && view.now >= self.next_start_at;
                 if search.is_top && !is_own {
                     self.next_start_at = view.now.add_seconds(SEARCH_START_INTERVAL_S);

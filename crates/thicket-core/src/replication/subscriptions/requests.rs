@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::{Stream, SubscriptionKey, Subscriptions};
-use crate::log::{Log, LogIndex};
+use crate::log::LogIndex;
 use crate::range_set::RangeSet;
 use crate::replication::session::{Session, StreamTarget};
 use crate::replication::tuning::{CANCEL_TIMEOUT_S, MAX_LISTED_MESSAGES};
@@ -72,17 +72,16 @@ impl Subscriptions {
         self.want_position = session.get_position(view);
     }
 
-    /// Sends an `Extent` for each log of which the peer has not answered numbers that this node knows to exist. A supplier
-    /// defers a filtered range at the end of an open request, except below a shared extent. Only logs that satisfy `is_selected` count.
-    pub fn request_deferred_answers(&mut self, view: &View, session: &mut Session, is_selected: impl Fn(&Log) -> bool) {
+    /// Sends an `Extent` for each of `logs` of which the peer has not answered numbers that this node knows to exist. A supplier
+    /// defers a filtered range at the end of an open request, except below a shared extent.
+    pub fn request_deferred_answers(&mut self, view: &View, session: &mut Session, logs: &[LogIndex]) {
         let is_deferred = |&log: &LogIndex| {
-            let channel = &self.channels[&log];
-            let mut firsts = channel.subscriptions.iter().filter_map(|subscription| subscription.requested.get_first());
-            firsts.any(|first| (channel.shared_extent..view.logs[log].state.known_end).contains(&first.start))
+            let Some(channel) = self.find_channel(log) else { return false };
+            let mut requests = channel.subscriptions.iter().flat_map(|subscription| subscription.requested.iter());
+            let unreported = channel.shared_extent..view.logs[log].state.known_end;
+            requests.any(|request| request.start.max(unreported.start) < request.end.min(unreported.end))
         };
-        let mut logs = Vec::from_iter(self.list_logs().filter(|&log| is_selected(&view.logs[log])).filter(is_deferred));
-        logs.sort_unstable();
-        for log in logs {
+        for log in Vec::from_iter(logs.iter().copied().filter(is_deferred)) {
             self.share_extent(view, session, log);
             // The extent also makes the filtered ranges due that this node owes the peer on another replica.
             session.add_action(Action::Review(log));
