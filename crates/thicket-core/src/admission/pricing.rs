@@ -14,7 +14,7 @@ use super::tail_delays::TailDelays;
 use super::tuning::*;
 use crate::federation::Federation;
 use crate::message::{RoomId, ServerId};
-use crate::room_set::ServerRooms;
+use crate::room_set::{RoomSet, ServerRooms};
 use crate::time::Instant;
 
 #[derive(Default)]

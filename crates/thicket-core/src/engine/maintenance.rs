@@ -67,7 +67,11 @@ impl Engine {
             }
             Timer::Spread => {
                 self.announce_idle_log(now, store);
-                let last_stripe = (self.spreading.choose_stripe_count(now, &self.config) - 1) as u8;
+                let signal = &self.admission.signal;
+                let is_delayed = |server| {
+                    signal.outbound_level > 0 || signal.list_delayed_servers().any(|(delayed, _)| delayed == server)
+                };
+                let last_stripe = (self.spreading.choose_stripe_count(now, &self.config, is_delayed) - 1) as u8;
                 let placement = self.logs[self.logs.get_current()].extension.placement;
                 if last_stripe != placement.last_stripe && self.logs.has_header() {
                     self.advance_placement(now, store, Placement { last_stripe, ..placement });

@@ -123,9 +123,7 @@ impl Engine {
             if self.logs[log].is_own && message.kind != MessageKind::Lineage {
                 self.replicator.copies.add_message(self.config.links[link.0].peer, &message);
             }
-            if self.logs[log].extension.placement.last_stripe > 0
-                && self.links.get_active().iter().any(|&link| self.links[link].path.has_allowance_at_either_end())
-            {
+            if self.logs[log].is_stripe() {
                 self.logs.raise_stripe_ends(store, log, &message);
             }
             let is_history = !is_live || build_view!(self, now, store).predates_link(link, &message);
@@ -181,9 +179,7 @@ impl Engine {
         });
         if is_live {
             self.forest.record_message(now, tree, message);
-            // Acknowledgements have one recipient, so they fill no link that stripes could relieve.
-            let is_own_load = self.logs.is_current(log) && !message.kind.is_acknowledgement();
-            self.spreading.record_message(message.estimate_item_bits(), is_own_load);
+            self.spreading.record_message(&self.config.federation, message, self.logs.is_current(log));
         } else if message.kind.is_from_user() {
             self.forest.record_catch_up(tree, message.priority);
         }

@@ -1,15 +1,22 @@
 //! Decides when this server spreads its messages over several trees.
 //!
 //! One tree enters each server over one link, which a dominant origin can fill while the server's other links idle. Spreading
-//! has a cost too: a message waits for its predecessors on the slowest of the trees, and each of them is reported to every server.
+//! has a cost too: a message waits for its predecessors on the slowest of the trees, and each of them is reported to every server
+//! that shares a room with the origin.
+
+use std::collections::BTreeSet;
 
 use crate::config::Config;
+use crate::federation::Federation;
+use crate::message::{Message, ServerId};
 use crate::time::Instant;
 
 const STRIPE_COUNT: usize = 10;
 /// An origin is dominant while it sends more than this rate, and more than this share of the live traffic that it sees.
 const MIN_DOMINANT_BPS: f64 = 50.0;
 const MIN_DOMINANT_SHARE: f64 = 0.15;
+/// Messages for fewer servers than this use few links, so they count as such traffic only once one of those servers has a queue.
+const MIN_WIDE_ROOM_SERVERS: usize = 4;
 /// Spreading starts when the time as a dominant origin exceeds the other time by this much, so a burst does not start it.
 const START_EXCESS_S: f64 = 30.0;
 /// The excess is then set to this limit, and spreading ends when it is used up. Each change names new logs on every link,
@@ -23,6 +30,9 @@ pub struct Spreading {
     /// The live traffic since `sampled_at`.
     own_bits: usize,
     total_bits: usize,
+    /// The part of `own_bits` that is for few servers, and those servers.
+    narrow_bits: usize,
+    narrow_servers: BTreeSet<ServerId>,
     sampled_at: Instant,
     excess_s: f64,
     is_spread: bool,
@@ -31,15 +41,36 @@ pub struct Spreading {
 }
 
 impl Spreading {
-    pub fn record_message(&mut self, bit_count: usize, is_own: bool) {
+    pub fn record_message(&mut self, federation: &Federation, message: &Message, is_own: bool) {
+        let bit_count = message.estimate_item_bits();
         self.total_bits += bit_count;
-        self.own_bits += if is_own { bit_count } else { 0 };
+        // Acknowledgements have one recipient, so they fill no link that stripes could relieve.
+        if !is_own || message.kind.is_acknowledgement() {
+            return;
+        }
+        self.own_bits += bit_count;
+        let members = message.room.get_configured_index().and_then(|index| federation.get_rooms().get(index));
+        let servers = members.unwrap_or(&message.addressing.recipients);
+        if (1..MIN_WIDE_ROOM_SERVERS).contains(&servers.len()) {
+            self.narrow_bits += bit_count;
+            self.narrow_servers.extend(servers);
+        }
     }
 
-    /// Called periodically. Returns the number of stripes that this server should use.
-    pub fn choose_stripe_count(&mut self, now: Instant, config: &Config) -> usize {
+    /// Called periodically. Returns the number of stripes that this server should use. `is_delayed` tells whether this server's
+    /// messages queue on their way to a server.
+    pub fn choose_stripe_count(
+        &mut self,
+        now: Instant,
+        config: &Config,
+        is_delayed: impl Fn(ServerId) -> bool,
+    ) -> usize {
         let elapsed_s = now.get_seconds_since(std::mem::replace(&mut self.sampled_at, now));
-        let [own_bits, total_bits] = [&mut self.own_bits, &mut self.total_bits].map(|bits| std::mem::take(bits) as f64);
+        let [mut own_bits, total_bits, narrow_bits] =
+            [&mut self.own_bits, &mut self.total_bits, &mut self.narrow_bits].map(|bits| std::mem::take(bits) as f64);
+        if !(std::mem::take(&mut self.narrow_servers).into_iter().any(is_delayed) || self.is_spread) {
+            own_bits -= narrow_bits;
+        }
         let is_dominant = own_bits > MIN_DOMINANT_BPS * elapsed_s && own_bits > MIN_DOMINANT_SHARE * total_bits;
         self.excess_s = (self.excess_s + if is_dominant { elapsed_s } else { -elapsed_s }).clamp(0.0, MAX_EXCESS_S);
         if !self.is_spread && self.excess_s > START_EXCESS_S {
@@ -59,18 +90,32 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::federation::Federation;
-    use crate::message::ServerId;
+    use crate::message::{Draft, MessageId, MessageKind, Priority, RoomId};
+
+    /// The server is the only sender for 40 s, in a room of `member_count` servers. Returns the steps of 10 s with stripes.
+    fn list_spread_steps(member_count: u16, has_queue: bool) -> Vec<u32> {
+        let rooms = [member_count, 8].map(|count| (0..count).map(ServerId).collect());
+        let federation = Arc::new(Federation::new(rooms.into(), 4, 1).unwrap());
+        let (config, mut spreading) = (crate::fuzzing::build_config(0, &federation), Spreading::default());
+        let (room, user, payload) = (RoomId::from_configured_index(0), "amina".into(), vec![1; 120].into());
+        let draft = Draft { room, kind: MessageKind::Text, priority: Priority::Normal, user, payload };
+        let message = draft.into_message(MessageId::MIN, 0, 0);
+        let mut choose_count = |step: u32| {
+            spreading.record_message(&federation, &message, step <= 4);
+            let now = Instant::default().add_seconds(10.0 * f64::from(step));
+            spreading.choose_stripe_count(now, &config, |server| has_queue && server == ServerId(1))
+        };
+        (1..200).filter(|&step| choose_count(step) > 1).collect()
+    }
 
     #[test]
     fn spreading_outlasts_short_dominance_by_max_excess() {
-        let federation = Arc::new(Federation::new(vec![(0..8).map(ServerId).collect()], 4, 1).unwrap());
-        let (config, mut spreading) = (crate::fuzzing::build_config(0, &federation), Spreading::default());
-        let mut choose_count = |step: u32| {
-            spreading.record_message(1000, step <= 4);
-            spreading.choose_stripe_count(Instant::default().add_seconds(10.0 * f64::from(step)), &config)
-        };
-        let spread_steps = Vec::from_iter((1..200).filter(|&step| choose_count(step) > 1));
-        assert_eq!(spread_steps, Vec::from_iter(4..94));
+        assert_eq!(list_spread_steps(8, false), Vec::from_iter(4..94));
+    }
+
+    #[test]
+    fn room_of_two_servers_starts_spreading_only_if_a_member_has_a_queue() {
+        assert_eq!(list_spread_steps(2, false), [0u32; 0]);
+        assert_eq!(list_spread_steps(2, true), Vec::from_iter(4..94));
     }
 }

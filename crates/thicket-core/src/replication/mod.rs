@@ -176,6 +176,9 @@ impl Replicator {
                 subscriptions.schedule_due_scans(view, log, false);
             }
             view.list_replicas().for_each(|replica| self.update_requests(view, SubscriptionKey { log, replica }));
+            for peer in self.peers.values_mut().filter(|_| view.logs[log].is_stripe()) {
+                peer.subscriptions.request_stripe_ranges(view, &mut peer.session, log);
+            }
         }
         for (&link, peer) in &mut self.peers {
             peer.scheduler.review_urgent_backlog(view, link, &mut peer.subscriptions);

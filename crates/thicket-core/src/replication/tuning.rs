@@ -32,6 +32,8 @@ pub const NAME_TRAFFIC_TIMEOUT_S: f64 = 60.0;
 pub const MIN_DEFERRED_LENGTH: usize = 24;
 pub const MAX_DEFERRED_LENGTH: usize = 128;
 pub const DEFERRED_LENGTH_BPS: f64 = 20_000.0;
+/// A stripe's filtered ranges are not deferred for this many numbers after an `Extent`, which shows that the peer has a use for them.
+pub const AWAITED_STRIPE_LENGTH: u32 = 16;
 /// The most stored messages that are read to find one answer.
 pub const SCAN_BATCH: usize = 48;
 /// A message takes at most this many separate filtered ranges along, from the last [`MAX_SKIPPED`] numbers before it.

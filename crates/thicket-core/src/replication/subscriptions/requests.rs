@@ -6,7 +6,7 @@ use super::{Stream, SubscriptionKey, Subscriptions};
 use crate::log::LogIndex;
 use crate::range_set::RangeSet;
 use crate::replication::session::{Session, StreamTarget};
-use crate::replication::tuning::{CANCEL_TIMEOUT_S, MAX_LISTED_MESSAGES};
+use crate::replication::tuning::{AWAITED_STRIPE_LENGTH, CANCEL_TIMEOUT_S, MAX_LISTED_MESSAGES};
 use crate::replication::view::{Action, View};
 use crate::room_set::RoomSet;
 use crate::wire::control::LogRecord;
@@ -70,6 +70,24 @@ impl Subscriptions {
         session.report_partial_messages(view.logs[log].id, index, &missing);
         session.send_record(LogRecord::Want { stream: index, missing });
         self.want_position = session.get_position(view);
+    }
+
+    /// Asks for the filtered ranges of stripe `log`, if the peer defers them because this node's subtree has no room of the origin.
+    /// Under an allowance that is left to a periodic call, which batches the records.
+    pub fn request_stripe_ranges(&mut self, view: &View, session: &mut Session, log: LogIndex) {
+        let Some(channel) = self.find_channel(log) else { return };
+        let is_expected = |replica| {
+            let rooms = view.forest.get_subtree_rooms(view.get_tree(log, replica));
+            view.config.federation.is_room_peer(view.logs[log].id.origin, rooms)
+        };
+        let is_renewal_due = channel.shared_extent == 0
+            || view.logs[log].state.known_end > channel.shared_extent + AWAITED_STRIPE_LENGTH / 2;
+        if is_renewal_due
+            && !view.links[self.link].path.has_allowance_at_either_end()
+            && !view.list_replicas().all(is_expected)
+        {
+            self.request_deferred_answers(view, session, &[log]);
+        }
     }
 
     /// Sends an `Extent` for each of `logs` of which the peer has not answered numbers that this node knows to exist. A supplier

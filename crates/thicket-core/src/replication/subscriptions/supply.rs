@@ -30,12 +30,18 @@ pub fn is_filtered_range_due(view: &View, channel: &Channel, replica: usize, seq
         view.links[channel.link].path.has_allowance_at_either_end()
             && view.forest.is_leaf_child(view.get_tree(channel.log, replica), channel.link)
     };
+    let is_stripe_awaited = || {
+        channel.shared_extent > 0 && sequences.start < channel.shared_extent + AWAITED_STRIPE_LENGTH
+            || channel
+                .get_filter(view, replica)
+                .is_some_and(|rooms| view.config.federation.is_room_peer(log.id.origin, rooms))
+    };
     pending.find_range(sequences.start).is_none_or(|range| range.end != OPEN_END)
         || sequences.len() >= max_length
         || sequences.start < log.aged_end.max(channel.shared_extent).max(channel.flush_end)
         // A message of another log of the origin may be held for it.
         || log.state.declared_end.is_some()
-        || log.extension.placement.last_stripe > 0 && !is_metered_leaf()
+        || log.is_stripe() && !is_metered_leaf() && is_stripe_awaited()
         || sequences.start < channel.peer_holds.get_span().end.max(channel.in_flight.get_span().end)
 }
 
