@@ -224,6 +224,16 @@ impl Federation {
         self.get_log_tree(origin, 0, replica)
     }
 
+    /// Returns the tree of the first replica of the logs of which `tree` carries copy `replica`.
+    pub(crate) fn get_first_tree(&self, tree: usize, replica: usize) -> usize {
+        (tree + self.tree_count - replica * (self.tree_count / self.redundancy)) % self.tree_count
+    }
+
+    /// Iterates over all server indexes whose first replica travels on `tree` by default, in ascending order.
+    pub(crate) fn list_tree_origins(&self, tree: usize) -> impl Iterator<Item = ServerId> {
+        (0..=u16::MAX).map(ServerId).filter(move |&origin| self.get_tree(origin, 0) == tree)
+    }
+
     /// Like [`Self::get_tree`], for a log with the given [`Placement::tree_offset`](crate::Placement::tree_offset).
     pub fn get_log_tree(&self, origin: ServerId, tree_offset: u8, replica: usize) -> usize {
         let replica_offset = if replica == 0 { 0 } else { replica * (self.tree_count / self.redundancy) };

@@ -143,6 +143,9 @@ impl Engine {
             (Record::Stall(trees, stall), _) => self.forest.handle_stall(link, trees, stall),
             (Record::Load(load), _) => self.forest.handle_load(link, load),
             (Record::Tree(tree, record), _) => {
+                if record == TreeRecord::Prune {
+                    self.call_replicator(now, store, |replicator, view| replicator.handle_prune(view, link, tree));
+                }
                 let is_graft = matches!(record, TreeRecord::Graft { .. } | TreeRecord::Absent(_));
                 let old_rooms = self.forest.get_child_rooms(tree, link).filter(|_| is_graft).cloned();
                 self.forest.handle_record(now, link, tree, record)?;

@@ -7,7 +7,7 @@ use crate::range_set::{OPEN_END, RangeSet};
 use crate::storage::{StateKey, Store};
 use crate::time::Instant;
 use crate::tree::{Action, LinkProfile, ModemProfile};
-use crate::wire::control::{LogRecord, Record};
+use crate::wire::control::{LogRecord, Record, TreeRecord};
 use crate::wire::descriptor::LogDescriptor;
 
 /// On a shared modem, a link with urgent catch-up goes ahead of those that have waited up to this much longer.
@@ -112,6 +112,10 @@ impl Engine {
         self.forest.apply_changes(now);
         for action in self.forest.take_actions() {
             match action {
+                Action::Send(link, record @ Record::Tree(tree, TreeRecord::Prune)) => {
+                    self.links.enqueue_record(link, record);
+                    self.call_replicator(now, store, |replicator, view| replicator.record_prune(view, link, tree));
+                }
                 Action::Send(link, record) => {
                     self.links.enqueue_record(link, record);
                 }
@@ -121,7 +125,7 @@ impl Engine {
                             replicator
                                 .get_session_mut(link)
                                 .into_iter()
-                                .for_each(|session| session.send_digest(view, tree, view.forest.is_resuming()));
+                                .for_each(|session| session.send_name_lists(view, tree));
                         });
                     }
                     let position = self.links.enqueue_record(link, Record::Tree(tree, record));

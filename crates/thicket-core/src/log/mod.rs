@@ -10,6 +10,7 @@ mod clock_offsets;
 mod coverage;
 mod first_release;
 mod gaps;
+mod lists;
 mod ordering;
 mod origin;
 mod persistence;
@@ -24,6 +25,7 @@ use std::ops::{Index, Range};
 use std::sync::Arc;
 
 use coverage::Coverage;
+pub use lists::TagKind;
 pub use ordering::Release;
 pub use origin::WrittenMessage;
 pub use repair::{StateRepair, StoredLog};
@@ -98,7 +100,7 @@ pub struct Log {
     remote_expired_end: u32,
     /// Whether this server is the origin.
     pub is_own: bool,
-    pub was_announced_at_start: bool,
+    was_announced_at_start: bool,
     /// Caches a positive result of `Logs::supersede_shown_logs`.
     is_newest: bool,
     /// Whether this process has written `state`.
@@ -237,10 +239,8 @@ impl Logs {
 
     /// Iterates over the logs of which a replica travels on `tree`, each with that replica.
     pub fn list_tree_logs(&self, tree: usize) -> impl Iterator<Item = (LogIndex, usize)> {
-        let Federation { tree_count, redundancy, .. } = *self.federation;
-        (0..redundancy).flat_map(move |replica| {
-            let first_tree = (tree + tree_count - replica * (tree_count / redundancy)) % tree_count;
-            self.by_tree[first_tree].iter().map(move |&index| (index, replica))
+        (0..self.federation.redundancy).flat_map(move |replica| {
+            self.by_tree[self.federation.get_first_tree(tree, replica)].iter().map(move |&index| (index, replica))
         })
     }
 

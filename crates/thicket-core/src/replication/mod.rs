@@ -158,12 +158,9 @@ impl Replicator {
             peer.deferred_names.release_names(view, &mut peer.session, has_waiting_data);
         }
         for tree in (0..view.config.federation.tree_count).filter(|tree| changed_trees >> tree & 1 == 1) {
-            for (log, _) in view.logs.list_tree_logs(tree) {
-                self.peers.values_mut().for_each(|peer| peer.subscriptions.schedule_due_scans(view, log, true));
-                changed_logs.push(log);
-            }
+            changed_logs.extend(view.logs.list_tree_logs(tree).map(|(log, _)| log));
         }
-        // A digest names a tree's logs in this order, and a name or a stream that follows the previous one takes a single bit.
+        // A `NameList` names a tree's logs in this order, and a name or a stream that follows the previous one takes a single bit.
         changed_logs.sort_unstable_by_key(|&log| (view.get_tree(log, 0), view.logs[log].id));
         changed_logs.dedup();
         for log in changed_logs {
@@ -181,6 +178,7 @@ impl Replicator {
             }
         }
         for (&link, peer) in &mut self.peers {
+            peer.subscriptions.send_open_requests(view, &mut peer.session);
             peer.scheduler.review_urgent_backlog(view, link, &mut peer.subscriptions);
         }
     }
@@ -190,10 +188,10 @@ impl Replicator {
         let replicas = view.list_replicas().filter(|_| view.logs[log].needs_announcement());
         for tree in replicas.map(|replica| view.get_tree(log, replica)) {
             for link in view.forest.list_tree_links(tree) {
-                let Some(peer) = self.peers.get_mut(&link).filter(|peer| !peer.session.awaits_digest_reply(tree))
-                else {
+                let Some(peer) = self.peers.get_mut(&link) else { continue };
+                if peer.session.awaits_name_reply(view, log) || peer.session.awaits_name_verdict(view, log) {
                     continue;
-                };
+                }
                 if view.logs[log].state.declared_end.is_some() {
                     peer.subscriptions.share_extent(view, &mut peer.session, log);
                 } else {
@@ -233,7 +231,7 @@ impl Replicator {
             }
         }
         for link in suppliers.into_iter().filter(|_| !awaits_cancel) {
-            let Some(peer) = self.peers.get(&link).filter(|peer| !peer.session.awaits_digest_reply(tree)) else {
+            let Some(peer) = self.peers.get(&link).filter(|peer| !peer.session.awaits_name_reply(view, key.log)) else {
                 continue;
             };
             let channel = peer.subscriptions.find_channel(key.log);
@@ -247,10 +245,23 @@ impl Replicator {
         }
     }
 
+    /// Call it directly after this node has sent a `Prune` for `tree` on `link`.
+    pub fn record_prune(&mut self, view: &View, link: LinkId, tree: usize) {
+        self.peers
+            .get_mut(&link)
+            .into_iter()
+            .for_each(|peer| peer.subscriptions.record_prune(view, &peer.session, tree));
+    }
+
+    pub fn handle_prune(&mut self, view: &View, link: LinkId, tree: usize) {
+        self.peers.get_mut(&link).into_iter().for_each(|peer| peer.handle_prune(view, tree));
+    }
+
     /// `old_rooms` are the rooms of the child on `link` in `tree` before the `Graft` that has just been applied.
     pub fn handle_changed_rooms(&mut self, view: &View, link: LinkId, tree: usize, old_rooms: &RoomSet) {
         let Some(peer) = self.peers.get_mut(&link) else { return };
         peer.scheduler.drop_filtered_messages(view, &peer.subscriptions);
+        view.logs.list_tree_logs(tree).for_each(|(log, _)| peer.subscriptions.schedule_due_scans(view, log, true));
         if view.forest.get_child_rooms(tree, link).is_none_or(|rooms| old_rooms.is_superset(rooms)) {
             return;
         }
@@ -384,7 +395,8 @@ impl Replicator {
     pub fn has_unacknowledged_requests(&self, links: &Links) -> bool {
         self.peers.iter().any(|(&link, peer)| {
             links.is_responsive(link)
-                && (peer.session.has_unanswered_digest() || !links.is_processed(link, peer.subscriptions.want_position))
+                && (peer.session.has_unanswered_name_list()
+                    || !links.is_processed(link, peer.subscriptions.want_position))
         })
     }
 

@@ -13,6 +13,7 @@ use crate::log::LogIndex;
 use crate::message::{LinkId, Message, Priority};
 use crate::range_set::RangeSet;
 use crate::time::Instant;
+use crate::wire::bits::DecodeResult;
 use crate::wire::control::{LogName, LogRecord};
 
 pub type Peers = BTreeMap<LinkId, Box<Peer>>;
@@ -70,6 +71,29 @@ impl Peer {
                         self.subscriptions.schedule_urgent_scan(view.now, key, message.id.sequence);
                     }
                 }
+            }
+        }
+    }
+
+    pub fn handle_want(&mut self, view: &View, stream: u32, missing: &RangeSet) -> DecodeResult<()> {
+        let target = self.session.compressor.get_target(stream)?;
+        self.subscriptions.handle_want(view, &mut self.session, stream, target, missing);
+        self.scheduler.enqueue_recent_messages(view, self.subscriptions.get_channel(target.log), target.replica);
+        Ok(())
+    }
+
+    pub fn handle_cancel(&mut self, key: SubscriptionKey) {
+        self.subscriptions.handle_cancel(&mut self.session, key);
+        self.scheduler.cancel_subscription(key);
+    }
+
+    /// Cancels the peer's filtered requests in `tree`.
+    pub fn handle_prune(&mut self, view: &View, tree: usize) {
+        for (log, replica) in view.logs.list_tree_logs(tree) {
+            let outgoing =
+                self.subscriptions.find_channel(log).and_then(|channel| channel.subscriptions[replica].outgoing);
+            if outgoing.is_some_and(|stream| !stream.is_unfiltered) {
+                self.handle_cancel(SubscriptionKey { log, replica });
             }
         }
     }

@@ -22,23 +22,23 @@ impl Replicator {
                 view.logs.find_log(log).map_or(Ok(()), |log| session.add_name(log, false))?
             }
             LogRecord::Successor { .. } => {}
-            LogRecord::NameDigest { tree, digest, is_from_start } => {
-                session.handle_digest(view, tree, digest, is_from_start)?
-            }
-            LogRecord::DigestReply { is_match } => session.handle_digest_reply(view, is_match)?,
+            LogRecord::NameList(list) => session.handle_name_list(view, &list)?,
+            LogRecord::NameReply(reply) => session.handle_name_reply(view, &reply)?,
+            LogRecord::NameVerdict { is_match } => session.handle_name_verdict(view, is_match)?,
             LogRecord::Ready => session.is_ready = true,
             LogRecord::Open { log, replica, is_unfiltered } => {
                 session.handle_open(view, StreamTarget { log: session.resolve_name(log)?, replica, is_unfiltered })?;
             }
-            LogRecord::Want { stream, missing } => {
-                let target = session.compressor.get_target(stream)?;
-                subscriptions.handle_want(view, session, stream, target, &missing);
-                scheduler.enqueue_recent_messages(view, subscriptions.get_channel(target.log), target.replica);
+            LogRecord::Want { stream, missing } => peer.handle_want(view, stream, &missing)?,
+            LogRecord::Subscribe(subscription) => {
+                for (index, &start) in subscription.indexes.iter().flatten().zip(&subscription.starts) {
+                    let stream = peer.session.resolve_subscribed_stream(view, subscription.kind, index)?;
+                    peer.handle_want(view, stream, &(start..OPEN_END).into())?;
+                }
             }
             LogRecord::Cancel { stream } => {
                 let key = get_key(session.compressor.get_target(stream)?);
-                subscriptions.handle_cancel(session, key);
-                scheduler.cancel_subscription(key);
+                peer.handle_cancel(key);
             }
             LogRecord::Skipped { stream, sequences, rooms } => {
                 check_below("end of skipped sequences", sequences.get_span().end, OPEN_END as usize)?;

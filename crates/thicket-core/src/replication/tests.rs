@@ -10,6 +10,7 @@ use crate::wire::bits::DecodeResult;
 use crate::wire::control::{LogName, TreeRecord};
 use crate::wire::descriptor::LogDescriptor;
 use crate::wire::lineage::Succession;
+use crate::wire::log_list::{IndexKind, ListReply, Subscription};
 
 /// The peer on this link is a child, and is in `CHILD_ROOM` only.
 const CHILD: LinkId = LinkId(0);
@@ -261,7 +262,12 @@ fn records_with_undefined_indexes_are_rejected() {
     assert!(fixture.receive(LogRecord::Cancel { stream: 1 }).is_err());
     assert!(fixture.receive(LogRecord::Extent { log: NAME, end: 1 }).is_err());
     assert!(fixture.receive(LogRecord::Open { log: CHILD_NAME, replica: 1, is_unfiltered: false }).is_err());
-    assert!(fixture.receive(LogRecord::DigestReply { is_match: true }).is_err());
+    assert!(fixture.receive(LogRecord::NameVerdict { is_match: true }).is_err());
+    assert!(fixture.receive(LogRecord::NameReply(ListReply { unresolved: RangeSet::default(), digest: 0 })).is_err());
+    for kind in [IndexKind::Stream, IndexKind::Name { is_own: true, replica: 0, is_unfiltered: false }] {
+        let subscription = Subscription { kind, indexes: (1..2).into(), starts: vec![0] };
+        assert!(fixture.receive(LogRecord::Subscribe(subscription.into())).is_err());
+    }
 }
 
 #[test]

@@ -10,8 +10,14 @@ pub const MAX_SPAN_DISTANCE: u32 = 16;
 pub const MINORITY_ROOT_HISTORY_LENGTH: u32 = 128;
 /// A backlog is requested from a new supplier once the old one has acknowledged the `Cancel`, or after this time.
 pub const CANCEL_TIMEOUT_S: f64 = 120.0;
-/// A digest and its reply are shorter than this many `Name` records.
-pub const MIN_DIGEST_LOGS: usize = 3;
+/// A `NameList` and its answers are shorter than this many `Name` records.
+pub const MIN_LISTED_LOGS: usize = 4;
+/// A longer list is split, since each one that is misread has to be repeated.
+pub const TARGET_LIST_LENGTH: usize = 64;
+/// With tags of this length, a log that the parent does not know is taken for another in one case of 32.
+pub const SHORT_TAG_BITS: u32 = 5;
+/// A `Subscribe` is shorter than the `Open` and `Want` records of this many logs.
+pub const MIN_SUBSCRIBED_LOGS: usize = 3;
 /// The typical length of a `Name` record.
 pub const NAME_BITS: f64 = 48.0;
 /// Names wait while a link's unacknowledged records would take this long as names, and are at least the minimum.

@@ -116,7 +116,7 @@ struct Tree {
     /// The parent before a voluntary move, which keeps supplying until this time while the new path fills.
     previous_parent: Option<(LinkId, Instant)>,
     /// The stream position of the first `Graft` on the parent. The previous parent supplies until it is acknowledged, because
-    /// requests that precede the `DigestReply` would each need a `Name`.
+    /// requests that precede the `NameReply` would each need a `Name`.
     graft_position: u64,
     children: BTreeMap<LinkId, Child>,
     /// The interest of this node and its responsive children, and its rooms.

@@ -12,6 +12,7 @@ use super::fields::{
     write_ranges, write_rooms, write_server, write_servers,
 };
 use super::lineage::Succession;
+use super::log_list::{ListReply, LogList, Subscription};
 use super::net_frame::Path;
 use super::receipt::{read_receipt_record, write_receipt_record};
 use super::spending::SpendingRecord;
@@ -103,16 +104,14 @@ impl BatchCoder {
                 writer.write_golomb(*end, SEQUENCE_ORDER);
             }
             LogRecord::Ready | LogRecord::Barrier | LogRecord::BarrierEcho => {}
-            LogRecord::NameDigest { tree, digest, is_from_start } => {
-                writer.write_bounded(*tree as u32, self.tree_count);
-                writer.write_bits(*digest, 64);
-                writer.write_flag(*is_from_start);
-            }
+            LogRecord::NameList(list) => list.encode(self.tree_count, writer),
+            LogRecord::NameReply(reply) => reply.encode(writer),
+            LogRecord::Subscribe(subscription) => subscription.encode(writer),
             LogRecord::Pause { is_paused, supplier_count } => {
                 writer.write_flag(*is_paused);
                 writer.write_golomb(*supplier_count, 0);
             }
-            LogRecord::DigestReply { is_match } => writer.write_bits(*is_match, 1),
+            LogRecord::NameVerdict { is_match } => writer.write_bits(*is_match, 1),
             LogRecord::Flush { tree } => writer.write_bounded(*tree as u32, self.tree_count),
             LogRecord::Open { log, replica, is_unfiltered } => {
                 self.write_name(*log, writer);
@@ -186,12 +185,10 @@ impl BatchCoder {
             type_code::EXTENT => {
                 LogRecord::Extent { log: self.read_name(reader)?, end: read_sequence(reader, SEQUENCE_ORDER, 0)? }
             }
-            type_code::NAME_DIGEST => LogRecord::NameDigest {
-                tree: reader.read_bounded(self.tree_count)? as usize,
-                digest: u64::from(reader.read_bits(32)?) << 32 | u64::from(reader.read_bits(32)?),
-                is_from_start: reader.read_flag()?,
-            },
-            type_code::DIGEST_REPLY => LogRecord::DigestReply { is_match: reader.read_flag()? },
+            type_code::NAME_LIST => LogRecord::NameList(LogList::decode(self.tree_count, reader)?.into()),
+            type_code::NAME_REPLY => LogRecord::NameReply(ListReply::decode(reader)?),
+            type_code::NAME_VERDICT => LogRecord::NameVerdict { is_match: reader.read_flag()? },
+            type_code::SUBSCRIBE => LogRecord::Subscribe(Subscription::decode(reader)?.into()),
             type_code::PAUSE => {
                 LogRecord::Pause { is_paused: reader.read_flag()?, supplier_count: reader.read_golomb(0)? }
             }

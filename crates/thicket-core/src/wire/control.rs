@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::congestion::LevelChanges;
 use super::descriptor::LogDescriptor;
 use super::lineage::Succession;
+use super::log_list::{ListReply, LogList, Subscription};
 use super::net_frame::Path;
 use super::receipt::ReceiptRecord;
 use super::spending::SpendingRecord;
@@ -69,7 +70,7 @@ pub enum TreeRecord {
     },
     /// Toggles servers whose rooms a child subscribes to although they are not in its subtree; see `tree::absence`.
     Absent(Vec<ServerId>),
-    /// The sender is no longer a child.
+    /// The sender is no longer a child. It stands for a `Cancel` of each filtered stream of the tree.
     Prune,
     /// The sender is overloaded, and asks the child that has just grafted to return to its previous parent.
     Refuse,
@@ -165,17 +166,16 @@ pub enum LogRecord {
         predecessor: LogName,
         succession: Succession,
     },
-    /// Asks the receiver to name all its announced logs of `tree` at once, if they have this digest.
-    NameDigest {
-        tree: usize,
-        digest: u64,
-        /// The digest is of the logs that were announced when each end started.
-        is_from_start: bool,
-    },
-    /// Answers the oldest unanswered `NameDigest`. A match stands for a `Name` of each log, in the order of their IDs.
-    DigestReply {
+    /// Proposes to name logs that the receiver probably knows.
+    NameList(Box<LogList>),
+    /// Answers the oldest unanswered `NameList`.
+    NameReply(ListReply),
+    /// Answers the oldest unanswered `NameReply`. A match stands for a `Name` of each resolved log, in the order of the list.
+    NameVerdict {
         is_match: bool,
     },
+    /// Stands for a `Want` with one open range for each of several logs, and for the `Open` records that those need.
+    Subscribe(Box<Subscription>),
     /// Asks for the deferred filtered ranges of all logs of `tree`.
     Flush {
         tree: usize,

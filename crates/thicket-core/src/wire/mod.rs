@@ -18,6 +18,7 @@ pub mod item;
 pub mod item_coder;
 pub mod lineage;
 pub mod link_name;
+pub mod log_list;
 mod modelled_bits;
 pub mod net_frame;
 pub mod net_item;

@@ -22,8 +22,8 @@ pub const QUERY: u32 = 16;
 pub const HAVE: u32 = 17;
 pub const FETCH: u32 = 18;
 pub const LATE_FRAME: u32 = 19;
-pub const NAME_DIGEST: u32 = 20;
-pub const DIGEST_REPLY: u32 = 21;
+pub const NAME_LIST: u32 = 20;
+pub const NAME_REPLY: u32 = 21;
 pub const FLUSH: u32 = 22;
 pub const RELEASE: u32 = 23;
 pub const ABSENT: u32 = 24;
@@ -46,6 +46,8 @@ pub const RECEIPT: u32 = 40;
 pub const RAISE: u32 = 41;
 pub const RANK: u32 = 42;
 pub const SUCCESSOR: u32 = 43;
+pub const NAME_VERDICT: u32 = 44;
+pub const SUBSCRIBE: u32 = 45;
 
 pub fn get_type_code(record: &Record) -> u32 {
     match record {
@@ -69,8 +71,10 @@ pub fn get_type_code(record: &Record) -> u32 {
         Record::Stall(..) => STALL,
         Record::Load(_) => LOAD,
         Record::Log(LogRecord::Extent { .. }) => EXTENT,
-        Record::Log(LogRecord::NameDigest { .. }) => NAME_DIGEST,
-        Record::Log(LogRecord::DigestReply { .. }) => DIGEST_REPLY,
+        Record::Log(LogRecord::NameList(_)) => NAME_LIST,
+        Record::Log(LogRecord::NameReply(_)) => NAME_REPLY,
+        Record::Log(LogRecord::NameVerdict { .. }) => NAME_VERDICT,
+        Record::Log(LogRecord::Subscribe(_)) => SUBSCRIBE,
         Record::Log(LogRecord::Pause { .. }) => PAUSE,
         Record::Log(LogRecord::Flush { .. }) => FLUSH,
         Record::Log(LogRecord::Barrier) => BARRIER,

@@ -10,6 +10,7 @@ use crate::wire::batch::BatchCoder;
 use crate::wire::bits::{BitReader, BitWriter, DecodeResult, check_below};
 use crate::wire::control::{LogName, LogRecord, Record, TreeRecord};
 use crate::wire::frame::{MAX_SEGMENT_BITS, SEGMENT_HEADER_BITS, SEGMENT_INDEX_BITS, Segment, expand_number};
+use crate::wire::log_list::IndexKind;
 
 const MAX_BATCH_BITS: usize = 1 << 19;
 
@@ -52,10 +53,14 @@ impl ControlSender {
     /// A request for a log that the peer named overtakes announcements, so that a new child's messages do not wait
     /// until it has the name of every log. An overtaken record's position is then too low, so it may only pace.
     fn find_insertion_index(&self, record: &Record) -> usize {
-        let Record::Log(LogRecord::Want { .. } | LogRecord::Open { log: LogName { is_own: false, .. }, .. }) = record
-        else {
-            return self.records.len();
+        let can_overtake = match record {
+            Record::Log(LogRecord::Want { .. } | LogRecord::Open { log: LogName { is_own: false, .. }, .. }) => true,
+            Record::Log(LogRecord::Subscribe(list)) => !matches!(list.kind, IndexKind::Name { is_own: true, .. }),
+            _ => false,
         };
+        if !can_overtake {
+            return self.records.len();
+        }
         let is_announcement = |record: &Record| {
             record.is_advisory()
                 || matches!(

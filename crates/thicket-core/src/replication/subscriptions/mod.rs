@@ -48,6 +48,8 @@ pub struct Subscriptions {
     pub waiting_since: Option<Instant>,
     /// The subscriptions that wait for the acknowledgement of a `blocking_position`, in ascending order of it.
     blocked: VecDeque<(u64, SubscriptionKey)>,
+    /// The target and the start of each request that the current review will send in a `Subscribe`.
+    open_requests: Vec<(StreamTarget, u32)>,
     /// The stream position of this node's last `Want`.
     pub want_position: u64,
     awaits_barrier_echo: bool,
@@ -64,6 +66,7 @@ impl Subscriptions {
             has_peer_returned: false,
             waiting_since: None,
             blocked: VecDeque::new(),
+            open_requests: Vec::new(),
             want_position: 0,
             awaits_barrier_echo: false,
         }
@@ -154,7 +157,7 @@ impl Subscriptions {
     }
 
     /// Schedules a scan of each subscription of `log` whose first unanswered numbers are due as a filtered range, or exist
-    /// at all if the tree `has_changed`.
+    /// at all if the peer's interest `has_changed`.
     pub fn schedule_due_scans(&mut self, view: &View, log: LogIndex, has_changed: bool) {
         let known_end = view.logs[log].state.known_end;
         for replica in view.list_replicas() {

@@ -14,10 +14,27 @@ use crate::wire::control::LogRecord;
 impl Subscriptions {
     /// Withdraws this node's request, if it has one.
     pub fn cancel_request(&mut self, view: &View, session: &mut Session, key: SubscriptionKey) {
+        if let Some(stream) = self.get_channel(key.log).subscriptions[key.replica].incoming {
+            session.send_record(LogRecord::Cancel { stream: stream.index });
+            self.end_request(view, session, key);
+        }
+    }
+
+    /// Ends the filtered requests of `tree`, for which this node has just sent a `Prune`.
+    pub fn record_prune(&mut self, view: &View, session: &Session, tree: usize) {
+        for (log, replica) in view.logs.list_tree_logs(tree) {
+            let incoming = self.find_channel(log).and_then(|channel| channel.subscriptions[replica].incoming);
+            if incoming.is_some_and(|stream| !stream.is_unfiltered) {
+                self.end_request(view, session, SubscriptionKey { log, replica });
+            }
+        }
+    }
+
+    /// Forgets a request that the last record has withdrawn.
+    fn end_request(&mut self, view: &View, session: &Session, key: SubscriptionKey) {
         let subscription = &mut self.get_channel(key.log).subscriptions[key.replica];
-        let Some(stream) = subscription.incoming.take() else { return };
-        (subscription.requested, subscription.cancelled_at) = (RangeSet::default(), view.now);
-        session.send_record(LogRecord::Cancel { stream: stream.index });
+        (subscription.incoming, subscription.requested, subscription.cancelled_at) =
+            (None, RangeSet::default(), view.now);
         self.block_answers(view, session, key);
     }
 
@@ -32,7 +49,7 @@ impl Subscriptions {
         }
     }
 
-    /// Requests `spans`, and lists the messages in them that are stored.
+    /// Requests `spans`, and lists the messages in them that are stored. A call of [`Self::send_open_requests`] must follow.
     pub fn request_spans(&mut self, view: &View, session: &mut Session, target: StreamTarget, spans: Vec<Range<u32>>) {
         let known_end = view.logs[target.log].state.known_end;
         let requested = &self.get_channel(target.log).subscriptions[target.replica].requested;
@@ -63,12 +80,28 @@ impl Subscriptions {
 
     fn send_want(&mut self, view: &View, session: &mut Session, target: StreamTarget, missing: RangeSet) {
         let StreamTarget { log, replica, is_unfiltered } = target;
+        let span = missing.get_span();
+        self.get_channel(log).subscriptions[replica].requested.insert(span.clone());
+        if missing.iter().len() == 1 && missing.is_open() && !session.has_partial_messages(view.logs[log].id, &missing)
+        {
+            return self.open_requests.push((target, span.start));
+        }
         let index = session.open_stream(view, target);
-        let subscription = &mut self.get_channel(log).subscriptions[replica];
-        subscription.incoming = Some(Stream { index, is_unfiltered });
-        subscription.requested.insert(missing.get_span());
+        self.get_channel(log).subscriptions[replica].incoming = Some(Stream { index, is_unfiltered });
         session.report_partial_messages(view.logs[log].id, index, &missing);
         session.send_record(LogRecord::Want { stream: index, missing });
+        self.want_position = session.get_position(view);
+    }
+
+    /// Sends the requests with a single open range that [`Self::request_spans`] has collected.
+    pub fn send_open_requests(&mut self, view: &View, session: &mut Session) {
+        if self.open_requests.is_empty() {
+            return;
+        }
+        for (target, index) in session.send_subscriptions(view, std::mem::take(&mut self.open_requests)) {
+            let stream = Stream { index, is_unfiltered: target.is_unfiltered };
+            self.get_channel(target.log).subscriptions[target.replica].incoming = Some(stream);
+        }
         self.want_position = session.get_position(view);
     }
 

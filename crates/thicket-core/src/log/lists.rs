@@ -1,0 +1,117 @@
+//! Lets two nodes find the logs that both know, in a few bits for each.
+//!
+//! One node describes its logs by their origins, and perhaps a few bits of each incarnation. The other resolves that description,
+//! and answers with a digest of its result. Only a matching digest proves that both mean the same logs.
+
+use sha2::{Digest, Sha256};
+use smallvec::SmallVec;
+
+use super::{Log, LogIndex, Logs};
+use crate::message::{LogId, ServerId};
+use crate::range_set::RangeSet;
+use crate::wire::log_list::{LIST_DIGEST_BITS, ListReply, LogList, Tags};
+
+/// How a [`LogList`] tells the logs of one origin apart.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum TagKind {
+    Current,
+    AtStart,
+    LowBits(u32),
+}
+
+fn get_tag(incarnation: u32, width: u32) -> u32 {
+    incarnation & ((1 << width) - 1)
+}
+
+/// Only a log on its origin's default tree has an entry.
+fn is_listable(log: &Log, is_at_start: bool) -> bool {
+    log.extension.placement.tree_offset == 0
+        && if is_at_start { log.was_announced_at_start } else { log.needs_announcement() }
+}
+
+impl Logs {
+    /// Returns the announced logs whose first replica travels on `tree` and that a list can describe, in the order of their origins.
+    pub fn select_listable_logs(&self, tree: usize, is_at_start: bool) -> Vec<LogIndex> {
+        let is_sole_log = |&index: &LogIndex| self.find_sole_log(self[index].id.origin, is_at_start) == Some(index);
+        let mut indexes = Vec::from_iter(self.by_tree[tree].iter().copied().filter(is_sole_log));
+        indexes.sort_unstable_by_key(|&index| self[index].id);
+        indexes
+    }
+
+    fn list_listable_logs(&self, origin: ServerId, is_at_start: bool) -> impl Iterator<Item = LogIndex> {
+        self.list_origin_logs(origin).iter().copied().filter(move |&index| is_listable(&self[index], is_at_start))
+    }
+
+    fn find_sole_log(&self, origin: ServerId, is_at_start: bool) -> Option<LogIndex> {
+        let mut indexes = self.list_listable_logs(origin, is_at_start);
+        indexes.next().filter(|_| indexes.next().is_none())
+    }
+
+    /// `indexes` are some of the result of [`Self::select_listable_logs`] for `tree`, in the same order.
+    pub fn build_log_list(&self, tree: usize, indexes: &[LogIndex], kind: TagKind) -> LogList {
+        let ids = indexes.iter().map(|&index| self[index].id);
+        let mut tree_origins = (0..).zip(self.federation.list_tree_origins(tree));
+        let origins = ids.clone().filter_map(|id| Some(tree_origins.find(|&(_, origin)| origin == id.origin)?.0));
+        let origins = origins.collect();
+        let tags = match kind {
+            TagKind::Current => Tags::Current,
+            TagKind::AtStart => Tags::AtStart,
+            TagKind::LowBits(width) => {
+                Tags::LowBits { width, values: ids.map(|id| get_tag(id.incarnation, width)).collect() }
+            }
+        };
+        LogList { tree, origins, tags }
+    }
+
+    /// Returns the logs that the entries of `list` stand for, and the reply.
+    pub fn resolve_log_list(&self, list: &LogList) -> (Vec<LogIndex>, ListReply) {
+        let (mut resolved, mut unresolved) = (Vec::new(), RangeSet::default());
+        let mut tree_origins = (0..).zip(self.federation.list_tree_origins(list.tree));
+        for (entry, origin_index) in list.origins.iter().flatten().enumerate() {
+            let origin = tree_origins.find(|&(index, _)| index == origin_index).map(|(_, origin)| origin);
+            let index = origin.and_then(|origin| match &list.tags {
+                Tags::Current => self.find_sole_log(origin, false),
+                Tags::AtStart => self.find_sole_log(origin, true),
+                Tags::LowBits { width, values } => self.find_tagged_log(origin, *width, values[entry]),
+            });
+            match index {
+                Some(index) => resolved.push(index),
+                None => unresolved.insert(entry as u32..entry as u32 + 1),
+            }
+        }
+        let digest = self.compute_list_digest(&resolved);
+        (resolved, ListReply { unresolved, digest })
+    }
+
+    /// The sender of the tag may not know yet that its log has ended, so the predecessors are candidates too.
+    fn find_tagged_log(&self, origin: ServerId, width: u32, tag: u32) -> Option<LogIndex> {
+        let mut incarnations = SmallVec::<[u32; 4]>::new();
+        for log in self.list_listable_logs(origin, false).map(|index| &self[index]) {
+            incarnations.push(log.id.incarnation);
+            incarnations.extend_from_slice(&log.state.predecessors);
+        }
+        incarnations.retain(|incarnation| get_tag(*incarnation, width) == tag);
+        let incarnation = *incarnations.first().filter(|&first| incarnations.iter().all(|other| other == first))?;
+        self.find_log(LogId { origin, incarnation })
+    }
+
+    /// Returns the logs that the sender of `reply` has resolved of a list of `indexes`, or `None` if it took one for another.
+    pub fn verify_list_reply(&self, indexes: &[LogIndex], reply: &ListReply) -> Option<Vec<LogIndex>> {
+        let entries = (0..).zip(indexes).filter(|&(entry, _)| !reply.unresolved.contains(entry));
+        let resolved = Vec::from_iter(entries.map(|(_, &index)| index));
+        (self.compute_list_digest(&resolved) == reply.digest).then_some(resolved)
+    }
+
+    fn compute_list_digest(&self, indexes: &[LogIndex]) -> u64 {
+        let mut hasher = Sha256::new();
+        for id in indexes.iter().map(|&index| self[index].id) {
+            hasher.update(id.origin.0.to_be_bytes());
+            hasher.update(id.incarnation.to_be_bytes());
+        }
+        hasher
+            .finalize()
+            .iter()
+            .take(LIST_DIGEST_BITS as usize / 8)
+            .fold(0, |digest, &byte| digest << 8 | u64::from(byte))
+    }
+}
