@@ -189,7 +189,7 @@ impl Engine {
         self.end_reports(ReportPeer::Link(link));
         self.survey.end_session(Neighbor::Link(link));
         self.admission.signal.end_session(link);
-        for (log, pending) in self.replicator.end_session(link) {
+        for (log, pending) in self.replicator.end_session(link, self.config.federation.redundancy) {
             self.logs.get_absent_needs(log).union_with(&pending);
             self.logs.mark_changed(log);
         }

@@ -3,13 +3,12 @@
 //! One node describes its logs by their origins, and perhaps a few bits of each incarnation. The other resolves that description,
 //! and answers with a digest of its result. Only a matching digest proves that both mean the same logs.
 
-use sha2::{Digest, Sha256};
 use smallvec::SmallVec;
 
 use super::{Log, LogIndex, Logs};
 use crate::message::{LogId, ServerId};
 use crate::range_set::RangeSet;
-use crate::wire::log_list::{LIST_DIGEST_BITS, ListReply, LogList, Tags};
+use crate::wire::log_list::{ListReply, LogList, Tags, compute_list_digest};
 
 /// How a [`LogList`] tells the logs of one origin apart.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -63,14 +62,24 @@ impl Logs {
         LogList { tree, origins, tags }
     }
 
-    /// Returns the logs that the entries of `list` stand for, and the reply.
-    pub fn resolve_log_list(&self, list: &LogList) -> (Vec<LogIndex>, ListReply) {
+    /// Returns the logs that the entries of `list` stand for, and the reply. `was_requested` tells whether the sender had a
+    /// request for a log when it was last connected.
+    pub fn resolve_log_list(
+        &self,
+        list: &LogList,
+        was_requested: impl Fn(LogIndex) -> bool,
+    ) -> (Vec<LogIndex>, ListReply) {
         let (mut resolved, mut unresolved) = (Vec::new(), RangeSet::default());
         let mut tree_origins = (0..).zip(self.federation.list_tree_origins(list.tree));
         for (entry, origin_index) in list.origins.iter().flatten().enumerate() {
             let origin = tree_origins.find(|&(index, _)| index == origin_index).map(|(_, origin)| origin);
             let index = origin.and_then(|origin| match &list.tags {
-                Tags::Current => self.find_sole_log(origin, false),
+                Tags::Current => {
+                    let requested = self.list_origin_logs(origin).iter().copied().filter(|&index| was_requested(index));
+                    requested
+                        .max_by_key(|&index| !self[index].is_settled())
+                        .or_else(|| self.find_sole_log(origin, false))
+                }
                 Tags::AtStart => self.find_sole_log(origin, true),
                 Tags::LowBits { width, values } => self.find_tagged_log(origin, *width, values[entry]),
             });
@@ -79,8 +88,9 @@ impl Logs {
                 None => unresolved.insert(entry as u32..entry as u32 + 1),
             }
         }
-        let digest = self.compute_list_digest(&resolved);
-        (resolved, ListReply { unresolved, digest })
+        let has_former_starts = 2 * resolved.iter().filter(|&&index| was_requested(index)).count() > resolved.len();
+        let digest = self.compute_id_digest(&resolved);
+        (resolved, ListReply { unresolved, digest, has_former_starts })
     }
 
     /// The sender of the tag may not know yet that its log has ended, so the predecessors are candidates too.
@@ -99,19 +109,12 @@ impl Logs {
     pub fn verify_list_reply(&self, indexes: &[LogIndex], reply: &ListReply) -> Option<Vec<LogIndex>> {
         let entries = (0..).zip(indexes).filter(|&(entry, _)| !reply.unresolved.contains(entry));
         let resolved = Vec::from_iter(entries.map(|(_, &index)| index));
-        (self.compute_list_digest(&resolved) == reply.digest).then_some(resolved)
+        (self.compute_id_digest(&resolved) == reply.digest).then_some(resolved)
     }
 
-    fn compute_list_digest(&self, indexes: &[LogIndex]) -> u64 {
-        let mut hasher = Sha256::new();
-        for id in indexes.iter().map(|&index| self[index].id) {
-            hasher.update(id.origin.0.to_be_bytes());
-            hasher.update(id.incarnation.to_be_bytes());
-        }
-        hasher
-            .finalize()
-            .iter()
-            .take(LIST_DIGEST_BITS as usize / 8)
-            .fold(0, |digest, &byte| digest << 8 | u64::from(byte))
+    fn compute_id_digest(&self, indexes: &[LogIndex]) -> u64 {
+        compute_list_digest(
+            indexes.iter().map(|&index| self[index].id).flat_map(|id| [id.origin.0.into(), id.incarnation]),
+        )
     }
 }

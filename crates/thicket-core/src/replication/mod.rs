@@ -37,7 +37,7 @@ use scheduler::FrameFiller;
 use search::{RetiredWaits, Searches};
 use second_copies::SecondCopies;
 pub use second_copies::{Audience, CopyReview, Presence, RenewalScope, UrgentOnlyServers};
-use session::StreamTarget;
+use session::{FormerStarts, StreamTarget};
 pub use session::{ReceivedAnswer, Session, build_header, resolve_room};
 use subscriptions::SubscriptionKey;
 use tuning::{CANCEL_TIMEOUT_S, LIVE_EFFICIENCY, MAX_REPAIR_BACKLOG};
@@ -60,6 +60,8 @@ pub struct Replicator {
     peers: Peers,
     /// The incomplete messages of the links that have no session.
     idle_reassemblers: FxHashMap<LinkId, Reassembler>,
+    /// Where the requests on those links stood.
+    idle_starts: FxHashMap<LinkId, FormerStarts>,
     pub searches: Searches,
     offers: Offers,
     pub copies: SecondCopies,
@@ -111,6 +113,7 @@ impl Replicator {
     pub fn start_session(&mut self, view: &View, link: LinkId) {
         let reassembler = self.idle_reassemblers.remove(&link).unwrap_or_default();
         let mut peer = Box::new(Peer::new(link, view.config.federation.redundancy, reassembler));
+        peer.session.request_lists.former_starts = self.idle_starts.remove(&link).unwrap_or_default();
         let peer_logs = view.logs.list_origin_logs(view.config.links[link.0].peer).iter();
         for &log in peer_logs.filter(|&&log| !view.logs[log].is_settled()) {
             peer.subscriptions.share_extent(view, &mut peer.session, log);
@@ -122,17 +125,17 @@ impl Replicator {
 
     /// Forgets everything about the session on `link`, because the peer may come back with another disk. Returns the logs
     /// that have to be reviewed, each with what the peer had requested of it as a child.
-    pub fn end_session(&mut self, link: LinkId) -> Vec<(LogIndex, RangeSet)> {
+    pub fn end_session(&mut self, link: LinkId, redundancy: usize) -> Vec<(LogIndex, RangeSet)> {
         let Some(mut peer) = self.peers.remove(&link) else { return Vec::new() };
         self.searches.end_session(link);
         self.pauses.end_session(link);
+        self.idle_starts.insert(link, peer.take_former_starts(redundancy));
+        let get_pending =
+            |log| peer.find_filtered_request(SubscriptionKey { log, replica: 0 }).cloned().unwrap_or_default();
+        let pending = peer.subscriptions.list_logs().map(|log| (log, get_pending(log))).collect();
         peer.session.reassembler.end_session();
         self.idle_reassemblers.insert(link, peer.session.reassembler);
-        let get_pending = |log| {
-            let subscription = &peer.subscriptions.find_channel(log)?.subscriptions[0];
-            subscription.outgoing.filter(|stream| !stream.is_unfiltered).map(|_| subscription.pending.clone())
-        };
-        peer.subscriptions.list_logs().map(|log| (log, get_pending(log).unwrap_or_default())).collect()
+        pending
     }
 
     pub fn get_session(&self, link: LinkId) -> Option<&Session> {
@@ -177,8 +180,12 @@ impl Replicator {
                 peer.subscriptions.request_stripe_ranges(view, &mut peer.session, log);
             }
         }
+        let peers = self.peers.values_mut();
+        let requested_trees =
+            peers.fold(0, |trees, peer| trees | peer.subscriptions.send_open_requests(view, &mut peer.session));
         for (&link, peer) in &mut self.peers {
-            peer.subscriptions.send_open_requests(view, &mut peer.session);
+            // The answers will outdate what a former parent remembers.
+            peer.session.request_lists.resumable_trees &= !requested_trees;
             peer.scheduler.review_urgent_backlog(view, link, &mut peer.subscriptions);
         }
     }
@@ -250,7 +257,7 @@ impl Replicator {
         self.peers
             .get_mut(&link)
             .into_iter()
-            .for_each(|peer| peer.subscriptions.record_prune(view, &peer.session, tree));
+            .for_each(|peer| peer.subscriptions.record_prune(view, &mut peer.session, tree));
     }
 
     pub fn handle_prune(&mut self, view: &View, link: LinkId, tree: usize) {
@@ -395,8 +402,7 @@ impl Replicator {
     pub fn has_unacknowledged_requests(&self, links: &Links) -> bool {
         self.peers.iter().any(|(&link, peer)| {
             links.is_responsive(link)
-                && (peer.session.has_unanswered_name_list()
-                    || !links.is_processed(link, peer.subscriptions.want_position))
+                && (peer.session.has_unanswered_list() || !links.is_processed(link, peer.subscriptions.want_position))
         })
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::announcements::DeferredNames;
 use super::fragments::Reassembler;
 use super::scheduler::Scheduler;
-use super::session::{Session, StreamTarget};
+use super::session::{FormerStarts, Session, StreamTarget};
 use super::subscriptions::{Needs, ScanKind, SubscriptionKey, Subscriptions};
 use super::view::View;
 use crate::log::LogIndex;
@@ -87,15 +87,40 @@ impl Peer {
         self.scheduler.cancel_subscription(key);
     }
 
-    /// Cancels the peer's filtered requests in `tree`.
+    /// Returns what the peer has requested of `key` as a child, and has not been answered.
+    pub fn find_filtered_request(&self, key: SubscriptionKey) -> Option<&RangeSet> {
+        let subscription = &self.subscriptions.find_channel(key.log)?.subscriptions[key.replica];
+        subscription.outgoing.filter(|stream| !stream.is_unfiltered).map(|_| &subscription.pending)
+    }
+
+    /// Cancels the peer's filtered requests in `tree`, and remembers their starts.
     pub fn handle_prune(&mut self, view: &View, tree: usize) {
         for (log, replica) in view.logs.list_tree_logs(tree) {
-            let outgoing =
-                self.subscriptions.find_channel(log).and_then(|channel| channel.subscriptions[replica].outgoing);
-            if outgoing.is_some_and(|stream| !stream.is_unfiltered) {
+            self.session.request_lists.former_starts.remove(&(log, replica));
+            if let Some(pending) = self.find_filtered_request(SubscriptionKey { log, replica }) {
+                let start = pending.is_open().then(|| pending.get_span().start);
+                self.session.request_lists.former_starts.extend(start.map(|start| ((log, replica), start)));
                 self.handle_cancel(SubscriptionKey { log, replica });
             }
         }
+    }
+
+    /// Returns the starts with which the peer will probably repeat its requests in the next session.
+    pub fn take_former_starts(&mut self, redundancy: usize) -> FormerStarts {
+        let mut starts = std::mem::take(&mut self.session.request_lists.former_starts);
+        // The peer has moved these requests to another parent.
+        starts.retain(|&(log, _), _| self.subscriptions.find_channel(log).is_none());
+        for (log, replica) in
+            self.subscriptions.list_logs().flat_map(|log| (0..redundancy).map(move |replica| (log, replica)))
+        {
+            if let Some(pending) =
+                self.find_filtered_request(SubscriptionKey { log, replica }).filter(|pending| pending.is_open())
+            {
+                let unresolved_starts = self.scheduler.list_unresolved(log).map(|sequences| sequences.start);
+                starts.insert((log, replica), unresolved_starts.fold(pending.get_span().start, u32::min));
+            }
+        }
+        starts
     }
 
     /// Requests messages that the peer has announced.

@@ -31,9 +31,13 @@ impl Replicator {
             }
             LogRecord::Want { stream, missing } => peer.handle_want(view, stream, &missing)?,
             LogRecord::Subscribe(subscription) => {
-                for (index, &start) in subscription.indexes.iter().flatten().zip(&subscription.starts) {
-                    let stream = peer.session.resolve_subscribed_stream(view, subscription.kind, index)?;
+                for (stream, start) in session.handle_subscription(view, *subscription)? {
                     peer.handle_want(view, stream, &(start..OPEN_END).into())?;
+                }
+            }
+            LogRecord::SubscribeReply { is_match } => {
+                for request in session.handle_subscribe_reply(is_match)? {
+                    subscriptions.repeat_request(view, session, request);
                 }
             }
             LogRecord::Cancel { stream } => {

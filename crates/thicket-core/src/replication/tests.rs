@@ -10,7 +10,7 @@ use crate::wire::bits::DecodeResult;
 use crate::wire::control::{LogName, TreeRecord};
 use crate::wire::descriptor::LogDescriptor;
 use crate::wire::lineage::Succession;
-use crate::wire::log_list::{IndexKind, ListReply, Subscription};
+use crate::wire::log_list::{IndexKind, ListReply, Starts, Subscription};
 
 /// The peer on this link is a child, and is in `CHILD_ROOM` only.
 const CHILD: LinkId = LinkId(0);
@@ -263,9 +263,11 @@ fn records_with_undefined_indexes_are_rejected() {
     assert!(fixture.receive(LogRecord::Extent { log: NAME, end: 1 }).is_err());
     assert!(fixture.receive(LogRecord::Open { log: CHILD_NAME, replica: 1, is_unfiltered: false }).is_err());
     assert!(fixture.receive(LogRecord::NameVerdict { is_match: true }).is_err());
-    assert!(fixture.receive(LogRecord::NameReply(ListReply { unresolved: RangeSet::default(), digest: 0 })).is_err());
+    assert!(fixture.receive(LogRecord::SubscribeReply { is_match: true }).is_err());
+    let reply = ListReply { unresolved: RangeSet::default(), digest: 0, has_former_starts: false };
+    assert!(fixture.receive(LogRecord::NameReply(reply)).is_err());
     for kind in [IndexKind::Stream, IndexKind::Name { is_own: true, replica: 0, is_unfiltered: false }] {
-        let subscription = Subscription { kind, indexes: (1..2).into(), starts: vec![0] };
+        let subscription = Subscription { kind, tree: 0, indexes: (1..2).into(), starts: Starts::Listed(vec![0]) };
         assert!(fixture.receive(LogRecord::Subscribe(subscription.into())).is_err());
     }
 }

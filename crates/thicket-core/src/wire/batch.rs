@@ -106,12 +106,14 @@ impl BatchCoder {
             LogRecord::Ready | LogRecord::Barrier | LogRecord::BarrierEcho => {}
             LogRecord::NameList(list) => list.encode(self.tree_count, writer),
             LogRecord::NameReply(reply) => reply.encode(writer),
-            LogRecord::Subscribe(subscription) => subscription.encode(writer),
+            LogRecord::Subscribe(subscription) => subscription.encode(self.tree_count, writer),
             LogRecord::Pause { is_paused, supplier_count } => {
                 writer.write_flag(*is_paused);
                 writer.write_golomb(*supplier_count, 0);
             }
-            LogRecord::NameVerdict { is_match } => writer.write_bits(*is_match, 1),
+            LogRecord::NameVerdict { is_match } | LogRecord::SubscribeReply { is_match } => {
+                writer.write_bits(*is_match, 1)
+            }
             LogRecord::Flush { tree } => writer.write_bounded(*tree as u32, self.tree_count),
             LogRecord::Open { log, replica, is_unfiltered } => {
                 self.write_name(*log, writer);
@@ -188,7 +190,8 @@ impl BatchCoder {
             type_code::NAME_LIST => LogRecord::NameList(LogList::decode(self.tree_count, reader)?.into()),
             type_code::NAME_REPLY => LogRecord::NameReply(ListReply::decode(reader)?),
             type_code::NAME_VERDICT => LogRecord::NameVerdict { is_match: reader.read_flag()? },
-            type_code::SUBSCRIBE => LogRecord::Subscribe(Subscription::decode(reader)?.into()),
+            type_code::SUBSCRIBE => LogRecord::Subscribe(Subscription::decode(self.tree_count, reader)?.into()),
+            type_code::SUBSCRIBE_REPLY => LogRecord::SubscribeReply { is_match: reader.read_flag()? },
             type_code::PAUSE => {
                 LogRecord::Pause { is_paused: reader.read_flag()?, supplier_count: reader.read_golomb(0)? }
             }

@@ -176,6 +176,10 @@ pub enum LogRecord {
     },
     /// Stands for a `Want` with one open range for each of several logs, and for the `Open` records that those need.
     Subscribe(Box<Subscription>),
+    /// Answers the oldest unanswered `Subscribe` that has a digest. Without a match, that record has only opened its streams.
+    SubscribeReply {
+        is_match: bool,
+    },
     /// Asks for the deferred filtered ranges of all logs of `tree`.
     Flush {
         tree: usize,

@@ -48,6 +48,7 @@ pub const RANK: u32 = 42;
 pub const SUCCESSOR: u32 = 43;
 pub const NAME_VERDICT: u32 = 44;
 pub const SUBSCRIBE: u32 = 45;
+pub const SUBSCRIBE_REPLY: u32 = 46;
 
 pub fn get_type_code(record: &Record) -> u32 {
     match record {
@@ -75,6 +76,7 @@ pub fn get_type_code(record: &Record) -> u32 {
         Record::Log(LogRecord::NameReply(_)) => NAME_REPLY,
         Record::Log(LogRecord::NameVerdict { .. }) => NAME_VERDICT,
         Record::Log(LogRecord::Subscribe(_)) => SUBSCRIBE,
+        Record::Log(LogRecord::SubscribeReply { .. }) => SUBSCRIBE_REPLY,
         Record::Log(LogRecord::Pause { .. }) => PAUSE,
         Record::Log(LogRecord::Flush { .. }) => FLUSH,
         Record::Log(LogRecord::Barrier) => BARRIER,

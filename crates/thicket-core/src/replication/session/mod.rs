@@ -5,25 +5,26 @@ mod decoding;
 mod epochs;
 mod name_lists;
 mod references;
+mod request_lists;
 mod successors;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use compression::Decompressor;
 pub use compression::{Compressor, FrameContext, StreamTarget};
 pub use decoding::{ReceivedAnswer, resolve_room};
+pub use request_lists::{FormerStarts, OpenRequest};
 use rustc_hash::FxHashMap;
 pub use successors::build_header;
 
 use super::fragments::Reassembler;
-use super::tuning::{MAX_QUERY_RANGES, MIN_SUBSCRIBED_LOGS};
+use super::tuning::MAX_QUERY_RANGES;
 use super::view::{Action, View};
 use crate::log::LogIndex;
 use crate::message::{LinkId, LogId, MessageId};
-use crate::range_set::{OPEN_END, RangeSet};
+use crate::range_set::RangeSet;
 use crate::wire::bits::{DecodeResult, check_below};
 use crate::wire::control::{LogName, LogRecord};
-use crate::wire::log_list::{IndexKind, MAX_LIST_LENGTH, Subscription};
 
 /// The limit on a session's names and streams, which bounds what a peer can make this node allocate.
 const MAX_TABLE_LENGTH: usize = 1 << 18;
@@ -40,6 +41,7 @@ pub struct Session {
     /// The position of each unacknowledged record that stands for the header of an own log.
     sent_headers: VecDeque<(u64, LogIndex)>,
     name_lists: name_lists::NameLists,
+    pub request_lists: request_lists::RequestLists,
     pub compressor: Compressor,
     pub decompressor: Decompressor,
     /// Passes to the link's next session, so that a long message resumes after a cut.
@@ -61,6 +63,7 @@ impl Session {
             names: FxHashMap::default(),
             sent_headers: VecDeque::new(),
             name_lists: Default::default(),
+            request_lists: Default::default(),
             compressor: Compressor::default(),
             decompressor: Decompressor::default(),
             reassembler,
@@ -169,57 +172,6 @@ impl Session {
             self.send_record(LogRecord::Open { log, replica, is_unfiltered });
             self.decompressor.add_stream(target)
         })
-    }
-
-    /// Requests each target from its start on, in as few records as possible. Returns the stream of each.
-    pub fn send_subscriptions(&mut self, view: &View, requests: Vec<(StreamTarget, u32)>) -> Vec<(StreamTarget, u32)> {
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for (target, start) in requests {
-            let StreamTarget { log, replica, is_unfiltered } = target;
-            let (kind, index) = match self.decompressor.find_stream(target) {
-                Some(stream) => (IndexKind::Stream, stream),
-                None => {
-                    let LogName { is_own, index } = self.name_log(view, log);
-                    (IndexKind::Name { is_own, replica, is_unfiltered }, index)
-                }
-            };
-            groups.entry(kind).or_default().push((index, target, start));
-        }
-        let mut streams = Vec::new();
-        for (kind, mut entries) in groups {
-            entries.sort_unstable_by_key(|entry| entry.0);
-            for entries in entries.chunks(MAX_LIST_LENGTH) {
-                let is_list = entries.len() >= MIN_SUBSCRIBED_LOGS;
-                for &(_, target, start) in entries {
-                    let opens_stream = is_list && kind != IndexKind::Stream;
-                    let stream = if opens_stream {
-                        self.decompressor.add_stream(target)
-                    } else {
-                        self.open_stream(view, target)
-                    };
-                    if !is_list {
-                        self.send_record(LogRecord::Want { stream, missing: (start..OPEN_END).into() });
-                    }
-                    streams.push((target, stream));
-                }
-                if is_list {
-                    let (indexes, starts) =
-                        (entries.iter().map(|entry| entry.0).collect(), entries.iter().map(|entry| entry.2).collect());
-                    self.send_record(LogRecord::Subscribe(Subscription { kind, indexes, starts }.into()));
-                }
-            }
-        }
-        streams
-    }
-
-    /// Returns the stream that `index` of a `Subscribe` stands for, and opens it if `kind` says so.
-    pub fn resolve_subscribed_stream(&mut self, view: &View, kind: IndexKind, index: u32) -> DecodeResult<u32> {
-        let IndexKind::Name { is_own, replica, is_unfiltered } = kind else { return Ok(index) };
-        self.handle_open(
-            view,
-            StreamTarget { log: self.resolve_name(LogName { is_own, index })?, replica, is_unfiltered },
-        )?;
-        Ok(self.compressor.get_stream_count() as u32 - 1)
     }
 
     pub fn handle_open(&mut self, view: &View, target: StreamTarget) -> DecodeResult<()> {

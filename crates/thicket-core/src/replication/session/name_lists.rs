@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use super::request_lists::split_list;
 use super::{MAX_TABLE_LENGTH, Session};
 use crate::log::{LogIndex, TagKind};
 use crate::replication::tuning::*;
@@ -38,16 +39,16 @@ pub struct NameLists {
 }
 
 impl NameLists {
+    pub(super) fn has_unanswered_list(&self) -> bool {
+        !self.sent.is_empty()
+    }
+
     fn count_sent_logs(&self) -> usize {
         self.sent.iter().map(|(list, _)| list.logs.len()).sum()
     }
 }
 
 impl Session {
-    pub fn has_unanswered_name_list(&self) -> bool {
-        !self.name_lists.sent.is_empty()
-    }
-
     /// Returns whether `log` is neither named nor requested until a `NameReply` arrives.
     pub fn awaits_name_reply(&self, view: &View, log: LogIndex) -> bool {
         self.name_lists.awaits_replies
@@ -78,13 +79,13 @@ impl Session {
                 true => TagKind::Current,
                 false => TagKind::LowBits(SHORT_TAG_BITS),
             };
-            for logs in logs.chunks(logs.len().div_ceil(logs.len().div_ceil(TARGET_LIST_LENGTH))) {
+            for logs in split_list(&logs, TARGET_LIST_LENGTH) {
                 self.send_name_list(view, ListedLogs { tree: first_tree, logs: logs.to_vec() }, kind);
             }
         }
     }
 
-    fn exceeds_round_trip(&self, view: &View, bit_count: f64) -> bool {
+    pub(super) fn exceeds_round_trip(&self, view: &View, bit_count: f64) -> bool {
         let path = &view.links[self.link].path;
         bit_count / path.get_sustained_bps() > 2.0 * path.get_latency_s()
     }
@@ -102,7 +103,10 @@ impl Session {
             self.name_lists.resolved.len() as u64,
             MAX_TABLE_LENGTH / MAX_LIST_LENGTH,
         )?;
-        let (logs, reply) = view.logs.resolve_log_list(list);
+        let (logs, reply) = view.logs.resolve_log_list(list, |log| {
+            let former_starts = &self.request_lists.former_starts;
+            !self.has_name(log) && view.list_replicas().any(|replica| former_starts.contains_key(&(log, replica)))
+        });
         self.send_record(LogRecord::NameReply(reply));
         self.name_lists.resolved.push_back(ListedLogs { tree: list.tree, logs });
         Ok(())
@@ -114,6 +118,9 @@ impl Session {
         self.name_lists.awaits_replies &= !self.name_lists.sent.is_empty();
         self.review_origins(view, &logs);
         let resolved = view.logs.verify_list_reply(&logs, reply);
+        for replica in view.list_replicas().filter(|_| reply.has_former_starts) {
+            self.request_lists.resumable_trees |= 1 << view.get_tree(logs[0], replica);
+        }
         let next_width = if matches!(kind, TagKind::LowBits(_)) { MAX_TAG_BITS } else { SHORT_TAG_BITS };
         let unnamed = Vec::from_iter(logs.into_iter().filter(|&log| !self.has_name(log)));
         // The new list precedes the verdict, which would let the peer name each log.

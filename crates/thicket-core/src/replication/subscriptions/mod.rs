@@ -15,7 +15,7 @@ pub use needs::Needs;
 use rustc_hash::FxHashMap;
 pub use supply::{Answer, Supply};
 
-use super::session::{ReceivedAnswer, Session, StreamTarget};
+use super::session::{OpenRequest, ReceivedAnswer, Session, StreamTarget};
 use super::tuning::{MAX_REPAIR_BACKLOG, MAX_URGENT_SCANS_PER_CALL};
 use super::view::{Action, View};
 use crate::log::LogIndex;
@@ -48,8 +48,8 @@ pub struct Subscriptions {
     pub waiting_since: Option<Instant>,
     /// The subscriptions that wait for the acknowledgement of a `blocking_position`, in ascending order of it.
     blocked: VecDeque<(u64, SubscriptionKey)>,
-    /// The target and the start of each request that the current review will send in a `Subscribe`.
-    open_requests: Vec<(StreamTarget, u32)>,
+    /// The requests that the current review will send in lists.
+    open_requests: Vec<OpenRequest>,
     /// The stream position of this node's last `Want`.
     pub want_position: u64,
     awaits_barrier_echo: bool,

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use super::{Stream, SubscriptionKey, Subscriptions};
 use crate::log::LogIndex;
-use crate::range_set::RangeSet;
-use crate::replication::session::{Session, StreamTarget};
+use crate::range_set::{OPEN_END, RangeSet};
+use crate::replication::session::{OpenRequest, Session, StreamTarget};
 use crate::replication::tuning::{AWAITED_STRIPE_LENGTH, CANCEL_TIMEOUT_S, MAX_LISTED_MESSAGES};
 use crate::replication::view::{Action, View};
 use crate::room_set::RoomSet;
@@ -21,11 +21,12 @@ impl Subscriptions {
     }
 
     /// Ends the filtered requests of `tree`, for which this node has just sent a `Prune`.
-    pub fn record_prune(&mut self, view: &View, session: &Session, tree: usize) {
+    pub fn record_prune(&mut self, view: &View, session: &mut Session, tree: usize) {
         for (log, replica) in view.logs.list_tree_logs(tree) {
             let incoming = self.find_channel(log).and_then(|channel| channel.subscriptions[replica].incoming);
             if incoming.is_some_and(|stream| !stream.is_unfiltered) {
                 self.end_request(view, session, SubscriptionKey { log, replica });
+                session.request_lists.resumable_trees |= 1 << tree;
             }
         }
     }
@@ -84,7 +85,7 @@ impl Subscriptions {
         self.get_channel(log).subscriptions[replica].requested.insert(span.clone());
         if missing.iter().len() == 1 && missing.is_open() && !session.has_partial_messages(view.logs[log].id, &missing)
         {
-            return self.open_requests.push((target, span.start));
+            return self.open_requests.push(OpenRequest { target, start: span.start });
         }
         let index = session.open_stream(view, target);
         self.get_channel(log).subscriptions[replica].incoming = Some(Stream { index, is_unfiltered });
@@ -93,16 +94,28 @@ impl Subscriptions {
         self.want_position = session.get_position(view);
     }
 
-    /// Sends the requests with a single open range that [`Self::request_spans`] has collected.
-    pub fn send_open_requests(&mut self, view: &View, session: &mut Session) {
-        if self.open_requests.is_empty() {
-            return;
+    /// Sends the requests with a single open range that [`Self::request_spans`] has collected. Returns the bit set of the trees
+    /// in which some are filtered.
+    pub fn send_open_requests(&mut self, view: &View, session: &mut Session) -> u32 {
+        let (requests, mut trees) = (std::mem::take(&mut self.open_requests), 0);
+        if requests.is_empty() {
+            return 0;
         }
-        for (target, index) in session.send_subscriptions(view, std::mem::take(&mut self.open_requests)) {
-            let stream = Stream { index, is_unfiltered: target.is_unfiltered };
+        session.send_requests(view, &requests);
+        for OpenRequest { target, .. } in requests {
+            let stream = Stream { index: session.open_stream(view, target), is_unfiltered: target.is_unfiltered };
             self.get_channel(target.log).subscriptions[target.replica].incoming = Some(stream);
+            trees |= u32::from(!target.is_unfiltered) << view.get_tree(target.log, target.replica);
         }
         self.want_position = session.get_position(view);
+        trees
+    }
+
+    /// Has `request` made again, because the peer did not know its start.
+    pub fn repeat_request(&mut self, view: &View, session: &mut Session, OpenRequest { target, start }: OpenRequest) {
+        self.get_channel(target.log).subscriptions[target.replica].requested.remove(start..OPEN_END);
+        session.request_lists.resumable_trees &= !(1 << view.get_tree(target.log, target.replica));
+        session.add_action(Action::Review(target.log));
     }
 
     /// Asks for the filtered ranges of stripe `log`, if the peer defers them because this node's subtree has no room of the origin.
