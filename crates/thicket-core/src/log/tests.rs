@@ -622,3 +622,35 @@ fn first_catch_up_of_added_server_continues_after_restart_within_a_day() {
         assert_eq!(reader.describe_timeline().contains("1..11"), has_gap, "restart_minute={restart_minute}");
     }
 }
+
+#[test]
+fn list_resolves_logs_that_both_know_and_reveals_a_wrong_guess() {
+    let (mut child, mut parent) = (Run::start_reader(), Run::start_reader());
+    let add_log = |run: &mut Run, origin, incarnation| {
+        run.logs.find_or_add_log(
+            &mut run.store,
+            LogId { origin: ServerId(origin), incarnation },
+            LogDescriptor::default(),
+        )
+    };
+    // Origin 0 has restarted since the child heard of it, and the parent knows nothing of origin 8.
+    let mut origin = Run::start(ORIGIN, 5, MemoryStorage::default());
+    let first_messages = origin.send_text(1);
+    child.receive_messages(&first_messages);
+    parent.receive_messages(&first_messages);
+    parent.receive_messages(&Run::start(ORIGIN, 6, origin.copy_disk()).send_text(2));
+    _ = [add_log(&mut child, 4, 40), add_log(&mut parent, 4, 40), add_log(&mut child, 8, 80)];
+
+    let listed = child.logs.select_listable_logs(0, false);
+    let exchange_list = |kind, was_requested: fn(&Log) -> bool| {
+        let list = child.logs.build_log_list(0, &listed, kind);
+        let (resolved, reply) = parent.logs.resolve_log_list(&list, |index| was_requested(&parent.logs[index]));
+        let verified = child.logs.verify_list_reply(&listed, &reply)?;
+        let ids = Vec::from_iter(verified.iter().map(|&index| child.logs[index].id));
+        assert_eq!(ids, Vec::from_iter(resolved.iter().map(|&index| parent.logs[index].id)));
+        Some(Vec::from_iter(ids.iter().map(|id| id.incarnation)))
+    };
+    assert_eq!(exchange_list(TagKind::Current, |_| false), None);
+    assert_eq!(exchange_list(TagKind::Current, |log| log.id.incarnation == 5), Some(vec![5, 40]));
+    assert_eq!(exchange_list(TagKind::LowBits(5), |_| false), Some(vec![5, 40]));
+}

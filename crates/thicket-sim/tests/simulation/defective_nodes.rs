@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use thicket_core::{Config, Delivery, Event, Federation, Gap, Message, RoomId, TimelineEntry};
+use thicket_core::{Config, Delivery, Event, Federation, Gap, Message, RoomId, ServerId, TimelineEntry};
 use thicket_sim::checker::ViolationKind;
 use thicket_sim::fuzz::run_to_convergence;
 use thicket_sim::scenario::{Budget, NodeFault, Priority, Room, Scenario, convert_seconds_to_us};
@@ -78,10 +78,11 @@ fn detects_gap_for_distant_copy_although_search_is_in_transit_elsewhere() {
     // With loss on its link, node 1 is checked like a distant node.
     (scenario.links[0].loss, scenario.links[2].latency_ms) = (1e-9, 20_000);
     scenario.add_message(START_S, 4, "first");
-    // The death of the origin starts a search for its last messages.
     scenario.add_node_fault(START_S + 2000.0, None, 4, NodeFault::Kill);
     let mut simulator = start_simulator(&scenario);
     run_until_second(&mut simulator, START_S + 2000.0);
+    // The retirement of the origin starts a search for its last messages.
+    (0..4).for_each(|node| _ = simulator.call_node(node, |core, _| core.retire_server(ServerId(4))).unwrap());
     let TimelineEntry::Message(id, _) = simulator.get_disk(1).contents.get_timeline()[0] else { panic!("a gap") };
     let is_only_slow_link_searched = |simulator: &mut Simulator| {
         let is_in_transit = |node| simulator.get_node(node).unwrap().is_search_in_transit(id.log);

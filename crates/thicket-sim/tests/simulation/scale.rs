@@ -1,8 +1,8 @@
 //! Costs that must not grow with the age or the size of a federation.
 
-use thicket_core::BitClass;
-use thicket_sim::scenario::{NodeFault, Scenario};
-use thicket_sim::simulator::Simulator;
+use thicket_core::{BitClass, TimelineEntry};
+use thicket_sim::scenario::{NodeFault, Priority, Scenario};
+use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
 use crate::support::*;
 
@@ -96,4 +96,69 @@ fn cold_start_sends_headers_within_names() {
     let control_bits = get_link_status(&simulator, 9, SERVER_COUNT - 1).counters.sent_bits.get(BitClass::TreeControl);
     // A header in an item of its own would add over 20 bits for each log.
     assert_at_most(control_bits as f64 / SERVER_COUNT as f64, 88.0);
+}
+
+const LEAF: usize = 201;
+const FAULT_S: f64 = START_S + 1200.0;
+
+/// Returns fast servers whose logs differ in length, and the node `LEAF`, which has a thin link to node 0.
+fn build_federation_with_leaf() -> Scenario {
+    let mut scenario = build_network(9600, (1..LEAF).map(|node| (node / 14, node)).chain([(0, LEAF)]));
+    scenario.links[LEAF - 1].bps = 100;
+    scenario.rooms[EVEN_NODES_ROOM].nodes.truncate(20);
+    for index in 0..400 {
+        let origin = 2 * (index % 20);
+        scenario.add_room_message(START_S + index as f64, origin, EVEN_NODES_ROOM, Priority::Normal, "report");
+    }
+    scenario.add_message(FAULT_S + 2400.0, 100, "last");
+    scenario
+}
+
+/// Returns the control bits for each server that `LEAF` sends and receives in the 40 minutes from `FAULT_S` on.
+fn measure_leaf_control_bits(scenario: &Scenario, has_restarted: bool) -> [f64; 2] {
+    let mut simulator = Simulator::new(scenario, SimulatorOptions { tree_count: 2, ..build_options() }).unwrap();
+    let mut count_bits = |time_s| {
+        run_until_second(&mut simulator, time_s);
+        [(LEAF, 0), (0, LEAF)].map(|(node, peer)| {
+            get_link_status(&simulator, node, peer).counters.sent_bits.get(BitClass::TreeControl) as f64 / LEAF as f64
+        })
+    };
+    let (initial, total) = (count_bits(FAULT_S - 1.0), count_bits(FAULT_S + 2399.0));
+    assert!(simulator.run_until(u64::MAX, |simulator| simulator.is_complete()).unwrap());
+    [total[0] - if has_restarted { 0.0 } else { initial[0] }, total[1] - initial[1]]
+}
+
+#[test]
+fn leaf_resumes_its_requests_after_a_cut_without_a_record_for_each_log() {
+    let mut scenario = build_federation_with_leaf();
+    scenario.add_cut(FAULT_S, 1200.0, LEAF - 1);
+    let [sent_bits, received_bits] = measure_leaf_control_bits(&scenario, false);
+    // A `Cancel` and a `Want` take over 14 bits.
+    assert_at_most(sent_bits, 6.0);
+    assert_at_most(received_bits, 6.0);
+}
+
+#[test]
+fn restarted_leaf_receives_only_the_names_that_it_lacks() {
+    let mut scenario = build_federation_with_leaf();
+    scenario.add_node_fault(FAULT_S, Some(1200.0), LEAF, NodeFault::Kill);
+    (150..154).for_each(|node| scenario.add_node_fault(FAULT_S + 100.0, Some(5.0), node, NodeFault::Kill));
+    let [sent_bits, received_bits] = measure_leaf_control_bits(&scenario, true);
+    // A `Name` takes 46 bits, and an `Open` and a `Want` 14.
+    assert_at_most(sent_bits, 10.0);
+    assert_at_most(received_bits, 10.0);
+}
+
+#[test]
+fn absent_origin_without_missing_messages_is_not_searched_for() {
+    let mut scenario = build_chain(5, 1200);
+    scenario.add_message(START_S, 4, "last");
+    scenario.add_node_fault(FAULT_S, None, 4, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, FAULT_S);
+    let TimelineEntry::Message(id, _) = simulator.get_disk(0).contents.get_timeline()[0] else { panic!("a gap") };
+    for elapsed_s in 0..7200 {
+        run_until_second(&mut simulator, FAULT_S + f64::from(elapsed_s));
+        assert!(!(0..4).any(|node| simulator.get_node(node).unwrap().is_search_in_transit(id.log)), "{elapsed_s} s");
+    }
 }

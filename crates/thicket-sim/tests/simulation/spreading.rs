@@ -45,6 +45,23 @@ fn dominant_origin_uses_several_links_of_each_server_until_it_is_quiet() {
 }
 
 #[test]
+fn server_outside_the_rooms_of_a_spread_origin_gets_no_range_for_each_message() {
+    let mut scenario = build_chain(6, 1200);
+    scenario.rooms[ALL_NODES_ROOM].nodes = vec![0, 1, 2, 3];
+    scenario.rooms[EVEN_NODES_ROOM].nodes = vec![4, 5];
+    (0..900).for_each(|index| scenario.add_message(START_S + f64::from(index), 0, &format!("{index:040}")));
+    let mut simulator = Simulator::new(&scenario, SimulatorOptions { tree_count: 2, ..build_options() }).unwrap();
+    let mut count_bits = |time_s| {
+        run_until_second(&mut simulator, time_s);
+        get_link_status(&simulator, 4, 5).counters.sent_bits.get(BitClass::MessageHeader) as f64
+    };
+    let (initial_bits, final_bits) = (count_bits(START_S + 300.0), count_bits(LOAD_END_S));
+    assert!(simulator.get_node(0).unwrap().find_placement(find_last_log(&simulator)).unwrap().last_stripe > 0);
+    assert_at_most((final_bits - initial_bits) / 600.0, 1.0);
+    assert_convergence(simulator);
+}
+
+#[test]
 fn spread_origin_keeps_order_through_restart_and_disk_loss() {
     for fault in [NodeFault::Kill, NodeFault::Wipe, NodeFault::Restore { snapshot_at_s: START_S + 200.0 }] {
         let mut scenario = build_headquarters_scenario();
