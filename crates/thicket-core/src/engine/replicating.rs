@@ -238,7 +238,7 @@ impl Engine {
         let unreachable = self.reachability.list_unreachable_servers();
         let logs = unreachable.iter().flat_map(|&origin| self.logs.list_origin_logs(origin)).copied();
         let logs = Vec::from_iter(logs.filter(|&log| !self.logs[log].is_settled()));
-        self.call_replicator(now, store, |replicator, view| replicator.audit_requests(view, &logs));
+        self.call_replicator(now, store, |replicator, view| replicator.report_extents(view, &logs));
         for (log, sequences) in self.call_replicator(now, store, Replicator::advance_searches) {
             self.declare_lost(store, log, &sequences);
         }

@@ -378,6 +378,14 @@ impl Replicator {
         }
     }
 
+    /// Like [`Self::audit_requests`], but leaves the links with an allowance to the next audit.
+    pub fn report_extents(&mut self, view: &View, logs: &[LogIndex]) {
+        let peers = self.peers.values_mut();
+        for peer in peers.filter(|peer| !view.links[peer.session.link].path.has_allowance_at_either_end()) {
+            peer.subscriptions.request_deferred_answers(view, &mut peer.session, logs);
+        }
+    }
+
     /// Frees the memory of long sessions. Returns the settled logs that no peer requests or supplies.
     pub fn compact_channels(&mut self, view: &View) -> Vec<LogIndex> {
         let is_expired = |id: MessageId| {

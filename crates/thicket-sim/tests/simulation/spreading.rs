@@ -1,6 +1,6 @@
 //! An origin that sends more than one of a server's links can carry.
 
-use thicket_core::{Draft, LogId, MessageKind, RoomId, TimelineEntry};
+use thicket_core::{BitClass, Draft, LogId, MessageKind, RoomId, TimelineEntry};
 use thicket_sim::scenario::{NodeFault, Priority, Scenario};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
