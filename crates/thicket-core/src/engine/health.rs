@@ -193,7 +193,9 @@ impl Engine {
         let tree_links = self.forest.list_tree_links(TREE);
         let is_whole =
             self.forest.get_parent(TREE).is_some() && tree_links.iter().all(|link| heard_links.contains(link));
-        if !is_whole || self.reachability.has_suspects() {
+        let list_all = || (0..self.get_server_index_end()).map(|index| ServerId(index as u16)).collect();
+        let servers = if is_whole { self.reachability.list_suspects() } else { list_all() };
+        if !servers.is_empty() {
             let is_recent = |&&link: &&LinkId| {
                 self.links[link].heard_at.is_some_and(|time| now.get_seconds_since(time) < MAX_HEARD_AGE_S)
             };
@@ -213,8 +215,8 @@ impl Engine {
                     None => Route::Broken,
                 },
             };
-            let servers = (0..self.get_server_index_end()).map(|index| ServerId(index as u16));
             let routes = servers
+                .into_iter()
                 .filter(|&server| !self.logs.is_server_retired(server))
                 .map(|server| (server, find_route(server)));
             self.reachability.update_routes(now, routes);

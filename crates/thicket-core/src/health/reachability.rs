@@ -92,14 +92,17 @@ impl Reachability {
         self.previous_reports.extend(servers.map(|server| (server, (peer, None))));
     }
 
-    /// Returns whether [`Self::update_routes`] can have an effect without a [`Route::Broken`].
-    pub fn has_suspects(&self) -> bool {
-        !self.deadlines.is_empty()
-            || !self.previous_reports.is_empty()
-            || self.peers.values().any(|reports| !reports.received.is_empty())
+    /// Returns the servers on which [`Self::update_routes`] has an effect even if their route works, in ascending order.
+    pub fn list_suspects(&self) -> Vec<ServerId> {
+        let reported = self.peers.values().flat_map(|reports| &reports.received);
+        let mut suspects =
+            Vec::from_iter(self.deadlines.keys().chain(self.previous_reports.keys()).chain(reported).copied());
+        suspects.sort();
+        suspects.dedup();
+        suspects
     }
 
-    /// `routes` has each server that is not retired, in ascending order.
+    /// `routes` has each server that is not retired, and is a suspect or has no working route.
     pub fn update_routes(&mut self, now: Instant, routes: impl Iterator<Item = (ServerId, Route)>) {
         let previous_deadlines = std::mem::take(&mut self.deadlines);
         let previous_unreachable = std::mem::take(&mut self.unreachable);
@@ -256,7 +259,7 @@ mod tests {
         for (time_s, expected) in [(1000.0, Some(vec![SERVER])), (1149.0, None), (1150.0, Some(vec![]))] {
             assert_eq!(update_route(&mut reachability, time_s, Route::Beyond(PARENT)), [None, expected]);
         }
-        assert!(!reachability.has_suspects());
+        assert_eq!(reachability.list_suspects(), []);
     }
 
     #[test]

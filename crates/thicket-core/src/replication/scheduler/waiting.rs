@@ -35,8 +35,7 @@ impl Replicator {
         is_absent: impl Fn(ServerId) -> bool,
     ) -> impl Iterator<Item = (LogIndex, Range<u32>)> {
         let subscriptions = self.peers.get(&link).map(|peer| &peer.subscriptions).into_iter();
-        let channels = subscriptions
-            .flat_map(|subscriptions| subscriptions.list_logs().filter_map(|log| subscriptions.find_channel(log)));
+        let channels = subscriptions.flat_map(|subscriptions| subscriptions.list_fetched_channels());
         let fetches = channels.filter_map(|channel| Some((channel.log, channel.peer_fetches.get_first()?)));
         fetches.filter(move |&(log, _)| is_absent(view.logs[log].id.origin))
     }

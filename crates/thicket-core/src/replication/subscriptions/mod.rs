@@ -6,7 +6,7 @@ mod needs;
 mod requests;
 mod supply;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use channel::Subscription;
@@ -38,6 +38,8 @@ pub struct Subscriptions {
     link: LinkId,
     redundancy: usize,
     channels: FxHashMap<LogIndex, Box<Channel>>,
+    /// A superset of the logs whose channel has `peer_fetches`.
+    fetched_logs: BTreeSet<LogIndex>,
     /// The subscriptions to scan, by [`ScanKind`]. A backlog is such an entry and a range, never a list of messages.
     pub scans: [VecDeque<SubscriptionKey>; 3],
     /// Whether the peer has paused the scans of [`ScanKind::CatchUp`]; see `pauses`.
@@ -61,6 +63,7 @@ impl Subscriptions {
             link,
             redundancy,
             channels: FxHashMap::default(),
+            fetched_logs: BTreeSet::new(),
             scans: Default::default(),
             is_paused: false,
             has_peer_returned: false,
@@ -83,6 +86,11 @@ impl Subscriptions {
 
     pub fn list_logs(&self) -> impl Iterator<Item = LogIndex> {
         self.channels.keys().copied()
+    }
+
+    /// Iterates over the channels on which the peer may have an unanswered `Fetch`.
+    pub fn list_fetched_channels(&self) -> impl Iterator<Item = &Channel> {
+        self.fetched_logs.iter().filter_map(|&log| self.find_channel(log))
     }
 
     /// A repair scan schedules a catch-up scan for what it leaves.
@@ -280,6 +288,7 @@ impl Subscriptions {
         stream: u32,
         sequences: &RangeSet,
     ) {
+        self.fetched_logs.insert(log);
         let channel = self.get_channel(log);
         channel.peer_fetches.union_with(sequences);
         channel.fetch_stream = stream;
@@ -385,6 +394,7 @@ impl Subscriptions {
         }
         self.channels.retain(|&log, channel| !(view.logs[log].is_settled() && channel.is_unused(view)));
         self.channels.shrink_to_fit();
+        self.fetched_logs.retain(|log| self.channels.get(log).is_some_and(|channel| !channel.peer_fetches.is_empty()));
         session.retain_logs(|log| !view.logs[log].is_settled() || self.channels.contains_key(&log));
         let mut needs_barrier = false;
         for (&log, channel) in &mut self.channels {
