@@ -51,10 +51,12 @@ impl ControlSender {
     }
 
     /// A request for a log that the peer named overtakes announcements, so that a new child's messages do not wait
-    /// until it has the name of every log. An overtaken record's position is then too low, so it may only pace.
+    /// until it has the name of every log. So does a withdrawal, which ends duplicate messages. An overtaken
+    /// record's position is then too low, so it may only pace.
     fn find_insertion_index(&self, record: &Record) -> usize {
         let can_overtake = match record {
             Record::Log(LogRecord::Want { .. } | LogRecord::Open { log: LogName { is_own: false, .. }, .. }) => true,
+            Record::Log(LogRecord::Cancel { .. }) | Record::Tree(_, TreeRecord::Prune) => true,
             Record::Log(LogRecord::Subscribe(list)) => !matches!(list.kind, IndexKind::Name { is_own: true, .. }),
             _ => false,
         };
