@@ -175,7 +175,7 @@ impl ServerRooms {
 
     /// Returns whether the server follows `message` through one of the rooms.
     pub fn matches(&self, message: &Message) -> bool {
-        self.contains(message.room) || message.priority == Priority::Urgent && self.contains_urgent(message.room)
+        self.contains(message.room) || message.reaches_urgent_followers() && self.contains_urgent(message.room)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = RoomId> {
