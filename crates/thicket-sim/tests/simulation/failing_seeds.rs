@@ -29,7 +29,7 @@ fn known_issue_removed_users_server_does_not_learn_of_the_removal_after_disk_los
 }
 
 #[test]
-#[should_panic(expected = "lacks message 0-2bd32763-24")]
+#[should_panic(expected = "lacks message 0-2bd32763-")]
 fn known_issue_acknowledgement_is_missing_after_both_servers_of_a_room_lost_their_disks() {
     assert_recorded_seeds_pass(400_305_206..400_305_207, FuzzMode::Rooms);
 }

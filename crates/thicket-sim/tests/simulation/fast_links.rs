@@ -25,7 +25,10 @@ fn fast_link_carries_messages_within_seconds_of_its_return() {
         scenario.add_load(START_S - 20.0..return_s + 20.0, 0.5, 0..2);
         let mut simulator = start_simulator(&scenario);
         run_until_second(&mut simulator, return_s + 5.0);
-        let counts = [0, 1].map(|link| count_sent_messages(&simulator, link));
+        let fast_count = count_sent_messages(&simulator, 1);
+        // The slow link carries copies until the `Prune` and the parent's `Cancel` have crossed it, in up to 2.8 s each.
+        run_until_second(&mut simulator, return_s + 8.0);
+        let counts = [count_sent_messages(&simulator, 0), fast_count];
         run_until_second(&mut simulator, return_s + 20.0);
         let added_counts = [0, 1].map(|link| count_sent_messages(&simulator, link) - counts[link]);
         assert!(added_counts[0] == 0 && added_counts[1] >= 29, "outage_s={outage_s}: {added_counts:?}");
