@@ -241,7 +241,7 @@ impl Link {
     pub fn has_failed(&self, now: Instant) -> bool {
         self.session.as_ref().is_some_and(|session| {
             let is_long_outage = || self.get_disconnected_s(now) > FAST_SESSION_TIMEOUT_S;
-            session.has_failed() || session.is_window_paced() && self.path.is_fast() && is_long_outage()
+            session.has_failed(&self.path) || session.is_window_paced() && self.path.is_fast() && is_long_outage()
         })
     }
 

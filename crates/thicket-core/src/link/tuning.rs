@@ -84,6 +84,8 @@ pub const MAX_RECEIVE_QUEUE_S: f64 = 60.0;
 pub const MODEM_START_TIMEOUT_S: f64 = 120.0;
 /// The session ends when no acknowledgement has advanced for this long.
 pub const SESSION_TIMEOUT_S: f64 = 900.0;
+/// A peer that has announced a nearly spent allowance may be unable to answer, and could afford a new session even less.
+pub const PACED_SESSION_TIMEOUT_S: f64 = 3600.0;
 /// Probes of an unresponsive peer are at least this share of its silence apart.
 pub const OUTAGE_PROBE_SHARE: f64 = 0.04;
 /// Where they take airtime or budget from others, they are also this many probe intervals apart.

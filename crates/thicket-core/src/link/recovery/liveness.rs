@@ -68,9 +68,10 @@ impl Liveness {
         self.series.as_ref().is_some_and(|series| series.request_count == series.length)
     }
 
-    pub fn has_failed(&self) -> bool {
+    pub fn has_failed(&self, path: &PathEstimate) -> bool {
+        let timeout_s = if path.is_peer_paced.contains(&true) { PACED_SESSION_TIMEOUT_S } else { SESSION_TIMEOUT_S };
         self.series.as_ref().is_some_and(|series| {
-            !self.is_responsive() && series.requested_at.get_seconds_since(series.started_at) > SESSION_TIMEOUT_S
+            !self.is_responsive() && series.requested_at.get_seconds_since(series.started_at) > timeout_s
         })
     }
 

@@ -127,8 +127,8 @@ impl Session {
         self.cipher.is_own_frame(self.sent.get_next_number().saturating_sub(1 << u8::BITS), datagram)
     }
 
-    pub fn has_failed(&self) -> bool {
-        self.liveness.has_failed()
+    pub fn has_failed(&self, path: &PathEstimate) -> bool {
+        self.liveness.has_failed(path)
             || self.sent.count_unresolved() >= MAX_UNRESOLVED_FRAMES
             || self.control.get_queued_count() >= MAX_QUEUE_LENGTH
     }
