@@ -407,7 +407,7 @@ impl<'a> Runner<'a> {
             ..self.figures.clone()
         };
         let mut link_counters = Vec::new();
-        let MediaCounters { links, nets } = self.emulator.access_links(|links, _| links.collect_counters());
+        let MediaCounters { links, nets, .. } = self.emulator.access_links(|links, _| links.collect_counters());
         let is_used =
             |(_, counters): &(usize, NetCounters)| counters.stations.iter().any(|station| station.offered_frames > 0);
         let net_counters = nets.into_iter().enumerate().filter(is_used).collect();

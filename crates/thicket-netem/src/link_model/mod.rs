@@ -42,6 +42,15 @@ pub struct MediaCounters {
     /// The directions `a` to `b` and `b` to `a` of each link.
     pub links: Vec<[LinkCounters; 2]>,
     pub nets: Vec<NetCounters>,
+    /// The end of a run that was interrupted.
+    pub interrupted_us: Option<u64>,
+}
+
+impl MediaCounters {
+    /// Returns the length of the part of the traffic period that the counters cover.
+    pub fn get_traffic_duration_us(&self, scenario: &Scenario) -> u64 {
+        compute_overlap_us(&scenario.get_traffic_period_us(), &(0..self.interrupted_us.unwrap_or(u64::MAX)))
+    }
 }
 
 /// A datagram that reached node `to`.
@@ -317,7 +326,11 @@ impl LinkModel {
     }
 
     pub fn collect_counters(&self) -> MediaCounters {
-        MediaCounters { links: self.list_counters(), nets: self.nets.iter().map(|net| net.counters.clone()).collect() }
+        MediaCounters {
+            links: self.list_counters(),
+            nets: self.nets.iter().map(|net| net.counters.clone()).collect(),
+            interrupted_us: None,
+        }
     }
 
     /// Returns the wire bytes that `node` has offered on all its media, which determine `@busiest_relay`.

@@ -57,6 +57,8 @@ struct Context<'a> {
     faults: FaultTimeline<'a>,
     messages: MessageTable,
     violations: ViolationLog,
+    /// The end of a run that was interrupted.
+    interrupted_s: Option<f64>,
 }
 
 impl<'a> Context<'a> {
@@ -67,6 +69,7 @@ impl<'a> Context<'a> {
             faults: FaultTimeline::new(scenario),
             messages: MessageTable::default(),
             violations: ViolationLog::default(),
+            interrupted_s: None,
         }
     }
 
@@ -178,6 +181,12 @@ impl<'a> Checker<'a> {
         }
     }
 
+    /// Records that the run ends early, at `time_us`. A reply or a delivery that is outstanding is then no violation, and
+    /// such a delivery has the latency that it has reached.
+    pub fn record_interruption(&mut self, time_us: u64) {
+        self.context.interrupted_s = Some(convert_us_to_seconds(time_us));
+    }
+
     /// Adds a violation that the driver detected.
     pub fn report_violation(&mut self, kind: ViolationKind, example: String) {
         self.context.violations.add_violation(kind, || example);
@@ -247,6 +256,7 @@ impl<'a> Checker<'a> {
                 bystander,
             }
         });
+        context.violations.0.retain(|kind, _| !(context.interrupted_s.is_some() && kind.needs_complete_run()));
         let mut sends = Vec::from_iter(context.messages.iter_acknowledged().map(|(_, send)| *send));
         sends.sort_by_key(|send| send.ack_index);
         CheckResult {

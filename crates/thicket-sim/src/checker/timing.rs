@@ -223,7 +223,8 @@ impl LatencyAggregate {
                     continue;
                 }
             }
-            let (latency_s, preview_latency_s) = (pair.shown_s - sent_s, pair.visible_s - sent_s);
+            let end_s = context.interrupted_s.unwrap_or(f64::INFINITY);
+            let (latency_s, preview_latency_s) = (pair.shown_s.min(end_s) - sent_s, pair.visible_s.min(end_s) - sent_s);
             self.all.add_sample(latency_s);
             self.by_server[node].add_sample(latency_s);
             self.servers[origin].outgoing.add_sample(latency_s);

@@ -31,7 +31,7 @@ pub(super) fn describe_undelivered(report: &Report) -> Option<String> {
     let servers = rank_servers(report).into_iter().filter(|server| server.has_undelivered());
     let names: Vec<_> = servers.map(|server| server.name.clone()).collect();
     let count = format_count(report.check.undelivered_count);
-    let state = if report.run.is_interrupted { "were outstanding" } else { "never happened" };
+    let state = if report.run.is_interrupted { "were outstanding and count with their age" } else { "never happened" };
     (!names.is_empty()).then(|| format!("{count} deliveries {state}, to or from {}", format_names(&names)))
 }
 

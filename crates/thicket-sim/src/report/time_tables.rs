@@ -118,7 +118,7 @@ fn build_machine_table(report: &Report) -> Table {
 
 /// Returns, by node, the share of the traffic period in which its busiest link direction, modem or radio sent.
 fn list_sending_shares(report: &Report) -> Vec<f64> {
-    let (scenario, period_us) = (report.scenario, report.scenario.get_traffic_period_us());
+    let (scenario, duration_us) = (report.scenario, report.counters.get_traffic_duration_us(report.scenario));
     let modems = AirtimeSample::from_traffic_period(scenario, &report.counters).list_modem_utilizations(scenario);
     let mut shares =
         Vec::from_iter(modems.iter().map(|modems| modems.iter().map(|[sending, _]| *sending).fold(0.0, f64::max)));
@@ -134,8 +134,7 @@ fn list_sending_shares(report: &Report) -> Vec<f64> {
         .zip(&report.counters.nets)
         .flat_map(|(net, sent)| net.stations.iter().copied().zip(&sent.stations));
     for (node, sent) in directions.chain(stations) {
-        shares[node] =
-            shares[node].max(sent.traffic_airtime_us as f64 / (period_us.end - period_us.start).max(1) as f64);
+        shares[node] = shares[node].max(sent.traffic_airtime_us as f64 / duration_us.max(1) as f64);
     }
     shares
 }

@@ -292,7 +292,7 @@ impl<'a> Simulator<'a> {
         }
     }
 
-    /// Ends [`Self::run_to_end`] early. A reply or a delivery that is outstanding then is no violation.
+    /// Ends [`Self::run_to_end`] early. See [`Checker::record_interruption`].
     pub fn interrupt_run(&mut self) {
         self.is_interrupted = true;
     }
@@ -304,7 +304,8 @@ impl<'a> Simulator<'a> {
         observe: impl FnMut(&mut Self),
     ) -> Result<Report<'a>, SimulationError> {
         self.run_to_end(observe)?;
-        let (scenario, counters) = (self.scenario, self.links.collect_counters());
+        let (scenario, mut counters) = (self.scenario, self.links.collect_counters());
+        counters.interrupted_us = self.is_interrupted.then_some(self.now_us);
         let details = self.compute_details(&AirtimeSample::from_traffic_period(scenario, &counters));
         let SimulatorOptions { seed, redundancy, .. } = self.options;
         let (end_time_us, is_interrupted) = (self.now_us, self.is_interrupted);
@@ -378,12 +379,13 @@ impl<'a> Simulator<'a> {
 
     /// Runs the final checks and closes the files.
     pub fn finish(mut self) -> Result<CheckResult, SimulationError> {
-        if !self.is_interrupted {
+        let now_us = self.now_us;
+        if self.is_interrupted {
+            self.get_checker_mut().record_interruption(now_us);
+        } else {
             (0..self.hosts.len()).try_for_each(|node| self.drive_host(node, |host, _| host.fail_delayed_sends()))?;
         }
         self.update_observer();
-        let mut result = self.observer.take().expect("no batch is running").records.recorder.finish()?;
-        result.violations.retain(|violation| !(self.is_interrupted && violation.kind.needs_complete_run()));
-        Ok(result)
+        Ok(self.observer.take().expect("no batch is running").records.recorder.finish()?)
     }
 }

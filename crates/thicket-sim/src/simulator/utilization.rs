@@ -16,17 +16,16 @@ pub struct AirtimeSample {
 impl AirtimeSample {
     /// Returns the sample from time 0 to `now_us`.
     pub(super) fn new(links: &LinkModel, now_us: u64) -> Self {
-        let MediaCounters { links, nets } = links.collect_counters();
+        let MediaCounters { links, nets, .. } = links.collect_counters();
         let usage = links.iter().map(|link| link.map(|direction| (direction.airtime_us, direction.offered_wire_bytes)));
         Self { duration_us: now_us, usage: usage.collect(), net_busy_us: nets.iter().map(|net| net.busy_us).collect() }
     }
 
     /// Returns the sample of [`Scenario::get_traffic_period_us`], from the `counters` at any later time.
     pub fn from_traffic_period(scenario: &Scenario, counters: &MediaCounters) -> Self {
-        let period_us = scenario.get_traffic_period_us();
         let get_usage = |direction: LinkCounters| (direction.traffic_airtime_us, direction.traffic_wire_bytes);
         Self {
-            duration_us: period_us.end - period_us.start,
+            duration_us: counters.get_traffic_duration_us(scenario),
             usage: counters.links.iter().map(|link| link.map(get_usage)).collect(),
             net_busy_us: counters.nets.iter().map(|net| net.traffic_busy_us).collect(),
         }

@@ -73,7 +73,10 @@ fn interrupted_run_reports_outstanding_deliveries_without_violation() {
     };
     let report = start_simulator(&scenario).run_to_report(1.0, interrupt_run).unwrap();
     assert_eq!((report.run.end_time_us, &report.check.violations[..]), (end_time_us, &[][..]));
-    assert!(report.check.undelivered_count > 0 && report.check.latency.all.p50.is_some());
+    assert!(report.check.undelivered_count > 0 && report.check.latency.all.max.is_some_and(|max_s| max_s < 100.0));
+    let complete_report = start_simulator(&scenario).run_to_report(1.0, |_| {}).unwrap();
+    let utilization_ratio = report.resources[0].utilization / complete_report.resources[0].utilization;
+    assert!((0.5..2.0).contains(&utilization_ratio), "utilization_ratio is {utilization_ratio}");
     assert_eq!(report.verdicts[&thicket_sim::checker::Promise::Delivered], Verdict::NotChecked);
     assert!(report.to_string().contains("INTERRUPTED at 1,300 s"));
 }
