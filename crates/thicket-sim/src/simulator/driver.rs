@@ -137,36 +137,39 @@ impl Simulator<'_> {
     ) -> Result<Output, SimulationError> {
         let host = &mut self.hosts[node];
         host.set_time(self.now_us);
-        let (output, output_count, wakeup) =
-            (operation(host, &self.environment), host.outputs.len(), host.get_wakeup());
+        let result = operation(host, &self.environment);
+        let (wakeup, mut outputs) = (host.get_wakeup(), std::mem::take(&mut host.outputs));
         self.schedule_wakeup(wakeup);
-        self.process_outputs(node, output_count).map(|()| output)
+        outputs.drain(..).try_for_each(|output| self.process_output(node, output))?;
+        self.hosts[node].outputs = outputs;
+        Ok(result)
     }
 
-    /// Processes the first `output_count` outputs of the host of `node`.
-    pub(super) fn process_outputs(&mut self, node: usize, output_count: usize) -> Result<(), SimulationError> {
-        for _ in 0..output_count {
-            match self.hosts[node].outputs.pop_front().expect("output_count is at most the length of outputs") {
-                HostOutput::LinkFrame { transmit, frame_interval_s, is_peer_unresponsive } => {
-                    self.offer_frame(node, transmit, frame_interval_s, is_peer_unresponsive)
+    /// It reads no host that can run ahead, unless [`HostOutput::needs_other_nodes`].
+    pub(super) fn process_output(&mut self, node: usize, output: HostOutput) -> Result<(), SimulationError> {
+        match output {
+            HostOutput::LinkFrame { link, transmit, frame_interval_s, is_peer_unresponsive } => {
+                self.offer_frame(link, node, transmit, frame_interval_s, is_peer_unresponsive)
+            }
+            HostOutput::StationFrame(link, transmit) => self.offer_station_frame(node, link, transmit),
+            HostOutput::NetFrame(net, transmit) => {
+                self.offer_to_modem(net, node, transmit.datagram, transmit.messages, None)
+            }
+            HostOutput::Event(event) => match &mut self.event_filter {
+                Some(filter) => {
+                    filter(self.now_us, node, event).into_iter().for_each(|event| self.observe_event(node, event))
                 }
-                HostOutput::NetFrame(transmit) => self.offer_net_frame(node, transmit),
-                HostOutput::Event(event) => match &mut self.event_filter {
-                    Some(filter) => {
-                        filter(self.now_us, node, event).into_iter().for_each(|event| self.observe_event(node, event))
-                    }
-                    None => self.observe_event(node, event),
-                },
-                HostOutput::Observation(Observation::Reception(mut reception)) => {
-                    let Arrival { link, from, .. } = reception.arrival;
-                    reception.overflow_count = self.links.get_sender_counters(link, from).overflow_frames;
-                    self.add_observation(Observation::Reception(reception));
-                }
-                HostOutput::Observation(observation) => self.add_observation(observation),
-                HostOutput::BusyLoop => {
-                    let node = self.scenario.nodes[node].name.clone();
-                    return Err(SimulationError::BusyLoop { node, time_ms: self.now_us / 1000 });
-                }
+                None => self.observe_event(node, event),
+            },
+            HostOutput::Observation(Observation::Reception(mut reception)) => {
+                let Arrival { link, from, .. } = reception.arrival;
+                reception.overflow_count = self.links.get_sender_counters(link, from).overflow_frames;
+                self.add_observation(Observation::Reception(reception));
+            }
+            HostOutput::Observation(observation) => self.add_observation(observation),
+            HostOutput::BusyLoop => {
+                let node = self.scenario.nodes[node].name.clone();
+                return Err(SimulationError::BusyLoop { node, time_ms: self.now_us / 1000 });
             }
         }
         Ok(())
@@ -179,24 +182,27 @@ impl Simulator<'_> {
         self.add_observation(Observation::Event { node, event });
     }
 
-    fn offer_frame(&mut self, from: usize, transmit: Transmit, frame_interval_s: f64, is_peer_unresponsive: bool) {
-        let host = &self.hosts[from];
-        let Some(&link) = host.link_indexes.get(transmit.link.0) else {
-            let station_link = host.station_links[transmit.link.0 - host.link_indexes.len()];
-            return self.offer_station_frame(from, station_link, transmit);
-        };
+    fn offer_frame(
+        &mut self,
+        link: usize,
+        from: usize,
+        transmit: Transmit,
+        frame_interval_s: f64,
+        is_peer_unresponsive: bool,
+    ) {
         let (peer, bytes) = (self.links.get_links()[link].get_peer(from), transmit.datagram.len());
         let has_session =
             |core: &thicket_core::Node<_>| core.is_peer_responsive(self.hosts[peer].get_link_id(link)).is_some();
         let is_failure_assumed = is_peer_unresponsive && self.get_node(peer).is_some_and(has_session);
         let outcome = self.links.offer_frame(self.now_us, Medium::Link(link), from, transmit.datagram);
+        let is_stopped = || !self.windows.has_run_ahead(peer) && self.get_node(peer).is_none();
         self.add_observation(Observation::LinkOffer(LinkOffer {
             link,
             from,
             bytes,
             frame_id: outcome.frame_id,
             is_lost: !transmit.messages.is_empty()
-                && (outcome.drop_reason.is_some() || self.links.is_cut(link, from) || self.get_node(peer).is_none()),
+                && (outcome.drop_reason.is_some() || self.links.is_cut(link, from) || is_stopped()),
             messages: transmit.messages,
             transmission_end_us: self.links.get_busy_until_us(link, from),
             frame_interval_s,

@@ -13,7 +13,6 @@ use crate::scenario::{FaultKind, Link, NodeFault, ValidationError};
 
 impl Simulator<'_> {
     pub(super) fn process_fault_step(&mut self) -> Result<(), SimulationError> {
-        self.windows.length_us = None;
         let step = self.faults.poll_step(self.now_us, |node| self.links.get_offered_wire_bytes(node));
         let Some(FaultStep { phase, index, node }) = step else { return Ok(()) };
         match phase {

@@ -137,11 +137,11 @@ impl Simulator<'_> {
     /// Returns the current spanning trees of the running nodes.
     pub fn list_trees(&self) -> Vec<Tree> {
         let mut trees = vec![Tree::default(); self.options.tree_count];
-        for (node, host) in self.hosts.iter().enumerate() {
+        for node in 0..self.hosts.len() {
             add_to_trees(
                 &mut trees,
                 node,
-                &host.link_indexes,
+                &self.hosts[node].link_indexes,
                 &self.get_node(node).map(Node::list_trees).unwrap_or_default(),
             );
         }

@@ -17,6 +17,7 @@ mod text;
 mod totals;
 mod utilization;
 mod windows;
+mod workers;
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -39,7 +40,7 @@ use crate::scenario::{Fault, MICROSECONDS_PER_SECOND, Scenario, ValidationError}
 pub use disk::Disk;
 pub use figures::{SimulatorFigures, TailLink, add_to_trees};
 use healthy_periods::{HealthyPeriods, RECOVERY_TIME_US};
-use host::{Environment, Host, HostRooms, MAX_EVENTS_PER_SECOND, NodeClock, ScenarioRooms};
+use host::{Environment, Host, HostRooms, HostTable, MAX_EVENTS_PER_SECOND, NodeClock, ScenarioRooms};
 use nets::replace_nets_by_links;
 use observer::{Observation, Observer, PathObserver, RecordObserver};
 use status_checks::StatusChecker;
@@ -124,8 +125,8 @@ pub struct Simulator<'a> {
     scenario: &'a Scenario,
     options: SimulatorOptions,
     now_us: u64,
-    hosts: Vec<Host>,
-    environment: Environment<'a>,
+    hosts: HostTable,
+    environment: Arc<Environment<'a>>,
     windows: Windows,
     links: LinkModel,
     faults: FaultSchedule<'a>,
@@ -204,8 +205,8 @@ impl<'a> Simulator<'a> {
             scenario,
             options,
             now_us: 0,
-            hosts: hosts.collect(),
-            environment,
+            hosts: HostTable::new(hosts),
+            environment: Arc::new(environment),
             windows: Windows::default(),
             links,
             faults: FaultSchedule::new(scenario),
@@ -249,7 +250,7 @@ impl<'a> Simulator<'a> {
 
     fn set_healthy_periods(&mut self, periods: HealthyPeriods) {
         self.update_observer().paths.healthy_paths.periods = periods.clone();
-        self.environment.healthy_periods = periods;
+        Arc::get_mut(&mut self.environment).expect("no window is running").healthy_periods = periods;
     }
 
     /// Calls `filter` with each event of a node, and records the events that it returns instead. A test can use this to

@@ -4,7 +4,7 @@ use std::mem;
 use std::time::Duration;
 
 use thicket_config::LinkConfig;
-use thicket_core::{Config, MIN_MTU_BYTES, MessageId, ModemConfig, NetTransmit, Transmit};
+use thicket_core::{Config, MIN_MTU_BYTES, MessageId, ModemConfig, Transmit};
 
 use super::Simulator;
 use super::observer::Observation;
@@ -63,11 +63,6 @@ impl Simulator<'_> {
         }
     }
 
-    pub(super) fn offer_net_frame(&mut self, from: usize, transmit: NetTransmit) {
-        let NetTransmit { net, datagram, messages, .. } = transmit;
-        self.offer_to_modem(self.hosts[from].net_indexes[net.0], from, datagram, messages, None);
-    }
-
     pub(super) fn offer_station_frame(&mut self, from: usize, link: StationLink, transmit: Transmit) {
         let address = self.links.get_media().nets[link.net].find_station(link.peer).expect("a peer is a station") as u8;
         self.offer_to_modem(
@@ -79,7 +74,7 @@ impl Simulator<'_> {
         );
     }
 
-    fn offer_to_modem(
+    pub(super) fn offer_to_modem(
         &mut self,
         net: usize,
         from: usize,

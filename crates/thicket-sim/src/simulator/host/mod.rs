@@ -3,14 +3,15 @@
 mod actions;
 mod clock;
 mod rooms;
+mod table;
 mod tree_samples;
 
-use std::collections::VecDeque;
 use std::sync::{Arc, RwLock};
 
 pub(super) use clock::NodeClock;
 pub(super) use rooms::{HostRooms, ScenarioRooms};
 use rustc_hash::FxHashMap;
+pub(super) use table::HostTable;
 use thicket_core::{Config, Event, Instant, LinkId, MessageId, MessageKind, NetId, NetTransmit, Node, Transmit};
 use tree_samples::TreeSampler;
 
@@ -45,17 +46,28 @@ pub(super) enum HostInput {
 }
 
 pub(super) enum HostOutput {
-    /// The other fields are the state of the frame's link, and are set only in a healthy period.
+    /// `link` is an index in the scenario's links. The last two fields are set only in a healthy period.
     LinkFrame {
+        link: usize,
         transmit: Transmit,
         frame_interval_s: f64,
         is_peer_unresponsive: bool,
     },
-    NetFrame(NetTransmit),
+    /// A frame on a link of the baseline that runs over a net.
+    StationFrame(StationLink, Transmit),
+    /// The first field is an index in the scenario's nets.
+    NetFrame(usize, NetTransmit),
     Event(Event),
     Observation(Observation),
     /// The node has exceeded [`MAX_EVENTS_PER_SECOND`].
     BusyLoop,
+}
+
+impl HostOutput {
+    /// Returns whether the event loop reads other nodes in order to process it.
+    pub fn needs_other_nodes(&self) -> bool {
+        matches!(self, Self::LinkFrame { is_peer_unresponsive: true, .. } | Self::Event(Event::GapDeclared(_)))
+    }
 }
 
 pub(super) struct Host {
@@ -83,7 +95,7 @@ pub(super) struct Host {
     /// The inputs of the current window.
     pub inputs: Vec<(EventKey, HostInput)>,
     /// The outputs that the simulator has yet to process.
-    pub outputs: VecDeque<HostOutput>,
+    pub outputs: Vec<HostOutput>,
     /// The sequence number of the last message of the workload.
     last_sequence: u32,
     /// A second of virtual time, and the number of timeouts and transmissions in it.
@@ -109,7 +121,7 @@ impl Host {
             now_us: 0,
             timeout_us: u64::MAX,
             inputs: Vec::new(),
-            outputs: VecDeque::new(),
+            outputs: Vec::new(),
             last_sequence: 0,
             activity: (0, 0),
             trees: TreeSampler::default(),
@@ -245,17 +257,23 @@ impl Host {
             && let Some(transmit) = core.poll_transmit(now)
         {
             let is_healthy = period_start_us.is_some();
-            self.outputs.push_back(HostOutput::LinkFrame {
-                frame_interval_s: if is_healthy { core.get_frame_interval_s(transmit.link) } else { 0.0 },
-                is_peer_unresponsive: is_healthy && core.is_peer_responsive(transmit.link) == Some(false),
-                transmit,
+            self.outputs.push(match self.link_indexes.get(transmit.link.0) {
+                Some(&link) => HostOutput::LinkFrame {
+                    link,
+                    frame_interval_s: if is_healthy { core.get_frame_interval_s(transmit.link) } else { 0.0 },
+                    is_peer_unresponsive: is_healthy && core.is_peer_responsive(transmit.link) == Some(false),
+                    transmit,
+                },
+                None => {
+                    HostOutput::StationFrame(self.station_links[transmit.link.0 - self.link_indexes.len()], transmit)
+                }
             });
             if !self.count_activity() {
                 return;
             }
         }
         while let Some(transmit) = self.node.as_mut().and_then(|core| core.poll_net_transmit(now)) {
-            self.outputs.push_back(HostOutput::NetFrame(transmit));
+            self.outputs.push(HostOutput::NetFrame(self.net_indexes[transmit.net.0], transmit));
             if !self.count_activity() {
                 return;
             }
@@ -264,14 +282,14 @@ impl Host {
             if matches!(&event, Event::Shown(message, _) if message.kind == MessageKind::Directory) {
                 self.rooms.schedule_review(self.now_us);
             }
-            self.outputs.push_back(HostOutput::Event(event));
+            self.outputs.push(HostOutput::Event(event));
         }
         let timeout = self.node.as_ref().map_or(Instant::NEVER, Node::poll_timeout);
         self.timeout_us = self.clock.find_time_us(timeout).max(self.now_us);
     }
 
     fn add_observation(&mut self, observation: Observation) {
-        self.outputs.push_back(HostOutput::Observation(observation));
+        self.outputs.push(HostOutput::Observation(observation));
     }
 
     /// Counts a timeout or a transmission. Returns `false` in a busy loop.
@@ -280,7 +298,7 @@ impl Host {
         let event_count = if self.activity.0 == second { self.activity.1 + 1 } else { 1 };
         self.activity = (second, event_count);
         if event_count > MAX_EVENTS_PER_SECOND {
-            self.outputs.push_back(HostOutput::BusyLoop);
+            self.outputs.push(HostOutput::BusyLoop);
         }
         event_count <= MAX_EVENTS_PER_SECOND
     }

@@ -171,7 +171,7 @@ impl<'a> HealthyPathChecker<'a> {
             transmitter.idle_intervals.iter().take_while(|idle| idle.end > hop_us.start).map(get_overlap_us).sum();
         let max_latency_us = (f64::from(link.latency_ms) * 1000.0 * (1.0 + link.jitter)).ceil() as u64;
         // A frame that completes a recovery from parity can be older than the message.
-        let airtime_us = (hop_us.end - hop_us.start).saturating_sub(arrival.propagation_us + idle_us);
+        let airtime_us = hop_us.end.saturating_sub(hop_us.start + arrival.propagation_us + idle_us);
         let peer_turns = self.turns.get(&(arrival.link, arrival.to)).into_iter().flatten();
         let peer_us: u64 = peer_turns
             .skip_while(|(arrived_us, _)| *arrived_us > arrival.offered_us)
