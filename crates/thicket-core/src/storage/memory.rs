@@ -5,20 +5,15 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
 use super::relations::TargetIndex;
+use super::state_journal::StateJournal;
 use super::undo_map::UndoMap;
 use super::{
     Account, AcknowledgementState, HistoryQuery, Order, Relation, StateEntry, Storage, StorageError,
     StoredAcknowledgement,
 };
 use crate::message::{Delivery, Gap, LogId, Message, MessageId, MessageKind, RoomId};
-
-/// State writes enter the hash table in batches of this length, so that their cache misses overlap.
-const STATE_BATCH_LENGTH: usize = 32;
-
-type Bytes = SmallVec<[u8; 24]>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum TimelineEntry {
@@ -44,8 +39,7 @@ pub struct MemoryStorage {
     archived_logs: UndoMap<LogId>,
     /// The messages that were shown in each room that is not configured. A rollback or a deletion leaves stale IDs.
     shown_by_room: FxHashMap<RoomId, Vec<MessageId>>,
-    /// A deleted key has the value `None`.
-    state: FxHashMap<Bytes, Option<Bytes>>,
+    state: StateJournal,
     /// The rows of each log, in ascending order of sequence.
     logs: FxHashMap<LogId, Vec<Row>>,
     timeline: Vec<TimelineEntry>,
@@ -53,9 +47,6 @@ pub struct MemoryStorage {
     last_ranks: FxHashMap<RoomId, u64>,
     /// The values of `last_ranks` that the open transaction has replaced, oldest first.
     replaced_ranks: Vec<(RoomId, u64)>,
-    /// The writes that are not in `state` yet, oldest first.
-    recent_state: Vec<(Bytes, Option<Bytes>)>,
-    committed_state_length: usize,
     uncommitted_messages: Vec<MessageId>,
     uncommitted_deletions: Vec<Row>,
     /// The messages that the open transaction has replaced by tombstones.
@@ -119,18 +110,16 @@ fn find_first_row(rows: &[Row], sequence: u32) -> usize {
 
 impl Storage for MemoryStorage {
     fn load_state(&mut self) -> Result<Vec<StateEntry>, StorageError> {
-        let entries = self.state.iter().chain(self.recent_state.iter().map(|(key, value)| (key, value)));
-        let sorted: BTreeMap<_, _> = entries.map(|(key, value)| (key.to_vec(), value.as_ref())).collect();
-        Ok(sorted.into_iter().filter_map(|(key, value)| Some((key, value?.to_vec()))).collect())
+        Ok(self.state.list_entries())
     }
 
     fn put_state(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
-        self.recent_state.push((Bytes::from_slice(key), Some(Bytes::from_slice(value))));
+        self.state.add_write((key, Some(value)));
         Ok(())
     }
 
     fn delete_state(&mut self, key: &[u8]) -> Result<(), StorageError> {
-        self.recent_state.push((Bytes::from_slice(key), None));
+        self.state.add_write((key, None));
         Ok(())
     }
 
@@ -145,6 +134,8 @@ impl Storage for MemoryStorage {
 
     fn insert_message(&mut self, message: &Arc<Message>) -> Result<bool, StorageError> {
         let (rows, Err(index)) = self.find_row(message.id) else { return Ok(false) };
+        // Most logs of a large federation have only their first record here, and a vector would start with four rows.
+        rows.reserve_exact(usize::from(rows.is_empty()));
         rows.insert(index, Row { sequence: message.id.sequence, is_shown: false, message: message.clone() });
         self.uncommitted_messages.push(message.id);
         Ok(true)
@@ -285,7 +276,7 @@ impl Storage for MemoryStorage {
     }
 
     fn commit(&mut self) -> Result<(), StorageError> {
-        let has_writes = self.recent_state.len() > self.committed_state_length
+        let has_writes = self.state.has_writes()
             || !self.uncommitted_messages.is_empty()
             || self.directory.has_writes()
             || self.archived_logs.has_writes()
@@ -297,10 +288,7 @@ impl Storage for MemoryStorage {
         if self.is_full && has_writes {
             return Err(StorageError::Full("the disk is full".to_owned()));
         }
-        if self.recent_state.len() >= STATE_BATCH_LENGTH {
-            self.state.extend(self.recent_state.drain(..));
-        }
-        self.committed_state_length = self.recent_state.len();
+        self.state.commit();
         self.uncommitted_messages.clear();
         self.directory.commit();
         self.archived_logs.commit();
@@ -319,7 +307,7 @@ impl Storage for MemoryStorage {
     fn roll_back(&mut self) {
         self.directory.roll_back();
         self.archived_logs.roll_back();
-        self.recent_state.truncate(self.committed_state_length);
+        self.state.roll_back();
         self.last_ranks.extend(self.replaced_ranks.drain(..).rev());
         while let Some(row) = self.uncommitted_deletions.pop() {
             let id = row.message.id;

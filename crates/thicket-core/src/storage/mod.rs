@@ -6,6 +6,7 @@ mod memory;
 mod relations;
 mod send_order;
 mod state;
+mod state_journal;
 mod undo_map;
 
 use std::ops::{Range, RangeInclusive};
