@@ -28,20 +28,12 @@ These are from its documentation and from the source of its Go client and Androi
 
 ## Speed
 
-Real processes, a development build, single runs on a host with a load of about twice its cores. The delay is from the order's row in the timeline to its receipt.
+[The figures](../docs/performance.md#alerts) meet the target of 2 s, except for 50 orders at once to 1,000 topics. Those 50,000 alerts took 11 to 14 s of CPU, or about 0.25 ms each.
+Each is a row of its own, and each stream builds its own view of the message. Sharing both between the topics of one message is the next step; it has not been profiled.
+A camp has about 40 users.
 
-| Open topics | Orders | Median | Slowest | ntfy's client, slowest |
-|---|---|---|---|---|
-| 40 | 10, one at a time | 21 ms | 68 ms | 36 ms |
-| 40 | 50 at once | 72 ms | 263 ms | 223 ms |
-| 1,000 | 10, one at a time | 162 ms | 484 ms | 160 ms |
-| 1,000 | 50 at once | 3.0 s | 6.1 s | 6.1 s |
-
-The last row misses the target of 2 s. Its 50,000 alerts took 13.8 s of CPU, or 0.28 ms each. Each is a row of its own, and each stream builds its own view of the
-message. Sharing both between the topics of one message is the next step; it has not been profiled. A camp has about 40 users.
-
-An order that overtakes a long text or a backlog is alerted as a preview, before it is shown, which gave negative delays. `tests/benchmarks/alerts.py` therefore
-now counts from the send.
+The benchmark first counted from the order's row in the timeline. An order that overtakes a long text or a backlog is alerted as a preview, before it has that
+row, which gave negative delays. It now counts from the send, which includes the link.
 
 ## Open
 

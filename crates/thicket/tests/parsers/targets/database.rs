@@ -19,7 +19,7 @@ const PAGE_BYTES: usize = 4096;
 /// Rows for the tables that are empty in the fixture.
 const ADDITIONAL_ROWS: &str = "
     REPLACE INTO users (name, password_hash, is_disabled, account_id, display_name) VALUES ('amina', 'hash', 0, 1, 'Amina');
-    REPLACE INTO tokens VALUES (x'01', 'amina', 'phone', 'Phone', 1, 2);
+    REPLACE INTO tokens VALUES (x'01', 'amina', 'phone', 'Phone', 1, 2, 3, x'02', 'en', 'http://hq');
     REPLACE INTO room_members VALUES ('amina', 1, 1);
     REPLACE INTO read_ranges VALUES ('amina', 1, 0, 2);
     REPLACE INTO account_data VALUES ('amina', 'type', '{}');
