@@ -14,6 +14,7 @@ mod gaps;
 mod healthy_network;
 mod healthy_path;
 mod hints;
+mod late_statuses;
 mod link_reports;
 mod long_messages;
 mod net_health;

@@ -150,6 +150,15 @@ pub fn assert_at_most(actual: impl Into<Option<f64>>, limit: f64) {
     assert!(actual <= limit, "{actual} exceeds the limit {limit}");
 }
 
+/// For an expected failure of "exceeds the limit": like [`assert_at_most`], but with another text above `known_value`,
+/// so that the test does not accept a worsening.
+#[track_caller]
+pub fn assert_known_excess(actual: impl Into<Option<f64>>, limit: f64, known_value: f64) {
+    let actual = actual.into().unwrap_or(f64::INFINITY);
+    assert!(actual <= known_value, "{actual} is worse than the known value {known_value}");
+    assert_at_most(actual, limit);
+}
+
 pub fn get_link_status(simulator: &Simulator, node: usize, peer: usize) -> LinkStatus {
     simulator.get_status(node).unwrap().links.into_iter().find(|link| usize::from(link.peer.0) == peer).unwrap()
 }
