@@ -454,6 +454,8 @@ impl Link {
             session.finish_frame(&self.path, self.turns.get_start_time(&self.path, now), frame, is_request);
         self.counters.sent_bits.add_counts(&bit_counts);
         self.counters.sent_frames += 1;
+        let wire_bytes = self.path.get_config().get_wire_bytes(datagram.len());
+        self.path.flight.iter_mut().for_each(|flight| flight.record_frame(wire_bytes));
         self.has_resend = false;
         self.set_traffic_time(self.traffic_at);
         Some(datagram)

@@ -333,6 +333,13 @@ pub const UNOBSERVED_WAIT_S: f64 = 6.0;
 
 /// The lowest rate that is found, as a share of the configured one.
 pub const MIN_RATE_SHARE: f64 = 1.0 / 24.0;
+/// It is at most this, since a broadband terminal can fall back to a narrowband service.
+pub const MAX_LOWEST_BPS: f64 = 1000.0;
+/// A broadband link has in flight at most this multiple of what it has delivered in one response timeout, or the minimum.
+pub const FLIGHT_GAIN: f64 = 3.0;
+pub const MIN_FLIGHT_BYTES: f64 = 2400.0;
+/// Its rate rises by this factor after a frame that shows neither a queue nor any time of transmission.
+pub const BROADBAND_INCREASE_FACTOR: f64 = 4.0;
 /// Probes of an unresponsive peer fit into this share of the configured rate, or into this rate if that is higher.
 pub const SLOWEST_RATE_SHARE: f64 = 1.0 / 20.0;
 pub const SLOWEST_BPS: f64 = 75.0;

@@ -33,6 +33,7 @@ impl PathEstimate {
         self.rate.start_session(now);
         self.bps = self.rate.bps;
         self.empty_frame_interval_s = 0.0;
+        self.flight.iter_mut().for_each(|flight| *flight = Default::default());
         self.outages.start_observation(now);
     }
 
@@ -56,6 +57,10 @@ impl PathEstimate {
         }
         self.extra_reordering_s *= REORDERING_DECAY_PER_FRAME;
         self.rate.record_outcome(frame.started_at, wire_bytes, is_lost);
+        if let Some(mut flight) = self.flight.take() {
+            flight.record_outcome(now, wire_bytes, is_lost, self.get_nominal_timeout_s());
+            self.flight = Some(flight);
+        }
     }
 
     /// Forgets the losses so far, which had a cause that is now removed.
@@ -138,6 +143,7 @@ impl PathEstimate {
                 + peer_round_s,
             can_accumulate_waits: self.transmit_queue.unobserved_wait_s > 0.0 && self.config.bps < self.modem_line_bps,
             is_drained: frame.is_drained,
+            is_full: 4 * frame.datagram_bytes > 3 * self.get_max_frame_bytes(),
             loss: self.get_loss(),
         };
         let was_paused = self.rate.is_paused();

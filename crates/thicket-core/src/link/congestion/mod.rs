@@ -1,6 +1,7 @@
 //! Estimates of a link's rate, delay and loss, and the airtime of its datagrams.
 
 mod capacity;
+mod flight;
 mod loss;
 mod measurement;
 mod outages;
@@ -10,6 +11,7 @@ mod timeouts;
 pub mod timing_report;
 pub mod transmit_queue;
 
+use flight::FlightLimit;
 use loss::LossEstimator;
 pub use measurement::Departure;
 use outages::Outages;
@@ -56,6 +58,8 @@ pub struct PathEstimate {
     pub(in crate::link) transmit_queue: TransmitQueue,
     pub(in crate::link) throttle: Throttle,
     pub(in crate::link) rate: RateEstimator,
+    /// Only a link that is configured with at least [`MIN_FAST_BPS`] has one.
+    pub(in crate::link) flight: Option<FlightLimit>,
     /// The pacing rate. It falls below `nominal_bps` when frames arrive late.
     pub bps: f64,
     pub round_trip_s: Option<f64>,
@@ -98,6 +102,7 @@ impl PathEstimate {
             transmit_queue: TransmitQueue::default(),
             throttle: Throttle::default(),
             rate: RateEstimator::new(nominal_bps),
+            flight: (nominal_bps >= MIN_FAST_BPS).then(FlightLimit::default),
             bps: nominal_bps,
             round_trip_s: None,
             last_round_trip_s: 0.0,

@@ -31,6 +31,8 @@ pub struct ArrivalSample {
     pub can_accumulate_waits: bool,
     /// Whether all content was acknowledged when the frame was offered.
     pub is_drained: bool,
+    /// Whether the frame had about the greatest length that the link allows.
+    pub is_full: bool,
     /// The loss on the air. Frames that were lost beyond it overflowed the modem, and took no airtime.
     pub loss: f64,
 }
@@ -74,6 +76,7 @@ pub struct RateEstimator {
     /// The relative increase after the next timely frame of a saturated link.
     increase: f64,
     increased_at: Instant,
+    recovered_at: Instant,
 }
 
 impl RateEstimator {
@@ -88,6 +91,7 @@ impl RateEstimator {
             offset_airtime_s: 0.0,
             sampled_at: None,
             increased_at: Instant::default(),
+            recovered_at: Instant::default(),
             frames: VecDeque::new(),
             idle_at: Instant::default(),
             drain: None,
@@ -167,7 +171,7 @@ impl RateEstimator {
         let following_count = self.frames.iter().rev().take_while(|frame| frame.is_lost).count();
         self.frames.truncate(self.frames.len() - following_count);
         let measured_bps = (MEASURED_RATE_SHARE * self.compute_min_bps(ended_at, sample.loss.min(MAX_AIR_LOSS)))
-            .clamp(MIN_RATE_SHARE * self.nominal_bps, self.nominal_bps);
+            .clamp((MIN_RATE_SHARE * self.nominal_bps).min(MAX_LOWEST_BPS), self.nominal_bps);
 
         if let Some(drain) = &mut self.drain {
             if !sample.is_drained {
@@ -179,6 +183,9 @@ impl RateEstimator {
             self.record_probe(now, delay_s);
         } else if lateness_s <= tolerance_s {
             self.increase_rate(now, &sample, ended_at, interval_s, lateness_s);
+            if self.nominal_bps >= MIN_FAST_BPS && delay_s <= sample.jitter_s {
+                self.recover_rate(now, &sample);
+            }
         } else if sample.started_at < self.drained_at {
             // The frame was offered before the last reduction took effect.
         } else if measured_bps >= MIN_UNVERIFIED_RATE_SHARE * self.verified_bps {
@@ -224,6 +231,16 @@ impl RateEstimator {
 
     fn reduce_rate(&mut self, now: Instant, bps: f64) {
         (self.bps, self.reduced_at, self.increase) = (bps, Some(now), MIN_RATE_INCREASE);
+    }
+
+    /// Multiplies the rate of a broadband link after a frame without any delay. The frame either proves that rate, or is full and so
+    /// shows that messages wait for it. `flight` bounds the queue that too high a rate causes.
+    fn recover_rate(&mut self, now: Instant, sample: &ArrivalSample) {
+        let is_proven = sample.paced_airtime_s > BROADBAND_INCREASE_FACTOR * sample.jitter_s;
+        if (is_proven || sample.is_full) && sample.started_at >= self.recovered_at {
+            (self.bps, self.recovered_at) = ((BROADBAND_INCREASE_FACTOR * self.bps).min(self.nominal_bps), now);
+            self.verified_bps = self.verified_bps.max(self.bps);
+        }
     }
 
     /// Raises the rate to what the frames prove. A saturated link tries more, and any link with traffic does so slowly.
@@ -279,6 +296,7 @@ mod tests {
                         max_wait_s: 6.0,
                         can_accumulate_waits,
                         is_drained: false,
+                        is_full: false,
                         loss: 0.0,
                     };
                     estimator.record_arrival(now, sample);

@@ -145,7 +145,9 @@ impl Session {
 
     /// Returns whether content waits for an acknowledgement, which is therefore requested at once.
     fn is_paused(&self, path: &PathEstimate) -> bool {
-        path.rate.is_paused() || self.window.has_long_loss_list()
+        path.rate.is_paused()
+            || self.window.has_long_loss_list()
+            || path.flight.as_ref().is_some_and(|flight| flight.is_reached())
     }
 
     pub fn can_send_content(&self, path: &PathEstimate) -> bool {

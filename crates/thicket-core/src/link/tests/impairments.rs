@@ -193,3 +193,23 @@ fn shortens_frames_for_modem_that_truncates_long_ones() {
         assert_one_session(&pair);
     }
 }
+
+#[test]
+fn broadband_link_follows_swings_between_2_kbps_and_10_mbps() {
+    for latency in [50, 300].map(Duration::from_millis) {
+        let config =
+            LinkConfig { latency, jitter: 0.1, mtu_bytes: 1232, frame_overhead_bytes: 28, ..make_config(1e7, 0) };
+        let mut pair = Pair::connect(config);
+        pair.ends[0].interval_s = 0.01;
+        pair.run_for(10.0);
+        // The frames that were in flight at the fall take up to 30 s.
+        pair.channel.bps = 2000.0;
+        pair.run_for(30.0);
+        assert!(std::mem::take(&mut pair.max_queue_s) < 30.0);
+        assert!(count_deliveries(&mut pair, 60.0) > 500 && pair.max_queue_s < 3.0, "max_queue_s={}", pair.max_queue_s);
+        pair.channel.bps = 1e7;
+        pair.run_for(15.0);
+        assert!(pair.ends[0].unsent.len() < 100, "unsent_count={}", pair.ends[0].unsent.len());
+        assert_one_session(&pair);
+    }
+}
