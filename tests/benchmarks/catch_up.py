@@ -14,6 +14,7 @@ import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from urllib.parse import quote
 
 from federation import Client, Federation, Json, create_federation, load_texts, print_result, start_thread
 
@@ -126,7 +127,7 @@ class Measurement:
     def start_clients(self, has_all_clients: bool) -> dict[str, list[str]]:
         """Returns the rooms of each client."""
         tokens = json.loads((self.federation.directory / "site" / "tokens.json").read_text())
-        limit_query = '&filter={"room":{"timeline":{"limit":10}}}'
+        limit_query = f"&filter={quote(json.dumps({'room': {'timeline': {'limit': 10}}}))}"
         clients = [
             (self.read_stream, "stream", "reader", list(ROOMS), []),
             (self.read_stream, "stream_of_other_room", "officer", ["orders"], []),

@@ -70,8 +70,10 @@ class Client:
 
     def fetch_json(self, path: str) -> Json:
         response = self.open_response("GET", path)
+        if response.status == 503:
+            raise ConnectionError(f"GET {path} returned 503, as a server does while it stops")
         if response.status != 200:
-            raise http.client.HTTPException(f"GET {path} returned {response.status}: {response.read()!r}")
+            raise RuntimeError(f"GET {path} returned {response.status}: {response.read()!r}")
         return json.load(response)
 
     def send_message(self, room: str, user: str, body: str, priority: str = "normal") -> None:

@@ -9,6 +9,7 @@ use thicket_core::Message;
 use thicket_store::client::messages::{find_decoded_body, insert_decoded_body};
 use thicket_store::rusqlite::{self, Connection};
 use thicket_store::timeline::{self, TimelineItem, TimelineQuery};
+use tokio::sync::Semaphore;
 
 use super::coding::{BATCH_TEXT_COUNT, count_cores};
 use super::{Result, Service};
@@ -32,13 +33,16 @@ pub(super) async fn decode_backlogs(service: &Service) {
 }
 
 async fn decode_rows(service: &Service, positions: Range<u64>) -> Result<()> {
+    // No batch of the backlog queues for a thread, so that of a client gets the next one.
+    let permits = Arc::new(Semaphore::new(count_cores()));
     let batches = stream::iter(positions.clone().step_by(BATCH_TEXT_COUNT)).map(|start| {
-        let (database, coder) = (service.database.clone(), service.history.coder.clone());
+        let (database, coder, permits) = (service.database.clone(), service.history.coder.clone(), permits.clone());
         let positions = start..positions.end.min(start + BATCH_TEXT_COUNT as u64);
         // As a task, it continues during a write.
         tokio::spawn(async move {
             let rows = database.read(move |connection| list_undecoded_texts(connection, positions)).await?;
             let (positions, messages): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
+            let _permit = permits.acquire().await.expect("the semaphore is never closed");
             let bodies = positions.into_iter().zip(coder.decode_short_texts(messages).await);
             Result::<Vec<_>>::Ok(bodies.filter_map(|(position, body)| Some((position, body?.ok()?))).collect())
         })
