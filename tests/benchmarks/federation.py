@@ -65,7 +65,7 @@ class Client:
         self.headers = {"Authorization": f"Bearer {token}"}
 
     def open_response(self, method: str, path: str, body: Json | None = None) -> http.client.HTTPResponse:
-        self.connection.request(method, path, body and json.dumps(body).encode(), self.headers)
+        self.connection.request(method, path, json.dumps(body).encode() if body else None, self.headers)
         return self.connection.getresponse()
 
     def fetch_json(self, path: str) -> Json:

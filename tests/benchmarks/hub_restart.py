@@ -62,7 +62,9 @@ def measure_restart(federation: Federation, camps: list[str], options: argparse.
         "camp_count": len(camps),
         "founding_cpu_s": founding_cpu_s,
         "steady_core_share": steady_core_share,
-        "first_delivery_s": min((at - start_time for at in list(arrival_times.values()) if at > start_time), default=None),
+        "first_delivery_s": min(
+            (at - start_time for at in list(arrival_times.values()) if at > start_time), default=None
+        ),
         "backlog_delivered_s": delivered_s,
         "missing_count": sum(pair not in arrival_times for pair in due),
         "cpu_until_delivered_s": delivered_cpu_s,
