@@ -424,6 +424,18 @@ impl Feed {
         Ok(Updates { entries, notices, has_room_changes: session.access_version != previous_version, unreached_end })
     }
 
+    pub fn is_far_behind(&self, position: &FeedPosition) -> bool {
+        self.get_end().position.saturating_sub(position.cursor.position) > MAX_DECODED_ROW_COUNT
+    }
+
+    /// Like [`Self::read_updates`], for a client that then reads only the latest entries. It decodes none of the earlier ones.
+    pub async fn skip_backlog(self: &Arc<Self>, session: &mut Session, position: &mut FeedPosition) -> Result<Updates> {
+        self.open_feed(Some(position.cursor)).await?;
+        (position.cursor, position.previewed) = (self.get_end(), None);
+        let updates = self.read_updates(session, position).await?;
+        Ok(Updates { unreached_end: updates.unreached_end.or(Some(position.cursor)), ..updates })
+    }
+
     pub(super) async fn refresh_session(&self, session: &mut Session) -> Result<()> {
         self.authenticator.refresh_session(session, self.get_access_version()).await
     }

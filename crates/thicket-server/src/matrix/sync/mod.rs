@@ -77,6 +77,7 @@ async fn synchronize_client(
     if let status @ (Presence::Online | Presence::Unavailable) = parameters.set_presence.unwrap_or(Presence::Online) {
         service.hints.report_activity(&session, status).await?;
     }
+    let timeline_limit = get_timeline_limit(&parameters.filter.parse().unwrap_or_default());
     let (mut increment, mut known_rooms, mut stale_token) = (None, Some(KnownRooms::new()), None);
     if !parameters.since.is_empty() {
         let mut since = SyncToken::parse(&parameters.since)?;
@@ -90,6 +91,9 @@ async fn synchronize_client(
             Duration::from_millis(if is_current && !parameters.full_state { parameters.timeout_ms } else { 0 });
         let updates = match since.needs_reset {
             true => service.feed.open_feed(Some(position.cursor)).await.map(|_| Updates::default()),
+            false if timeline_limit.is_some() && service.feed.is_far_behind(&position) => {
+                service.feed.skip_backlog(&mut session, &mut position).await
+            }
             false => collect_updates(&service, &mut session, &mut position, timeout.min(MAX_TIMEOUT)).await,
         };
         // After a lost disk the client gets an initial sync, whose `limited` timelines replace those that it has.
@@ -107,7 +111,6 @@ async fn synchronize_client(
             (None, position, Updates::default())
         }
     };
-    let timeline_limit = get_timeline_limit(&parameters.filter.parse().unwrap_or_default());
     // A client that sets a limit gets the latest events, and one that sets none gets all of them, over several syncs.
     if let Some(end) = timeline_limit.and(updates.unreached_end) {
         (position.cursor, position.previewed) = (end, None);
