@@ -1,0 +1,75 @@
+# Fast links and hubs
+
+On a fast link or a hub the limit is CPU time, windows and timers, not airtime. Unless a row says otherwise, figures are from real processes
+(`tests/benchmarks`), in single runs on a shared 32-thread host at a load average of 40 to 170, so wall times are upper bounds. "Before" is 0.3.0.
+[performance.md](../docs/performance.md#fast-links-and-hubs) has the current figures.
+
+## Urgent messages behind a backlog
+
+**Problem.** The feed decoded every row of every room in order, on one core, and no client could pass its end. Behind 200,000 messages an order waited
+for 574 s, while the status said `catching_up: false`.
+
+| Option | Result |
+|---|---|
+| Only let the feed pass a backlog undecoded | Frees the clients of other rooms. A reader of the backlog's own room still needs two minutes to reach the order |
+| Keep the backlog out of the timeline until it is decoded, so that the order is held and previewed as on a slow link | Not built. A client that reads more slowly than the server decodes would still be behind, and the core would depend on the text model |
+| A separate channel for urgent messages | Not built. Existing Matrix clients and scripts would not read it |
+| **Previews ahead of each reader's cursor** | Chosen, with the first option. Every client already handles previews, and the cursor records which it has had, so a resumed reader gets each once |
+
+A limited Matrix sync needed two more changes. It put an order in its gap, so it now starts with previews of what it skips. It also decoded 100 messages
+only to discard them, and waited behind the backlog's batches once for each room: 3.6 s at worst before that was removed.
+
+**Decoding.** One text takes 3.1 to 3.7 ms of CPU on this host with the multilingual corpus. Texts now advance in batches of 32 that share each pass over the
+weights, on all cores. The whole camp then needs 2.4 ms a message, storing and five clients included. Nine tenths of that is the codec, and 40% is the matrix kernel,
+which is now limited by arithmetic and not by memory. The limit on four such cores is therefore about 1,650 a second.
+
+A wrong turn: the first timings used an incremental build, in which the codec's helpers are not inlined and it is five times slower.
+
+## A hub's restart
+
+| Cause | Change | Gain |
+|---|---|---|
+| A root that restarted alone waited out an election of 76 s that nobody contested | It reclaims its tree once a majority has returned without another root. Its neighbours need no `Verify` for a root's own offer | First delivery after 11.8 s with 100 camps, and under 10 s with 20 in the simulator |
+| The hub could not attribute frames from a new NAT port, and the camp kept its session for 900 s | Recovery initiations | 953 s to 11 s |
+| The rooms without each child took quadratic time, and each commit took only 8 datagrams | Prefix and suffix unions; 12 kB a commit; a larger socket buffer | 75 to 44 CPU s with 500 camps, together |
+
+An ordinary initiation during a silence would have ended sessions that are only in a fade, and with them all their requests. Storing session keys
+would have cost forward secrecy. A stateless reset has no link whose budget could pay for it.
+
+## A better link
+
+The cost model moves one tree in 10 s, distrusts a link after an outage, and knows no price for an allowance. Giving bytes a price would have changed every
+choice on thin links, so a link of a better class is instead chosen outright. With probes 1.5 s apart, the first message follows a fast link's return after 1.1 s, not 56 to 71 s.
+After such a return a metered backup carries 171 bytes in 10 minutes, where it used to keep all traffic. A free link that is *slower* than the metered one still competes by cost.
+
+## A swinging rate
+
+The estimate stopped at a 24th of the configured rate. Lowering that floor alone cannot suffice: each acknowledgement frees 8 frame numbers, and full frames refill them before
+two late reports have arrived. So bytes in flight are bounded by recent deliveries too. These recoveries were tried in the unit tests' channel:
+
+| The rate is quadrupled after a frame without delay | Result |
+|---|---|
+| On any saturated link | Short frames prove nothing: the rate oscillated between 2 and 8 kbps with queues of 8 s, and recovery stalled at 10 kbps |
+| **If the frame is full, or would have taken over a second** | Queues of at most 1 s at 2 kbps, and recovery in 6 to 12 s. At 200 kbps the estimate still oscillates, with queues of 4 s and the full throughput |
+
+## Disk writes
+
+Each frame of a broadband link had its own commit: 7.8 GB a day at 17 messages a second. With at most four commits a second it is 2.9. Frames are still processed when they
+arrive, so that their timing reports stay exact, and only the commit waits.
+
+## Exchanged devices
+
+A handshake proves the peer, not the link. Putting the link's name in the prologue would have broken links whose ends have different names, and the failing
+dials would themselves exceed a small allowance. Following the path automatically is unsafe, since neither end knows which is wrong. So both links are suspended and named in the status.
+In the case that found this, the metered modem then carried 1,171 of its 12,000 bytes. Each start still costs one short session on the wrong path.
+
+## What stands in the way
+
+1. **A hub's CPU time.** Each batch that changes a tree still reviews all its logs for all peers, and `take_actions` visits every peer after each record. Those loops are
+   over half of the profile. Review only the edge that changed, and keep a list of the peers that have actions.
+2. **The first delivery after a restart** takes seven round trips: handshake, `Hello` and roots, graft, names, requests, and two hops of data.
+3. **The window** of 96 frames allows about 5,400 messages a second at 600 ms, and the ramp takes 4 round trips. More needs frame numbers of two bytes.
+4. **What is in flight when a rate falls** has to drain: 24 s under live traffic, and up to the modem's whole buffer under a bulk transfer.
+5. Exchanged devices of links to *different* peers are detected, but have no test. A device that is exchanged with a net's is not detected.
+6. After a restart, the rest of an undecoded backlog is decoded at half a core, and the status does not count it. Clients read it on demand.
+7. Bundles are not begun.
