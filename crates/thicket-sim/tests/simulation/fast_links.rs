@@ -23,15 +23,20 @@ fn fast_link_carries_messages_within_seconds_of_its_return() {
         let (mut scenario, return_s) = (build_parallel_links(1_000_000), START_S + outage_s);
         scenario.add_cut(START_S, outage_s, 1);
         scenario.add_load(START_S - 20.0..return_s + 20.0, 0.5, 0..2);
+        let probes =
+            Vec::from_iter((5..20).flat_map(|offset_s| [0, 1].map(|node| (return_s + f64::from(offset_s), node))));
+        probes.iter().for_each(|&(at_s, node)| scenario.add_message(at_s, node, &format!("probe {node} at {at_s}")));
         let mut simulator = start_simulator(&scenario);
-        run_until_second(&mut simulator, return_s + 5.0);
-        let fast_count = count_sent_messages(&simulator, 1);
+        let events = EventLog::attach_to(&mut simulator);
         // The slow link carries copies until the `Prune` and the parent's `Cancel` have crossed it, in up to 2.8 s each.
         run_until_second(&mut simulator, return_s + 8.0);
-        let counts = [count_sent_messages(&simulator, 0), fast_count];
+        let slow_count = count_sent_messages(&simulator, 0);
         run_until_second(&mut simulator, return_s + 20.0);
-        let added_counts = [0, 1].map(|link| count_sent_messages(&simulator, link) - counts[link]);
-        assert!(added_counts[0] == 0 && added_counts[1] >= 29, "outage_s={outage_s}: {added_counts:?}");
+        assert_eq!(count_sent_messages(&simulator, 0), slow_count, "outage_s={outage_s}");
+        // The slow link takes at least 1.2 s.
+        for (at_s, node) in probes {
+            assert_at_most(events.find_shown_time_s(1 - node, &format!("probe {node} at {at_s}")), at_s + 0.5);
+        }
         assert_convergence(simulator);
     }
 }
