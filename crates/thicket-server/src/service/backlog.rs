@@ -47,7 +47,7 @@ async fn decode_rows(service: &Service, positions: Range<u64>) -> Result<()> {
             Result::<Vec<_>>::Ok(bodies.filter_map(|(position, body)| Some((position, body?.ok()?))).collect())
         })
     });
-    let mut groups = batches.buffered(2 * count_cores()).chunks(BATCHES_PER_WRITE);
+    let mut groups = batches.buffered(2 * BATCHES_PER_WRITE).chunks(BATCHES_PER_WRITE);
     while let Some(group) = groups.next().await {
         let bodies = group.into_iter().map(|batch| batch?).collect::<Result<Vec<_>>>()?.concat();
         let write_bodies = move |connection: &Connection| {
