@@ -17,7 +17,8 @@ for 574 s, while the status said `catching_up: false`.
 | **Previews ahead of each reader's cursor** | Chosen, with the first option. Every client already handles previews, and the cursor records which it has had, so a resumed reader gets each once |
 
 A limited Matrix sync needed two more changes. It put an order in its gap, so it now starts with previews of what it skips. It also decoded 100 messages
-only to discard them, and waited behind the backlog's batches once for each room: 3.6 s at worst before that was removed.
+only to discard them, and waited behind the backlog's batches once for each room: 3.6 s at worst. The gain of removing that is not measured:
+the only later run was at a load average of 320, where the camp got one core and every client waited up to 8 to 11 s.
 
 **Decoding.** One text takes 3.1 to 3.7 ms of CPU on this host with the multilingual corpus. Texts now advance in batches of 32 that share each pass over the
 weights, on all cores. The whole camp then needs 2.4 ms a message, storing and five clients included. Nine tenths of that is the codec, and 40% is the matrix kernel,
@@ -66,7 +67,7 @@ In the case that found this, the metered modem then carried 1,171 of its 12,000 
 ## What stands in the way
 
 1. **A hub's CPU time.** Each batch that changes a tree still reviews all its logs for all peers, and `take_actions` visits every peer after each record. Those loops are
-   over half of the profile. Review only the edge that changed, and keep a list of the peers that have actions.
+   over half of the profile. The 44 s predate `Subscribe` and `NameList`, so measure again first. Review only the edge that changed, and keep a list of the peers that have actions.
 2. **The first delivery after a restart** takes seven round trips: handshake, `Hello` and roots, graft, names, requests, and two hops of data.
 3. **The window** of 96 frames allows about 5,400 messages a second at 600 ms, and the ramp takes 4 round trips. More needs frame numbers of two bytes.
 4. **What is in flight when a rate falls** has to drain: 24 s under live traffic, and up to the modem's whole buffer under a bulk transfer.
