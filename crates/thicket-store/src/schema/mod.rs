@@ -78,7 +78,10 @@ pub(crate) fn upgrade_schema(connection: &Connection, version: u32) -> rusqlite:
 
 /// Runs the scripts of the versions after `version` in the caller's transaction.
 pub(crate) fn apply_migrations(connection: &Connection, version: u32) -> rusqlite::Result<()> {
-    migrate_schema(connection, version, SCHEMA_VERSION)
+    // Version 5 adds columns to `tokens`, which changes the digest that version 4 has stored. An outdated table stays outdated.
+    let has_current_tokens = version == 4 && digests::is_outdated(connection, "tokens") == Ok(false);
+    migrate_schema(connection, version, SCHEMA_VERSION)?;
+    if has_current_tokens { digests::reset_digest(connection, "tokens").map(drop) } else { Ok(()) }
 }
 
 pub(crate) fn migrate_schema(connection: &Connection, from_version: u32, to_version: u32) -> rusqlite::Result<()> {
