@@ -41,3 +41,36 @@ The price is that all of the room's corrections cross that camp's link, at norma
 - **Concurrent invitations** get the same boundary, so one invitee's text is within the other's span although its origin knew nothing. The inviter now passes on records with such a boundary, and the invitee backfills a server
   that it learns of from a whole state.
 - The new oracle found an older leak on its 35th seed: a tombstone that had waited for its key bypassed the limit, and showed who had written when.
+- It found another on seed 2121: an inviter that had lost its own leave entitled its invitee to all that was written since. A removed administrator in a cut does the same. A boundary now names its server, and an origin
+  sends nothing from after that server's span. That also removed the rule for two invitations with one boundary.
+- **Requests only to members.** On seed 2596 the only holder of a withdrawal left between the query and the request. A request now reaches a former member under a key of its own.
+- **Offers only after a query.** On seed 3006 the inviter left before the returning server had heard of either change, so no query went to it. A member now also offers when it sees a return.
+- **Only the two senior members offered other origins' revisions.** A member that has returned can have older ones, so every member offers those from before the oldest span.
+
+## Results
+
+The first three rows are from b3cc4e34 before its last rebase, and so precede the last four corrections above. `new-rooms` has no later invitation, so it shows only what a creation costs.
+
+| Measure | 0.3.0 | Now | Source |
+|---|---|---|---|
+| The five scripts, with their three variants. The one for an upgrade ran from 0.3.0, and not from 0.2.0 | Reported to fail | All pass | Real processes, once each |
+| `new-rooms`, seed 501: p99 of all, and of small rooms; wire bytes | 63.5 s, 92.5 s; 149.2 MB | 60.6 s, 89.1 s; 148.2 MB | Simulator |
+| Enclosures and room records in 56 `--rooms` seeds from 300000501 | 91, 2,307 | 101, 2,408 | Simulator |
+| Lines of `directory`, without tests | 7,693 | 8,152 | |
+| Fields of `RoomExtension` | 34 | 26 | |
+| Reads of a room's whole history | 7, one for each invitation | 3: at the upgrade, after a disk loss in a room that has had a later invitation or an exit, and on a return to an open room | |
+
+The module has grown, although it was meant to shrink. The decoder and conversion of earlier releases' entries take 190 lines, and spans also carry the new setting that hides earlier messages.
+
+Each message that is shown in an invite-only room now writes its origin's position, which is one more small row in the same transaction. That was not measured.
+
+## What remains
+
+1. `directory` is not a crate yet, and its files still call each other through `Directory`. It imports `message`, `storage`, `config`, `federation`, `time` and three files of `wire`, and `engine` imports it. Those have to move
+   to a crate below both first, which conflicts with every open change of the core, so it needs a moment without any.
+2. A server that returns to a large room is offered the IDs of all its revisions, at about 16 bytes each from up to four members, and requests a missing one from each of them. A digest in the query would remove most of that.
+3. A return to an open room reads its whole history to find each origin's last message. Stored positions would replace that, for one write a message.
+4. Earlier keys still go to an invitee, so the limits bind only an unmodified server.
+5. A room that hides earlier messages relies on a clock step of 1,024. An inviter that is further behind, or has missed another boundary, sets its boundary too low. Messages that it has not received are then readable in a large
+   room, or at a camp that has another member.
+6. Two cases with disk losses at both servers of a room stay open: a removal and an acknowledgement. Both are in the known issues.

@@ -17,7 +17,7 @@ use super::frontier::{CompareMessages, Frontier};
 use super::marks::MarkKind;
 use super::persistence::{EntryKey, put_entry};
 use super::record::{Invitation, encode_value};
-use super::spans::get_first_rank;
+use super::spans::{Boundary, get_first_rank};
 use super::state::RoomState;
 use super::{Access, Directory, Room};
 use crate::message::{Delivery, Message, MessageId, MessageKind, RoomId, ServerId};
@@ -41,8 +41,13 @@ pub(super) struct Entitlement {
     pub is_original: bool,
 }
 
-/// The room, the invited server and [`Invitation::start_clock`].
-pub(super) type EntitlementKey = (RoomId, ServerId, u32);
+/// The room, the invited server and the start of the invited user's span.
+pub(super) type EntitlementKey = (RoomId, ServerId, Boundary);
+
+fn get_entitlement_key(room: &Room, invitation: &Invitation, inviter: ServerId) -> EntitlementKey {
+    let start = (invitation.start_clock > 0).then_some(Boundary { clock: invitation.start_clock, origin: inviter });
+    (room.id, invitation.server, start.unwrap_or(Boundary::FIRST))
+}
 
 pub(super) struct PlannedHistory {
     pub invitation: Invitation,
@@ -193,11 +198,7 @@ impl Directory {
             room.extension.is_history_truncated |= invitation.is_truncated;
         } else if inviter != self.server {
             self.add_entitlement(store, room, invitation, inviter, is_new);
-        } else if self
-            .entitlements
-            .get(&(room.id, invitation.server, invitation.start_clock))
-            .is_none_or(|known| known.window_rank.is_none())
-        {
+        } else if !self.entitlements.contains_key(&get_entitlement_key(room, invitation, inviter)) {
             // This server's own record has returned from a lost disk, and its enclosures may not.
             room.local.sponsored_servers.insert(invitation.server);
             room.extension.has_unforwarded_messages = true;
@@ -215,39 +216,15 @@ impl Directory {
     ) {
         let (is_inviter, mut frontier) = (inviter == self.server, invitation.frontier.clone());
         frontier.positions.retain(|&origin, _| is_inviter || origin == self.server);
-        let end_rank = frontier.get_end_rank(self.server);
-        room.queue_own_messages(invitation.server, end_rank, is_new);
-        // Concurrent invitations can have the same boundary. The one that gives more of this server's messages counts.
-        let key = (room.id, invitation.server, invitation.start_clock);
-        let mut entitlement = Entitlement {
+        room.queue_own_messages(invitation.server, frontier.get_end_rank(self.server), is_new);
+        let key = get_entitlement_key(room, invitation, inviter);
+        let entitlement = Entitlement {
             frontier,
             window_rank: is_inviter.then_some(invitation.window_rank),
             is_original: is_inviter && is_new,
         };
-        if let Some(known) = self.entitlements.remove(&key) {
-            let mut both = [entitlement, known];
-            both.sort_by_key(|entitlement| entitlement.frontier.get_end_rank(self.server));
-            let own_position = both[0].frontier.positions.get(&self.server).copied();
-            both.sort_by_key(|entitlement| entitlement.window_rank.is_none());
-            [entitlement, _] = both;
-            entitlement.frontier.positions.remove(&self.server);
-            entitlement.frontier.positions.extend(own_position.map(|position| (self.server, position)));
-        }
         put_entry(store, &EntryKey::Entitlement(key), Some(&entitlement));
         self.entitlements.insert(key, entitlement);
-    }
-
-    /// Lists those for `server` whose memberships last.
-    fn list_entitlements<'a>(&'a self, room: &'a Room, server: ServerId) -> impl Iterator<Item = &'a Entitlement> {
-        let entries = self.entitlements.range((room.id, server, 0)..=(room.id, server, u32::MAX));
-        entries.filter_map(move |(&(.., start), entitlement)| {
-            let is_present = match start {
-                // An invitation of an earlier release has no boundary.
-                0 => room.find_entry_clock(server) == Some(0),
-                _ => room.list_open_starts(server).any(|other| other == start),
-            };
-            is_present.then_some(entitlement)
-        })
     }
 
     /// Returns whether this server, as the origin of the shown `message` or as an inviter, has to make sure that `server` gets it.
@@ -261,15 +238,20 @@ impl Directory {
         compare_messages: CompareMessages,
     ) -> bool {
         let is_own = message.id.log.origin == self.server;
-        let mut entitlements = self.list_entitlements(room, server);
-        is_own
-            && !room.hides_earlier_messages()
-            && room.list_open_starts(server).any(|start| message.room_clock >= room.get_first_due_clock(start))
-            || entitlements.any(|Entitlement { frontier, window_rank, is_original }| {
-                window_rank.is_some_and(|rank| message.get_rank() >= rank)
-                    || is_late && *is_original
-                    || (is_own || window_rank.is_some()) && !frontier.contains(store, message, compare_messages)
-            })
+        let legacy_start =
+            (room.predates_spans() && room.find_entry_clock(server) == Some(0)).then_some(Boundary::FIRST);
+        let starts = room.list_open_starts(server).chain(legacy_start);
+        starts.filter(|&start| !room.hides_earlier_messages() && room.precedes_inviter_exit(start, message)).any(
+            |start| {
+                let is_entitled = |Entitlement { frontier, window_rank, is_original }: &Entitlement| {
+                    window_rank.is_some_and(|rank| message.get_rank() >= rank)
+                        || is_late && *is_original
+                        || (is_own || window_rank.is_some()) && !frontier.contains(store, message, compare_messages)
+                };
+                is_own && start.clock > 0 && message.room_clock >= room.get_first_due_clock(start.clock)
+                    || self.entitlements.get(&(room.id, server, start)).is_some_and(is_entitled)
+            },
+        )
     }
 
     /// Returns whether to call [`Self::serve_members`].
@@ -291,7 +273,9 @@ impl Directory {
             let mut servers = BTreeSet::from_iter(tasks.keys().copied());
             // A recovery returns messages and invitations in any order, so it ends with one pass over the history.
             let mut recovered_messages = Vec::new();
-            if std::mem::take(&mut room.extension.has_unforwarded_messages) {
+            let has_invitations =
+                room.get_min_clock() > 0 || room.predates_spans() && room.get_access() == Some(Access::InviteOnly);
+            if std::mem::take(&mut room.extension.has_unforwarded_messages) && has_invitations {
                 servers.extend(room.list_servers().into_iter().filter(|&server| server != self.server));
                 recovered_messages = store.read_room_history(id, HistoryQuery::ALL);
             }
@@ -315,8 +299,11 @@ impl Directory {
                 messages.sort_by_key(|message| (message.get_rank(), message.id));
                 messages.dedup_by_key(|message| message.id);
                 self.send_enclosures(&mut room, &[server], &messages, true);
-                self.exchange_revisions(store, &mut room, server, task, &messages);
+                if let Some(min_rank) = task.offer_rank {
+                    self.offer_revisions(store, &mut room, server, min_rank, &messages);
+                }
             }
+            self.request_revisions(store, &mut room);
             self.save_room(now, store, room);
         }
     }

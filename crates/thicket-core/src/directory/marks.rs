@@ -35,7 +35,7 @@ impl MarkKind {
     pub const AUTHOR: Self = Self(14);
     /// In a private room: the removal with this tag counts as a leave. It stays in force, since only an invitation gives access.
     pub const UNBANNED: Self = Self(15);
-    /// In an invite-only room: the tag is the boundary at which a membership starts or ends; see `spans`.
+    /// In an invite-only room: the tag encodes the boundary at which a membership starts or ends; see `spans`.
     pub const SPAN_START: Self = Self(16);
     pub const SPAN_END: Self = Self(17);
     /// On an invite-only room whose memberships all have a start. The tag is 1 if it hides earlier messages, and otherwise 0.

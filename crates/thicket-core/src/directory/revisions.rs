@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use super::enclosures::is_enclosed;
 use super::record::{Attachment, Record};
-use super::room::Task;
+use super::spans::get_clock;
 use super::state::RoomState;
 use super::{Directory, Room};
 use crate::message::{Message, MessageId, MessageKind, Priority, RoomId, ServerId};
@@ -43,22 +43,24 @@ impl Room {
         lower_rank(&mut self.extension.tasks.entry(server).or_default().offer_rank, min_rank);
     }
 
-    /// Returns the servers that have been in the room for longest, and so lack the fewest revisions.
-    fn list_senior_members(&self) -> Vec<ServerId> {
-        let mut servers = Vec::from_iter(self.list_servers());
-        servers.sort_by_cached_key(|&server| self.find_entry_clock(server).unwrap_or(u32::MAX));
-        servers.truncate(SENIOR_MEMBER_COUNT + 1);
-        servers
+    /// Returns the servers that have been in the room for longest, each with the clock of its entry.
+    fn list_senior_members(&self) -> Vec<(u32, ServerId)> {
+        let find_entry = |server| (self.find_entry_clock(server).unwrap_or(u32::MAX), server);
+        let mut members = Vec::from_iter(self.list_servers().into_iter().map(find_entry));
+        members.sort();
+        members.truncate(SENIOR_MEMBER_COUNT + 1);
+        members
     }
 
-    /// Returns whether `own_server` offers `server` the revisions of all origins. `seniors` is from [`Self::list_senior_members`].
-    fn offers_all_revisions(&self, own_server: ServerId, server: ServerId, seniors: &[ServerId]) -> bool {
-        self.local.sponsored_servers.contains(&server)
-            || seniors
-                .iter()
-                .filter(|&&senior| senior != server)
-                .take(SENIOR_MEMBER_COUNT)
-                .any(|&senior| senior == own_server)
+    /// Returns the clock below which `own_server` offers `server` the revisions of other origins. Any member offers those that
+    /// precede the senior members. `seniors` is from [`Self::list_senior_members`].
+    fn get_offered_end_clock(&self, own_server: ServerId, server: ServerId, seniors: &[(u32, ServerId)]) -> u32 {
+        let mut seniors = seniors.iter().filter(|&&(_, senior)| senior != server).take(SENIOR_MEMBER_COUNT);
+        match self.local.sponsored_servers.contains(&server) || seniors.clone().any(|&(_, senior)| senior == own_server)
+        {
+            true => u32::MAX,
+            false => seniors.next().map_or(u32::MAX, |&(entry_clock, _)| entry_clock),
+        }
     }
 
     /// Handles the query, offer or request `attachment` in a record of the other server `origin`.
@@ -67,7 +69,7 @@ impl Room {
             &Attachment::RevisionQuery(min_rank) => self.queue_offer(origin, min_rank),
             Attachment::RevisionOffer(entries) => {
                 for &(id, _) in entries.iter().filter(|&&(_, target)| is_text_shown(store, target)) {
-                    self.extension.tasks.entry(origin).or_default().offered_ids.insert(id);
+                    self.extension.offered_ids.entry(origin).or_default().insert(id);
                 }
             }
             Attachment::RevisionRequest(ids) => {
@@ -79,7 +81,8 @@ impl Room {
 }
 
 impl Directory {
-    /// Queues a query and offers if this server has returned to the private `room` since `previous`, or other servers may think so.
+    /// Queues a query if this server has returned to the private `room` since `previous`, or other servers may think so. Queues offers
+    /// for the servers whose queries it may miss.
     pub(super) fn review_return(&mut self, now: Instant, store: &mut Store, room: &mut Room, previous: &Room) {
         let get_last_start = |room: &Room| room.list_open_starts(self.server).max();
         let was_present = previous.has_server(self.server);
@@ -90,18 +93,18 @@ impl Directory {
         {
             lower_rank(&mut room.extension.query_rank, RETURN_RANK + u64::from(was_present));
             self.query_times.insert(room.id, now);
-            // This server has missed the queries of the others that have returned, and may have the only copy of a revision.
-            for server in room.list_servers().into_iter().filter(|&server| !was_present && server != self.server) {
-                if room.state.count_exits(server) > 0 {
-                    room.queue_offer(server, RETURN_RANK + 1);
-                }
+        }
+        // This server may leave before the query of one that returns, and has missed those during its own absence.
+        for server in room.list_servers().into_iter().filter(|&server| server != self.server) {
+            if room.state.count_exits(server) > 0 && (!previous.has_server(server) || has_returned && !was_present) {
+                room.queue_offer(server, RETURN_RANK + 1);
             }
         }
     }
 
     /// Queues the query that the newly shown `message` needs, and the offers of it if it is a revision.
     pub(super) fn review_shown_revisions(&mut self, now: Instant, room: &mut Room, message: &Message) {
-        if message.kind.has_text() && room.list_open_starts(self.server).any(|start| message.room_clock < start) {
+        if message.kind.has_text() && room.list_open_starts(self.server).any(|start| message.room_clock < start.clock) {
             if room.extension.query_rank.is_none_or(|rank| rank > RETURN_RANK + 1) {
                 self.query_times.insert(room.id, now.add_seconds(QUERY_DELAY_S));
             }
@@ -111,7 +114,7 @@ impl Directory {
             let (is_own, seniors) = (message.id.log.origin == self.server, room.list_senior_members());
             for server in room.list_servers().into_iter().filter(|&server| server != self.server) {
                 if !room.is_delivered(server, message)
-                    && (is_own || room.offers_all_revisions(self.server, server, &seniors))
+                    && (is_own || message.room_clock < room.get_offered_end_clock(self.server, server, &seniors))
                 {
                     room.queue_offer(server, message.get_rank().max(RETURN_RANK + 1));
                 }
@@ -151,36 +154,45 @@ impl Directory {
         ids.iter().filter_map(read_revision).collect()
     }
 
-    /// Sends `server` the offer and the request of `task`. It has just been sent `sent_messages`.
-    pub(super) fn exchange_revisions(
+    /// Sends `server` an offer of the revisions from `min_rank` on. It has just been sent `sent_messages`.
+    pub(super) fn offer_revisions(
         &mut self,
         store: &mut Store,
         room: &mut Room,
         server: ServerId,
-        task: Task,
+        min_rank: u64,
         sent_messages: &[Arc<Message>],
     ) {
         let mut entries = Vec::new();
-        if let Some(min_rank) = task.offer_rank {
-            let origin = Some(self.server)
-                .filter(|_| !room.offers_all_revisions(self.server, server, &room.list_senior_members()));
-            let query = HistoryQuery { min_rank, origin, has_only_revisions: true, ..HistoryQuery::ALL };
-            let sent_ids = BTreeSet::from_iter(sent_messages.iter().map(|message| message.id));
-            for message in store.read_room_history(room.id, query) {
-                let is_delivered =
-                    message.is_addressed_to(server) || min_rank > RETURN_RANK && room.is_delivered(server, &message);
-                if !is_delivered && !sent_ids.contains(&message.id) && !is_enclosed(store, server, &message) {
-                    let target = self.preview_message(&message).and_then(|plaintext| plaintext.get_target());
-                    entries.extend(target.map(|target| (message.id, target)));
-                }
+        let end_clock = room.get_offered_end_clock(self.server, server, &room.list_senior_members());
+        let origin = (end_clock <= get_clock(min_rank)).then_some(self.server);
+        let query = HistoryQuery { min_rank, origin, has_only_revisions: true, ..HistoryQuery::ALL };
+        let sent_ids = BTreeSet::from_iter(sent_messages.iter().map(|message| message.id));
+        for message in store.read_room_history(room.id, query) {
+            let is_delivered =
+                message.is_addressed_to(server) || min_rank > RETURN_RANK && room.is_delivered(server, &message);
+            let is_offered = message.id.log.origin == self.server || message.room_clock < end_clock;
+            if is_offered && !is_delivered && !sent_ids.contains(&message.id) && !is_enclosed(store, server, &message) {
+                let target = self.preview_message(&message).and_then(|plaintext| plaintext.get_target());
+                entries.extend(target.map(|target| (message.id, target)));
             }
         }
-        let mut missing_ids = Vec::from_iter(task.offered_ids);
-        missing_ids.retain(|&id| !store.run_operation(|storage| storage.is_shown(id)));
-        let offers = entries.chunks(MAX_RECORD_ENTRIES).map(|chunk| Attachment::RevisionOffer(chunk.to_vec()));
-        let requests = missing_ids.chunks(MAX_RECORD_ENTRIES).map(|chunk| Attachment::RevisionRequest(chunk.to_vec()));
-        for attachment in offers.chain(requests) {
-            self.send_attachment(room, server, attachment);
+        for chunk in entries.chunks(MAX_RECORD_ENTRIES) {
+            self.send_attachment(room, server, Attachment::RevisionOffer(chunk.to_vec()));
+        }
+    }
+
+    /// Requests the offered revisions that this server still lacks, also from servers that have left `room` since their offer.
+    pub(super) fn request_revisions(&mut self, store: &mut Store, room: &mut Room) {
+        for (server, mut ids) in std::mem::take(&mut room.extension.offered_ids) {
+            ids.retain(|&id| !store.run_operation(|storage| storage.is_shown(id)));
+            for chunk in Vec::from_iter(ids).chunks(MAX_RECORD_ENTRIES) {
+                let attachment = Attachment::RevisionRequest(chunk.to_vec());
+                match room.has_server(server) {
+                    true => self.send_attachment(room, server, attachment),
+                    false => self.send_partial_state(room, RoomState::default(), &[attachment], server),
+                }
+            }
         }
     }
 }

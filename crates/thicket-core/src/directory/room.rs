@@ -71,8 +71,6 @@ pub(super) struct Task {
     pub precedes_subscription: bool,
     /// An offer of the revisions from this rank on.
     pub offer_rank: Option<u64>,
-    /// A request for these revisions, which the other server has offered.
-    pub offered_ids: BTreeSet<MessageId>,
     /// These revisions, which the other server has requested.
     pub requested_ids: BTreeSet<MessageId>,
 }
@@ -101,6 +99,8 @@ pub(super) struct RoomExtension {
     /// The rank of the query for revisions that this server has yet to send.
     pub query_rank: Option<u64>,
     pub tasks: BTreeMap<ServerId, Task>,
+    /// The revisions that this server has yet to request, by the server that has offered them.
+    pub offered_ids: BTreeMap<ServerId, BTreeSet<MessageId>>,
     /// Whether this server has shown messages during a recovery, and has yet to forward them to its invitees.
     pub has_unforwarded_messages: bool,
     /// The messages of erased enclosures that this server has yet to send again, each with its recipients.
@@ -189,6 +189,7 @@ impl Room {
 
     pub(super) fn has_unserved_members(&self) -> bool {
         self.extension.has_unforwarded_messages
+            || !self.extension.offered_ids.is_empty()
             || self.extension.tasks.keys().any(|&server| self.state.has_server(server))
     }
 

@@ -223,7 +223,7 @@ impl Directory {
 
         room.mark_administering_servers(&mut state);
         if state.description.as_ref().is_some_and(|description| description.access == Access::InviteOnly) {
-            room.add_boundaries(&mut state, self.get_last_rank(&room));
+            room.add_boundaries(&mut state, self.server, self.get_last_rank(&room));
         }
         let difference = state.get_difference(&room.state);
         // The servers that were in the room get the change under the old key, so that a removed one learns of it too.

@@ -7,6 +7,8 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use super::marks::MarkKind;
 use super::state::{Member, RoomState};
 use super::{Access, Room, UserId};
@@ -28,9 +30,29 @@ pub(super) fn get_first_rank(clock: u32) -> u64 {
     u64::from(clock) << RANK_CLOCK_SHIFT
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Boundary {
+    pub clock: u32,
+    /// The server that has added it.
+    pub origin: ServerId,
+}
+
+impl Boundary {
+    /// That of a founder, and of an invitation of an earlier release.
+    pub const FIRST: Self = Self { clock: 0, origin: ServerId(0) };
+
+    fn from_tag(tag: u64) -> Self {
+        Self { clock: (tag >> u16::BITS).min(MAX_ROOM_CLOCK.into()) as u32, origin: ServerId(tag as u16) }
+    }
+
+    fn get_tag(self) -> u64 {
+        u64::from(self.clock) << u16::BITS | u64::from(self.origin.0)
+    }
+}
+
 impl Member {
     pub fn list_boundaries(&self, kind: MarkKind) -> impl Iterator<Item = u32> {
-        self.marks.list_active_tags(kind).map(|tag| tag.min(MAX_ROOM_CLOCK.into()) as u32)
+        self.marks.list_active_tags(kind).map(|tag| Boundary::from_tag(tag).clock)
     }
 
     fn list_all_boundaries(&self) -> impl Iterator<Item = u32> {
@@ -114,11 +136,21 @@ impl Room {
     }
 
     /// Lists the starts of the present memberships of the users of `server`. Concurrent invitations give a user several.
-    pub(super) fn list_open_starts(&self, server: ServerId) -> impl Iterator<Item = u32> {
+    pub(super) fn list_open_starts(&self, server: ServerId) -> impl Iterator<Item = Boundary> {
         self.state.list_server_members(server).filter(|member| member.is_present()).flat_map(|member| {
             let open_start = member.find_open_start().unwrap_or(OPEN_END);
-            member.list_boundaries(MarkKind::SPAN_START).filter(move |&start| start >= open_start)
+            let starts = member.marks.list_active_tags(MarkKind::SPAN_START).map(Boundary::from_tag);
+            starts.filter(move |start| start.clock >= open_start)
         })
+    }
+
+    /// Returns whether `message` is below the end of the membership in which its inviter has added `start`. An inviter may not
+    /// know of its own exit, and cannot give what followed that.
+    pub(super) fn precedes_inviter_exit(&self, start: Boundary, message: &Message) -> bool {
+        let spans = self.list_server_spans(start.origin);
+        start == Boundary::FIRST
+            || self.state.count_exits(start.origin) == 0
+            || spans.iter().rfind(|span| span.start < start.clock).is_some_and(|span| message.room_clock < span.end)
     }
 
     /// Returns the lowest clock that a new message may have.
@@ -148,23 +180,23 @@ impl Room {
     }
 
     /// Adds to `state`, which a local user's change has derived from that of this invite-only room, a boundary for each user who
-    /// enters or exits. `last_rank` is the highest that this server has shown.
-    pub(super) fn add_boundaries(&self, state: &mut RoomState, last_rank: u64) {
+    /// enters or exits. `last_rank` is the highest that this server, `origin`, has shown.
+    pub(super) fn add_boundaries(&self, state: &mut RoomState, origin: ServerId, last_rank: u64) {
         let clock = get_clock(last_rank).max(self.get_min_clock());
         let boundary = match self.get_description() {
-            Some(_) => (clock + self.get_clock_step(clock)).min(MAX_ROOM_CLOCK),
-            None => 0,
+            Some(_) => Boundary { clock: (clock + self.get_clock_step(clock)).min(MAX_ROOM_CLOCK), origin },
+            None => Boundary::FIRST,
         };
         for change in state.get_difference(&self.state).list_users() {
             let (was_present, member) = (self.has_user(&change.user), state.edit_member(&change.user));
             if member.is_present() && (!was_present || change.has_invitation_mark()) {
                 let unended_start = member.find_open_start().and(member.list_boundaries(MarkKind::SPAN_START).max());
-                if let Some(start) = unended_start.filter(|_| !was_present) {
-                    member.marks.add(MarkKind::SPAN_END, start.into());
+                if let Some(clock) = unended_start.filter(|_| !was_present) {
+                    member.marks.add(MarkKind::SPAN_END, Boundary { clock, origin }.get_tag());
                 }
-                member.marks.add(MarkKind::SPAN_START, boundary.into());
+                member.marks.add(MarkKind::SPAN_START, boundary.get_tag());
             } else if was_present && !member.is_present() {
-                member.marks.add(MarkKind::SPAN_END, boundary.into());
+                member.marks.add(MarkKind::SPAN_END, boundary.get_tag());
             }
         }
     }

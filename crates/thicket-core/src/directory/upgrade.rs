@@ -16,6 +16,7 @@ use super::persistence::{EntryKey, put_entry};
 use super::record::{Attachment, Invitation, LegacyInvitation, Record, decode_value, encode_value};
 use super::revocations::{ChangeFingerprint, Revocation, RevocationNotice};
 use super::room::RoomExtension;
+use super::spans::Boundary;
 use super::state::RoomState;
 use super::{Access, Action, Directory, Outgoing, Role, Room, UserId};
 use crate::message::{LogId, Message, MessageId, Priority, ServerId};
@@ -124,8 +125,8 @@ impl Directory {
                 window_rank: Some(u64::MAX),
                 is_original: true,
             };
-            put_entry(store, &EntryKey::Entitlement((room.id, server, 0)), Some(&entitlement));
-            self.entitlements.insert((room.id, server, 0), entitlement);
+            put_entry(store, &EntryKey::Entitlement((room.id, server, Boundary::FIRST)), Some(&entitlement));
+            self.entitlements.insert((room.id, server, Boundary::FIRST), entitlement);
         }
         // An invitation of 0.2.0 has no frontier, so nothing else limits the history after a disk loss.
         let needs_entry = room.local.subscription.is_some()

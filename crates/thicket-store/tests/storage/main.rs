@@ -11,6 +11,7 @@ mod outdated_pages;
 mod reconciliation;
 mod recovery;
 mod repair;
+mod room_history;
 mod search;
 mod timeline;
 mod upgrade;

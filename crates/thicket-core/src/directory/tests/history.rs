@@ -70,6 +70,22 @@ fn returning_author_sends_a_newcomer_none_of_its_old_texts() {
 }
 
 #[test]
+fn origin_sends_nothing_from_after_the_exit_of_an_inviter_that_does_not_know_of_it() {
+    let mut cluster = Cluster::new();
+    let room = create_room(&mut cluster, 3, false);
+    cluster.appoint_administrator("amina@0", room, "jean@1");
+    cluster.synchronize_all();
+    cluster.send_text("jean@2", room, "before the removal").unwrap();
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    cluster.synchronize_servers(&[0, 2]);
+    cluster.send_text("jean@2", room, "after the removal").unwrap();
+    cluster.invite_user("jean@1", room, "jean@3");
+    (2..4).for_each(|index| cluster.pass_whole_log(index, 1));
+    cluster.synchronize_servers(&[2, 3]);
+    assert_eq!(cluster.list_texts(3), ["before the removal"]);
+}
+
+#[test]
 fn returning_inviter_sends_none_of_its_old_texts_while_its_own_window_is_on_its_way() {
     let mut cluster = Cluster::new();
     let room = create_room(&mut cluster, 2, false);
@@ -110,6 +126,49 @@ fn returning_server_gets_the_revisions_of_its_window_from_a_member_that_has_not_
     add_member(&mut cluster, "jean@1", room, "jean@2");
     assert_eq!(revisions.map(|id| cluster.servers[2].store.storage.has_message(id)), [true, true, false]);
     assert!(revisions[..2].iter().all(|&id| is_shown(&mut cluster, 2, id)));
+}
+
+#[test]
+fn returning_server_gets_a_former_members_correction_that_precedes_its_inviter_and_the_senior_members() {
+    let mut cluster = Cluster::new();
+    let room = create_room(&mut cluster, 3, false);
+    let text = cluster.send_text("jean@1", room, "dose 50 mg").unwrap().id;
+    change_room(&mut cluster, "jean@2", room, Change::Leave);
+    let correction = cluster.force_relation("jean@1", room, MessageKind::CORRECTION, text).id;
+    change_room(&mut cluster, "jean@1", room, Change::Leave);
+    send_texts(&mut cluster, "amina@0", room, "report", 110);
+    ["jean@3", "jean@4"].into_iter().for_each(|user| add_member(&mut cluster, "amina@0", room, user));
+    change_room(&mut cluster, "amina@0", room, Change::Leave);
+    ["amina@0", "jean@2"].into_iter().for_each(|user| add_member(&mut cluster, "jean@3", room, user));
+    assert!(is_shown(&mut cluster, 2, correction));
+}
+
+#[test]
+fn returning_server_requests_a_withdrawal_from_a_server_that_has_left_since() {
+    let mut cluster = Cluster::new();
+    let room = create_room(&mut cluster, 2, true);
+    let text = cluster.send_text("amina@0", room, "positive").unwrap().id;
+    change_room(&mut cluster, "amina@0", room, Change::Remove(get_user("jean@1")));
+    let withdrawal = cluster.force_relation("amina@0", room, MessageKind::WITHDRAWAL, text).id;
+    cluster.invite_user("amina@0", room, "jean@1");
+    cluster.pass_whole_log(1, 0);
+    cluster.synchronize_servers(&[1]);
+    change_room(&mut cluster, "amina@0", room, Change::Leave);
+    assert!(is_shown(&mut cluster, 1, withdrawal));
+}
+
+#[test]
+fn returning_server_gets_a_withdrawal_although_its_inviter_has_left_before_its_query() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_room("amina@0", Access::Direct, &["jean@1"]);
+    let text = cluster.send_text("amina@0", room, "positive").unwrap().id;
+    cluster.synchronize_all();
+    change_room(&mut cluster, "jean@1", room, Change::Leave);
+    let withdrawal = cluster.force_relation("amina@0", room, MessageKind::WITHDRAWAL, text).id;
+    cluster.send_text("amina@0", room, "goodbye").unwrap();
+    cluster.synchronize_servers(&[0]);
+    change_room(&mut cluster, "amina@0", room, Change::Leave);
+    assert!(is_shown(&mut cluster, 1, withdrawal));
 }
 
 #[test]

@@ -343,3 +343,27 @@ fn known_issue_removal_is_void_if_its_administrators_appointment_by_an_earlier_r
     assert!(cluster.get_room(2, room).is_removed(&get_user("jean@1")));
     assert!(cluster.get_room(1, room).is_removed(&get_user("jean@1")), "the removal is void");
 }
+
+/// The remover learns of the removal again from the exits in its own later grant, which does not name the removed server.
+#[test]
+#[should_panic(expected = "the removed user is still a member")]
+fn known_issue_removed_users_server_does_not_learn_of_the_removal_after_disk_losses_at_both_servers() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1"]);
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    cluster.messages.pop();
+    cluster.send_text("amina@0", room, "report").unwrap();
+    cluster.wipe_server(0);
+    cluster.call_directory(0, |directory, _, store| directory.handle_rollback(store));
+    cluster.synchronize_all();
+    cluster.call_directory(0, |directory, now, store| {
+        directory.finish_recovery(now, store);
+        directory.finish_refill(now, store);
+    });
+    (0..3).for_each(|_| cluster.synchronize_all());
+    assert_eq!(cluster.get_membership(0, room, "jean@1"), Some(Membership::Removed));
+    assert!(
+        cluster.get_membership(1, room, "jean@1") == Some(Membership::Removed),
+        "the removed user is still a member"
+    );
+}
