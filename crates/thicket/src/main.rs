@@ -2,6 +2,7 @@
 #![deny(clippy::print_stdout, reason = "println! panics if standard output is closed; use output::print_line!")]
 
 mod commands;
+mod huge_pages;
 mod output;
 
 use clap::Parser;

@@ -44,6 +44,7 @@ pub struct Command {
 
 impl Command {
     pub fn run(self) -> Result<()> {
+        crate::huge_pages::restart_with_huge_pages();
         let options = PlanOptions {
             messages_per_s: self.rate,
             duration_s: self.duration_s,

@@ -49,6 +49,7 @@ impl Command {
 }
 
 pub(super) fn run_scenario(arguments: SimRunArguments) -> anyhow::Result<()> {
+    crate::huge_pages::restart_with_huge_pages();
     let SimRunArguments { run, raw_text, ignores_load, has_links_on_nets, thread_count } = arguments;
     rayon::ThreadPoolBuilder::new().num_threads(thread_count.map_or(0, NonZero::get)).build_global()?;
     let scenario = run.load_scenario()?;
