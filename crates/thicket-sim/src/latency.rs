@@ -41,6 +41,12 @@ impl LatencyHistogram {
         *self.counts_by_bucket.entry((latency_s * BUCKETS_PER_SECOND + 0.5) as u32).or_default() += count;
     }
 
+    pub fn add_histogram(&mut self, other: &Self) {
+        for (&bucket, count) in &other.counts_by_bucket {
+            *self.counts_by_bucket.entry(bucket).or_default() += count;
+        }
+    }
+
     /// Returns each distinct latency in seconds, ascending, with the number of samples at or below it.
     pub fn list_cumulative_counts(&self) -> Vec<(f64, u64)> {
         let mut buckets: Vec<_> = self.counts_by_bucket.iter().collect();

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Exp1;
+use rayon::prelude::*;
 
 use super::bounds::SizedMessage;
 use super::{PathFinder, PathTree};
@@ -39,9 +40,10 @@ pub(super) fn compute_floors(scenario: &Scenario, messages: &[SizedMessage]) -> 
             searches.entry((message.origin, size_steps)).or_default().entry(audience).or_default();
         *counts = (counts.0 + 1, counts.1 + u64::from(index % stride == 0));
     }
-    let (path_finder, mut floors) = (PathFinder::new(scenario), Floors::default());
-    let mut rng = Xoshiro256PlusPlus::seed_from_u64(0);
-    for ((origin, size_steps), room_counts) in searches {
+    let path_finder = PathFinder::new(scenario);
+    let searches = Vec::from_iter(searches).into_par_iter().enumerate();
+    let partial_floors = searches.fold(Floors::default, |mut floors, (index, ((origin, size_steps), room_counts))| {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(index as u64);
         let payload_bits = f64::from(size_steps) * SIZE_STEP_BITS;
         let tree = path_finder.compute_tree(origin, payload_bits);
         for ((room, is_urgent), (message_count, sample_count)) in room_counts {
@@ -58,8 +60,14 @@ pub(super) fn compute_floors(scenario: &Scenario, messages: &[SizedMessage]) -> 
                 }
             }
         }
-    }
-    floors
+        floors
+    });
+    partial_floors.reduce(Floors::default, |mut floors, other| {
+        floors.lossless.add_histogram(&other.lossless);
+        floors.with_parity.add_histogram(&other.with_parity);
+        floors.with_resends.add_histogram(&other.with_resends);
+        floors
+    })
 }
 
 /// One message's way down `tree`. Delays are in seconds, with ideal parity and with ideal resends.

@@ -1,11 +1,15 @@
 //! Positions on the map: a projection of coordinates, a force-directed layout without them, and the labels.
 
+use rayon::prelude::*;
+
 use crate::scenario::Node;
 
 const ITERATION_COUNT: u32 = 400;
 const GOLDEN_ANGLE: f64 = 2.399_963_229_728_653;
 /// Pulls each node toward the center, so that disconnected nodes stay near the others.
 const GRAVITY: f64 = 0.05;
+const MIN_SQUARED_DISTANCE: f64 = 1e-4;
+const MIN_NODES_PER_TASK: usize = 64;
 
 const LABEL_HEIGHT: f64 = 13.0;
 const LABEL_CHARACTER_WIDTH: f64 = 6.8;
@@ -90,21 +94,21 @@ pub(super) fn compute_layout(node_count: usize, edges: &[[usize; 2]]) -> Vec<[f6
 }
 
 fn compute_forces(positions: &[[f64; 2]], edges: &[[usize; 2]]) -> Vec<[f64; 2]> {
-    let mut forces: Vec<_> = positions.iter().map(|position| position.map(|value| -GRAVITY * value)).collect();
-    // `get_factor` maps the squared distance to the repulsion for each unit of distance.
-    let mut apply_force = |first: usize, second: usize, get_factor: fn(f64) -> f64| {
-        let offset = [0, 1].map(|axis| positions[first][axis] - positions[second][axis]);
-        let factor = get_factor((offset[0] * offset[0] + offset[1] * offset[1]).max(1e-4));
-        for (axis, distance) in offset.into_iter().enumerate() {
-            forces[first][axis] += distance * factor;
-            forces[second][axis] -= distance * factor;
-        }
+    let compute_repulsion = |&[x, y]: &[f64; 2]| {
+        positions.iter().fold([-GRAVITY * x, -GRAVITY * y], |[force_x, force_y], [other_x, other_y]| {
+            let (offset_x, offset_y) = (x - other_x, y - other_y);
+            let factor = (offset_x * offset_x + offset_y * offset_y).max(MIN_SQUARED_DISTANCE).recip();
+            [force_x + offset_x * factor, force_y + offset_y * factor]
+        })
     };
-    for first in 0..positions.len() {
-        (0..first).for_each(|second| apply_force(first, second, f64::recip));
-    }
+    let mut forces: Vec<_> = positions.par_iter().with_min_len(MIN_NODES_PER_TASK).map(compute_repulsion).collect();
     for &[first, second] in edges {
-        apply_force(first, second, |squared_distance| -squared_distance.sqrt());
+        let offset = [0, 1].map(|axis| positions[first][axis] - positions[second][axis]);
+        let distance = offset[0].hypot(offset[1]);
+        for (axis, offset) in offset.into_iter().enumerate() {
+            forces[first][axis] -= offset * distance;
+            forces[second][axis] += offset * distance;
+        }
     }
     forces
 }
