@@ -154,6 +154,11 @@ pub struct LinkCounters {
     /// Messages sent for the first time on this link.
     pub sent_messages: u64,
     pub resent_messages: u64,
+    /// Lazy announcements that were sent, and the part of `sent_messages` that answered the peer's pulls.
+    #[serde(default)]
+    pub announced_messages: u64,
+    #[serde(default)]
+    pub pulled_messages: u64,
     /// Sent frames that the peer reported as lost.
     pub lost_frames: u64,
     pub received_frames: u64,
@@ -176,6 +181,8 @@ impl LinkCounters {
         self.sent_frames += other.sent_frames;
         self.sent_messages += other.sent_messages;
         self.resent_messages += other.resent_messages;
+        self.announced_messages += other.announced_messages;
+        self.pulled_messages += other.pulled_messages;
         self.lost_frames += other.lost_frames;
         self.received_frames += other.received_frames;
         self.unauthenticated_datagrams += other.unauthenticated_datagrams;

@@ -27,6 +27,10 @@ impl Instant {
         Self(self.0.saturating_add((seconds * 1e6).ceil() as u64))
     }
 
+    pub(crate) fn subtract_seconds(self, seconds: f64) -> Self {
+        Self(self.0.saturating_sub((seconds * 1e6) as u64))
+    }
+
     /// Returns 0 if `earlier` is later than `self`.
     pub(crate) fn get_seconds_since(self, earlier: Self) -> f64 {
         self.0.saturating_sub(earlier.0) as f64 / 1e6

@@ -228,7 +228,16 @@ impl Engine {
         }
         self.update_trees(now, store);
         self.update_net_subscriptions(now, store);
-        let (changed_logs, changed_trees) = (self.logs.take_changed(), self.forest.take_changed_trees());
+        let changed_trees = self.forest.take_changed_trees();
+        if changed_trees != 0 && tune!(GRAFT_COVER, 1.0) > 0.0 {
+            let covers = self.replicator.list_tree_covers(&build_view!(self, now, store), changed_trees);
+            for action in covers {
+                if let crate::replication::Action::Cover(log, sequences, rooms) = action {
+                    self.logs.add_coverage(log, sequences, &rooms);
+                }
+            }
+        }
+        let changed_logs = self.logs.take_changed();
         self.update_absent_needs(now, store, changed_trees);
         self.review_net_logs(now, store, &changed_logs);
         self.call_replicator(now, store, |replicator, view| replicator.review_logs(view, changed_logs, changed_trees));
@@ -305,6 +314,8 @@ impl Engine {
         let counters = &mut self.links[link].counters;
         counters.sent_messages += contents.sent_count;
         counters.resent_messages += contents.resent_count;
+        counters.announced_messages += contents.announced_count;
+        counters.pulled_messages += contents.pulled_count;
         Some(Transmit { link, datagram: self.links[link].finish_frame(now, frame)?, messages: contents.text_ids })
     }
 
@@ -319,6 +330,7 @@ impl Engine {
         send_at
             .min(self.timers.get_next_deadline())
             .min(self.forest.get_timeout())
+            .min(self.replicator.get_timeout(&self.links))
             .min(self.nets.get_timeout())
             .min(self.directory.get_timeout())
             .min(self.collection.review_at)

@@ -21,7 +21,10 @@ impl Engine {
         link: LinkId,
         datagram: &[u8],
     ) -> Option<Vec<MessageId>> {
-        self.replicator.get_session_mut(link).into_iter().for_each(|session| session.last_fragments.clear());
+        if let Some(session) = self.replicator.get_session_mut(link) {
+            session.last_fragments.clear();
+            session.last_pulled_ids.clear();
+        }
         let reception = self.links.handle_datagram(now, link, datagram, &mut self.rng)?;
         self.links.activate_link(link);
         if reception.is_new_session {
@@ -52,6 +55,10 @@ impl Engine {
 
     pub fn list_last_fragments(&self, link: LinkId) -> &[(MessageId, u32, u32)] {
         self.replicator.get_session(link).map_or(&[], |session| &session.last_fragments)
+    }
+
+    pub fn list_last_pulled_ids(&self, link: LinkId) -> &[MessageId] {
+        self.replicator.get_session(link).map_or(&[], |session| &session.last_pulled_ids)
     }
 
     fn handle_frame(
@@ -107,7 +114,7 @@ impl Engine {
         };
         let answers = session.read_data(&build_view!(self, now, store), number, &mut reader, arrivals)?;
         let hints = self.hints.read_hints(&build_view!(self, now, store), session, &mut reader)?;
-        self.replicator.record_frame(&build_view!(self, now, store), link, &answers);
+        self.call_replicator(now, store, |replicator, view| replicator.record_frame(view, link, &answers));
         answers.into_iter().for_each(|answer| self.accept_answer(now, store, link, answer));
         self.events.extend(hints.into_iter().map(Event::Hint));
         Ok(())

@@ -113,7 +113,7 @@ impl Engine {
     /// Stores, shows and forwards what an answer from `link` holds.
     pub(super) fn accept_answer(&mut self, now: Instant, store: &mut Store, link: LinkId, answer: ReceivedAnswer) {
         self.replicator.record_answer(link, &answer);
-        let ReceivedAnswer { target, sequences, rooms, message, is_live } = answer;
+        let ReceivedAnswer { target, sequences, rooms, message, is_live, .. } = answer;
         let log = target.log;
         let (id, kind) = (self.logs[log].id, message.as_ref().map(|message| message.kind));
         trace_link_event(now, &self.config, link, format_args!("Answer {id:?} {sequences:?} {kind:?} live={is_live}"));

@@ -310,6 +310,11 @@ impl Link {
         }
     }
 
+    /// Returns from when the peer has been unheard for longer than usual, while a request waits for its answer.
+    pub fn get_overdue_time(&self) -> Instant {
+        self.session.as_ref().map_or(Instant::NEVER, |session| session.get_overdue_time(&self.path))
+    }
+
     /// Returns whether the two stations take turns because their frames seemed to collide.
     pub fn is_alternating(&self, now: Instant) -> bool {
         self.turns.is_alternating(now)

@@ -10,6 +10,7 @@
 
 mod announcements;
 mod fragments;
+mod lazy;
 mod offers;
 mod pauses;
 mod peer;
@@ -28,6 +29,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use fragments::Reassembler;
+use lazy::Lazy;
 use offers::Offers;
 use pauses::Pauses;
 use peer::{Peer, Peers, collect_needs};
@@ -67,6 +69,7 @@ pub struct Replicator {
     pub copies: SecondCopies,
     pub urgent_only_servers: UrgentOnlyServers,
     pauses: Pauses,
+    lazy: Lazy,
 }
 
 impl Replicator {
@@ -133,6 +136,7 @@ impl Replicator {
         let get_pending =
             |log| peer.find_filtered_request(SubscriptionKey { log, replica: 0 }).cloned().unwrap_or_default();
         let pending = peer.subscriptions.list_logs().map(|log| (log, get_pending(log))).collect();
+        self.lazy.end_session(link);
         peer.session.reassembler.end_session();
         self.idle_reassemblers.insert(link, peer.session.reassembler);
         pending
@@ -156,6 +160,7 @@ impl Replicator {
     /// Brings the requests and the answers up to date with `changed_logs`, and with the bit set `changed_trees`.
     pub fn review_logs(&mut self, view: &View, mut changed_logs: Vec<LogIndex>, changed_trees: u32) {
         self.pauses.resume_links(view, &mut self.peers);
+        self.lazy.apply_changes(view, &mut self.peers);
         for peer in self.peers.values_mut() {
             let has_waiting_data = peer.get_waiting_time() != Instant::NEVER;
             peer.deferred_names.release_names(view, &mut peer.session, has_waiting_data);
@@ -293,17 +298,20 @@ impl Replicator {
     /// Examines all `answers` of one frame from `link`.
     pub fn record_frame(&mut self, view: &View, link: LinkId, answers: &[ReceivedAnswer]) {
         self.pauses.record_frame(view, link, answers);
+        self.lazy.record_frame(view, &mut self.peers, link, answers);
     }
 
     /// Records an answer from `link` that the caller applies to the logs.
     pub fn record_answer(&mut self, link: LinkId, answer: &ReceivedAnswer) {
-        self.peers.get_mut(&link).into_iter().for_each(|peer| peer.subscriptions.record_answer(answer));
+        let peer = self.peers.get_mut(&link).filter(|_| !answer.is_pulled);
+        peer.into_iter().for_each(|peer| peer.subscriptions.record_answer(answer));
     }
 
     /// Queues a newly stored message for the peers that have requested it.
     pub fn forward_message(&mut self, view: &View, log: LogIndex, message: &Arc<Message>, is_live: bool) {
         self.peers.values_mut().for_each(|peer| peer.forward_message(view, log, message, is_live));
         self.searches.record_message(log, message.id.sequence);
+        self.lazy.record_message(view, &mut self.peers, log, message, is_live);
     }
 
     /// Appends the data section to `frame`.
@@ -313,7 +321,7 @@ impl Replicator {
         let Some(Peer { session, subscriptions, scheduler, .. }) = peer.map(Box::as_mut) else {
             return FrameContents::default();
         };
-        FrameFiller::new(view, session, subscriptions, scheduler, frame).fill_frame()
+        FrameFiller::new(view, session, subscriptions, scheduler, &self.lazy.destinations, frame).fill_frame()
     }
 
     /// Acts on the peer's verdicts on this node's frames, each a frame number and whether it was lost.
@@ -394,6 +402,7 @@ impl Replicator {
         self.idle_reassemblers.values_mut().for_each(|reassembler| reassembler.remove_partials(is_expired));
         self.list_reassemblers().for_each(|(_, reassembler)| reassembler.remove_partials(|id| view.has_message(id)));
         self.peers.values_mut().for_each(|peer| peer.subscriptions.compact_channels(view, &mut peer.session));
+        self.lazy.destinations.remove_settled_logs(view);
         let is_unused = |log| self.peers.values().all(|peer| peer.subscriptions.find_channel(log).is_none());
         (0..view.logs.count_logs()).filter(|&log| view.logs[log].is_settled() && is_unused(log)).collect()
     }
@@ -412,6 +421,16 @@ impl Replicator {
             links.is_responsive(link)
                 && (peer.session.has_unanswered_list() || !links.is_processed(link, peer.subscriptions.want_position))
         })
+    }
+
+    /// Returns the coverage that the known destinations give the subtrees in the bit set `trees`, whose rooms may have changed.
+    pub fn list_tree_covers(&self, view: &View, trees: u32) -> Vec<Action> {
+        self.lazy.destinations.list_tree_covers(view, trees)
+    }
+
+    /// Returns when [`Self::review_logs`] has to be called.
+    pub fn get_timeout(&self, links: &Links) -> Instant {
+        self.lazy.get_timeout(links, &self.peers)
     }
 
     /// Returns since when data may be waiting for `link`.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::announcements::DeferredNames;
 use super::fragments::Reassembler;
+use super::lazy::LazyLink;
 use super::scheduler::Scheduler;
 use super::session::{FormerStarts, Session, StreamTarget};
 use super::subscriptions::{Needs, ScanKind, SubscriptionKey, Subscriptions};
@@ -23,6 +24,7 @@ pub struct Peer {
     pub subscriptions: Subscriptions,
     pub scheduler: Scheduler,
     pub deferred_names: DeferredNames,
+    pub lazy: LazyLink,
 }
 
 /// Returns what this node and its requesters lack of one replica of a log, apart from `excluded`.
@@ -37,12 +39,15 @@ impl Peer {
             subscriptions: Subscriptions::new(link, redundancy),
             scheduler: Scheduler::default(),
             deferred_names: DeferredNames::default(),
+            lazy: LazyLink::default(),
         }
     }
 
     /// Returns since when data may be waiting.
     pub fn get_waiting_time(&self) -> Instant {
-        self.scheduler.waiting_since.into_iter().chain(self.subscriptions.waiting_since).min().unwrap_or(Instant::NEVER)
+        let times =
+            [self.scheduler.waiting_since, self.subscriptions.waiting_since, self.scheduler.lazy.get_due_time()];
+        times.into_iter().flatten().min().unwrap_or(Instant::NEVER)
     }
 
     /// Queues a newly stored message if the peer has requested it.

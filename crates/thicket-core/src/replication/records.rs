@@ -25,6 +25,8 @@ impl Replicator {
             LogRecord::NameList(list) => session.handle_name_list(view, &list)?,
             LogRecord::NameReply(reply) => session.handle_name_reply(view, &reply)?,
             LogRecord::NameVerdict { is_match } => session.handle_name_verdict(view, is_match)?,
+            LogRecord::Watch(watch) => self.lazy.handle_watch(view, &mut self.peers, link, watch),
+            LogRecord::Pull(pull) => self.lazy.handle_pull(view, &mut self.peers, link, pull)?,
             LogRecord::Ready => session.is_ready = true,
             LogRecord::Open { log, replica, is_unfiltered } => {
                 session.handle_open(view, StreamTarget { log: session.resolve_name(log)?, replica, is_unfiltered })?;

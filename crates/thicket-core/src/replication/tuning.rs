@@ -126,6 +126,10 @@ pub const MIN_FRAGMENT_BITS: usize = 200;
 pub const MAX_ACTIVE_TRANSFERS: usize = 8;
 /// A transfer that the peer has stopped requesting is forgotten after this time.
 pub const PAUSED_TRANSFER_TIMEOUT_S: f64 = 3600.0;
+/// The typical length of a lazy announcement, the most that wait for a link, and for how long.
+pub const ANNOUNCEMENT_BITS: usize = 20;
+pub const MAX_QUEUED_ANNOUNCEMENTS: usize = 256;
+pub const ANNOUNCEMENT_TIMEOUT_S: f64 = 90.0;
 
 // Second copies
 

@@ -354,6 +354,10 @@ impl Forest {
         self.trees[index].interest.contains_server(server)
     }
 
+    pub fn list_subtree_servers(&self, index: usize) -> impl Iterator<Item = ServerId> {
+        self.trees[index].interest.list_servers()
+    }
+
     pub fn get_root(&self, index: usize) -> Option<Root> {
         self.trees[index].root
     }

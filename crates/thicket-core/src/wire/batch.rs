@@ -11,6 +11,7 @@ use super::fields::{
     read_created_room, read_ranges, read_rooms, read_sequence, read_server, read_servers, write_created_room,
     write_ranges, write_rooms, write_server, write_servers,
 };
+use super::lazy::{Pull, Watch};
 use super::lineage::Succession;
 use super::log_list::{ListReply, LogList, Subscription};
 use super::net_frame::Path;
@@ -129,6 +130,8 @@ impl BatchCoder {
                 write_ranges(sequences, writer);
             }
             LogRecord::Cancel { stream } => write_index(*stream, &mut self.next_stream, writer),
+            LogRecord::Watch(watch) => watch.encode(self.tree_count, writer),
+            LogRecord::Pull(pull) => pull.encode(writer),
             LogRecord::Partial { stream, sequence, bytes } => {
                 write_index(*stream, &mut self.next_stream, writer);
                 writer.write_golomb(*sequence, SEQUENCE_ORDER);
@@ -183,6 +186,8 @@ impl BatchCoder {
                 let level = reader.read_bounded(STALL_LEVEL_COUNT.into())? as u8;
                 return Ok(Record::Stall(trees, Stall { level, is_outage: reader.read_flag()? }));
             }
+            type_code::WATCH => LogRecord::Watch(Watch::decode(reader, self.tree_count)?),
+            type_code::PULL => LogRecord::Pull(Pull::decode(reader)?),
             type_code::LOAD => return decode_load(reader).map(Record::Load),
             type_code::EXTENT => {
                 LogRecord::Extent { log: self.read_name(reader)?, end: read_sequence(reader, SEQUENCE_ORDER, 0)? }

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::congestion::LevelChanges;
 use super::descriptor::LogDescriptor;
+use super::lazy::{Pull, Watch};
 use super::lineage::Succession;
 use super::log_list::{ListReply, LogList, Subscription};
 use super::net_frame::Path;
@@ -222,6 +223,8 @@ pub enum LogRecord {
         sequences: RangeSet,
         rooms: Vec<RoomId>,
     },
+    Watch(Watch),
+    Pull(Pull),
     /// Withdraws all requests of the stream.
     Cancel {
         stream: u32,

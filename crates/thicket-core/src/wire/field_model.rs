@@ -51,6 +51,17 @@ pub enum Field {
         is_urgent: bool,
     },
     PayloadLength,
+    /// Whether the destinations of skipped numbers follow.
+    DestinationFlag,
+    Destination {
+        is_announced: bool,
+    },
+    DestinationForm,
+    Stripe,
+    AnnouncementKind,
+    AnnouncementCount,
+    /// Whether the answer to a pull has the message, and its number of destinations.
+    PullOutcome,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -2,8 +2,10 @@
 
 use super::bits::{BitReader, BitSink, BitSource, BitWriter, DecodeError, DecodeResult, Reader, Writer, check_below};
 use super::body::{Body, EarlierMessages, MAX_BODY_BYTES};
+use super::destination::Destination;
 use super::field_model::Field;
 use super::fields::read_sequence;
+use super::lazy::{Announcements, MAX_LACKING_COUNT, PULL_INDEX_BITS};
 use super::window_code::{Window, WindowCode, WindowTable};
 
 /// The windows of a [`StartCode`]. They reach back, because an urgent message overtakes those before it.
@@ -17,6 +19,8 @@ pub const START_WINDOWS: WindowTable = WindowTable(&[
 pub const NEAR_MINUTE_BITS: u32 = 2;
 /// The unary code, in place of a context, of a frame that has hints but no data section.
 pub const NO_DATA_CODE: u32 = 3;
+/// A live message or a filtered range describes at most this many of its skipped numbers, the last ones.
+pub const MAX_DESCRIBED_COUNT: u32 = 12;
 
 /// The unary codes of the types of [`Item`].
 mod item_type {
@@ -24,7 +28,9 @@ mod item_type {
     pub const CATCH_UP_MESSAGE: u32 = 1;
     pub const FILTERED_RANGE: u32 = 2;
     pub const FRAGMENT: u32 = 3;
-    pub const COUNT: usize = 4;
+    pub const ANNOUNCEMENTS: u32 = 4;
+    pub const PULLED: u32 = 5;
+    pub const COUNT: usize = 6;
 }
 
 /// The sender's count of the receiver's streams, its wall clock and the epoch of its field model, relative to the previous frame
@@ -108,8 +114,11 @@ impl ItemContext {
 
     pub fn record_item(&mut self, item: &Item) {
         self.run_stream = None;
-        if let Item::Message { stream, is_live, body: Body { envelope: Some(envelope), .. }, .. } = item {
-            (self.minute, self.run_stream) = (envelope.sent_minute, (!is_live).then_some(*stream));
+        if let Some(Body { envelope: Some(envelope), .. }) = item.get_body() {
+            if let Item::Message { stream, is_live: false, .. } = item {
+                self.run_stream = Some(*stream);
+            }
+            self.minute = envelope.sent_minute;
             self.earlier.record_message(envelope);
         }
     }
@@ -117,18 +126,55 @@ impl ItemContext {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Item {
-    /// The message at `start + skipped_count`. The receiver needs none of the skipped ones.
-    Message { stream: u32, start: StartCode, skipped_count: u32, is_live: bool, body: Body },
+    /// The message at `start + skipped_count`. The receiver needs none of the skipped ones. `destinations` is empty, or in
+    /// a live message describes them, up to [`MAX_DESCRIBED_COUNT`].
+    Message {
+        stream: u32,
+        start: StartCode,
+        skipped_count: u32,
+        destinations: Vec<Destination>,
+        is_live: bool,
+        body: Body,
+    },
     /// The receiver needs no message from `start` to `start + skipped_count`, inclusive.
-    FilteredRange { stream: u32, start: StartCode, skipped_count: u32 },
+    FilteredRange {
+        stream: u32,
+        start: StartCode,
+        skipped_count: u32,
+        destinations: Vec<Destination>,
+    },
     /// A part of a [`Body`] that is coded with `base_minute` 0 and without the session's indexes.
-    Fragment { stream: u32, sequence: u32, is_live: bool, total_length: u32, offset: u32, bytes: Vec<u8> },
+    Fragment {
+        stream: u32,
+        sequence: u32,
+        is_live: bool,
+        total_length: u32,
+        offset: u32,
+        bytes: Vec<u8>,
+    },
+    Announcements(Announcements),
+    /// Answers the pull whose number has the low bits `index`: with the destinations of the numbers directly before its
+    /// message, and with that message unless it declines.
+    Pulled {
+        index: u32,
+        destinations: Vec<Destination>,
+        body: Option<Body>,
+    },
 }
 
 impl Item {
-    pub fn get_stream(&self) -> u32 {
-        let (Self::Message { stream, .. } | Self::FilteredRange { stream, .. } | Self::Fragment { stream, .. }) = self;
-        *stream
+    pub fn get_body(&self) -> Option<&Body> {
+        match self {
+            Self::Message { body, .. } | Self::Pulled { body: Some(body), .. } => Some(body),
+            _ => None,
+        }
+    }
+
+    pub(super) fn get_body_mut(&mut self) -> Option<&mut Body> {
+        match self {
+            Self::Message { body, .. } | Self::Pulled { body: Some(body), .. } => Some(body),
+            _ => None,
+        }
     }
 
     /// Writes all but the payload of a message.
@@ -139,6 +185,8 @@ impl Item {
             Self::Message { is_live: false, .. } => item_type::CATCH_UP_MESSAGE,
             Self::FilteredRange { .. } => item_type::FILTERED_RANGE,
             Self::Fragment { .. } => item_type::FRAGMENT,
+            Self::Announcements(_) => item_type::ANNOUNCEMENTS,
+            Self::Pulled { .. } => item_type::PULLED,
         });
         if let (Self::Message { start, skipped_count, is_live: false, body, .. }, Some(_)) = (self, context.run_stream)
             && writer.begin_field(Field::RunFlag).write_flag(*start == StartCode::Continued)
@@ -146,14 +194,29 @@ impl Item {
             write_range(*start, *skipped_count, Field::SkippedCount, writer);
             return body.write_fields(context.minute, context.earlier, writer);
         }
-        writer.begin_field(Field::Stream).write_bounded(self.get_stream(), context.stream_count);
+        if let Self::Message { stream, .. } | Self::FilteredRange { stream, .. } | Self::Fragment { stream, .. } = self
+        {
+            writer.begin_field(Field::Stream).write_bounded(*stream, context.stream_count);
+        }
         match self {
-            Self::Message { start, skipped_count, body, .. } => {
+            Self::Message { start, skipped_count, destinations, is_live, body, .. } => {
                 write_range(*start, *skipped_count, Field::SkippedCount, writer);
+                if *is_live && *skipped_count > 0 {
+                    write_skipped_destinations(destinations, writer);
+                }
                 body.write_fields(context.minute, context.earlier, writer)
             }
-            Self::FilteredRange { start, skipped_count, .. } => {
+            Self::FilteredRange { start, skipped_count, destinations, .. } => {
                 write_range(*start, *skipped_count, Field::RangeLength, writer);
+                write_skipped_destinations(destinations, writer);
+            }
+            Self::Announcements(announcements) => announcements.encode(writer),
+            Self::Pulled { index, destinations, body } => {
+                writer.begin_field(Field::Unmodelled).write_bits(*index, PULL_INDEX_BITS);
+                writer.begin_field(Field::PullOutcome).write_flag(body.is_some());
+                writer.write_golomb(destinations.len() as u32, 0);
+                destinations.iter().for_each(|destination| destination.encode(false, writer));
+                body.iter().for_each(|body| body.write_fields(context.minute, context.earlier, writer));
             }
             Self::Fragment { sequence, is_live, total_length, offset, bytes, .. } => {
                 writer.begin_field(Field::Unmodelled).write_golomb(*sequence, 6);
@@ -175,7 +238,19 @@ impl Item {
         {
             let skipped_count = reader.begin_field(Field::SkippedCount).read_golomb(0)?;
             let body = Body::read_fields(reader, context.minute, context.earlier)?;
-            return Ok(Self::Message { stream, start: StartCode::Continued, skipped_count, is_live: false, body });
+            let (start, destinations) = (StartCode::Continued, Vec::new());
+            return Ok(Self::Message { stream, start, skipped_count, destinations, is_live: false, body });
+        }
+        if type_code == item_type::ANNOUNCEMENTS {
+            return Announcements::decode(reader).map(Self::Announcements);
+        }
+        if type_code == item_type::PULLED {
+            let index = reader.begin_field(Field::Unmodelled).read_bits(PULL_INDEX_BITS)?;
+            let has_body = reader.begin_field(Field::PullOutcome).read_flag()?;
+            let count = check_below("destination count", reader.read_golomb(0)?, MAX_LACKING_COUNT as usize + 1)?;
+            let destinations = read_destinations(reader, count)?;
+            let body = has_body.then(|| Body::read_fields(reader, context.minute, context.earlier)).transpose()?;
+            return Ok(Self::Pulled { index, destinations, body });
         }
         let stream = reader.begin_field(Field::Stream).read_bounded(context.stream_count)?;
         if type_code == item_type::FRAGMENT {
@@ -190,11 +265,14 @@ impl Item {
         let start = StartCode::Window(START_WINDOWS.read_code(reader.begin_field(Field::Start))?);
         if type_code == item_type::FILTERED_RANGE {
             let skipped_count = reader.begin_field(Field::RangeLength).read_golomb(0)?;
-            return Ok(Self::FilteredRange { stream, start, skipped_count });
+            let destinations = read_skipped_destinations(reader, skipped_count.saturating_add(1))?;
+            return Ok(Self::FilteredRange { stream, start, skipped_count, destinations });
         }
         let skipped_count = reader.begin_field(Field::SkippedCount).read_golomb(0)?;
+        let is_live = type_code == item_type::LIVE_MESSAGE;
+        let destinations = read_skipped_destinations(reader, if is_live { skipped_count } else { 0 })?;
         let body = Body::read_fields(reader, context.minute, context.earlier)?;
-        Ok(Self::Message { stream, start, skipped_count, is_live: type_code == item_type::LIVE_MESSAGE, body })
+        Ok(Self::Message { stream, start, skipped_count, destinations, is_live, body })
     }
 }
 
@@ -203,4 +281,18 @@ fn write_range(start: StartCode, skipped_count: u32, count_field: Field, writer:
         START_WINDOWS.write_code(code, writer.begin_field(Field::Start));
     }
     writer.begin_field(count_field).write_golomb(skipped_count, 0);
+}
+
+fn write_skipped_destinations(destinations: &[Destination], writer: &mut Writer<impl BitSink>) {
+    writer.begin_field(Field::DestinationFlag).write_flag(!destinations.is_empty());
+    destinations.iter().for_each(|destination| destination.encode(false, writer));
+}
+
+fn read_skipped_destinations(reader: &mut Reader<impl BitSource>, count: u32) -> DecodeResult<Vec<Destination>> {
+    let is_described = count > 0 && reader.begin_field(Field::DestinationFlag).read_flag()?;
+    read_destinations(reader, if is_described { count.min(MAX_DESCRIBED_COUNT) } else { 0 })
+}
+
+fn read_destinations(reader: &mut Reader<impl BitSource>, count: u32) -> DecodeResult<Vec<Destination>> {
+    (0..count).map(|_| Destination::decode(reader, false)).collect()
 }

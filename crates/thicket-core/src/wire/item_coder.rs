@@ -96,7 +96,7 @@ impl ItemEncoder {
         let mut writer = self.resume_writer(model, self.uses_model);
         self.write_continuation(continuation, &mut writer);
         let mut code = writer.0.encoder.into_output();
-        if let (Some(Item::Message { body, .. }), Continuation::Padding) = (&self.last_item, continuation) {
+        if let (Some(body), Continuation::Padding) = (self.last_item.as_ref().and_then(Item::get_body), continuation) {
             code.write_payload(&body.payload);
             code.write_flag(true);
         }
@@ -132,15 +132,15 @@ impl ItemEncoder {
     /// Returns the number of bits that the last item's payload and its length took.
     fn write_continuation(&self, continuation: Continuation, writer: &mut Writer<ModelledSink>) -> usize {
         writer.begin_field(get_continuation_field(writer.get_bit_count())).write_unary(continuation as u32);
-        match &self.last_item {
-            Some(Item::Message { body, .. }) if continuation != Continuation::Padding => body.write_payload(writer),
+        match self.last_item.as_ref().and_then(Item::get_body) {
+            Some(body) if continuation != Continuation::Padding => body.write_payload(writer),
             _ => 0,
         }
     }
 }
 
 fn count_payload_bits(item: &Item) -> usize {
-    if let Item::Message { body, .. } = item { body.payload.bit_count } else { 0 }
+    item.get_body().map_or(0, |body| body.payload.bit_count)
 }
 
 /// Reads the code of an [`ItemEncoder`], and leaves `input` at its end.
@@ -158,7 +158,7 @@ pub fn decode_items(
         let mut item = Item::read_fields(&mut reader, context)?;
         reader.begin_field(get_continuation_field(reader.0.decoder.get_position()));
         continuation = [Continuation::Item, Continuation::Padding, Continuation::Hints][reader.read_unary(3)? as usize];
-        if let Item::Message { body, .. } = &mut item
+        if let Some(body) = item.get_body_mut()
             && continuation != Continuation::Padding
         {
             body.read_payload(&mut reader)?;
@@ -167,7 +167,7 @@ pub fn decode_items(
         items.push(item);
     }
     input.read_payload(reader.0.decoder.get_end_position())?;
-    if let (Some(Item::Message { body, .. }), Continuation::Padding) = (items.last_mut(), continuation) {
+    if let (Some(body), Continuation::Padding) = (items.last_mut().and_then(Item::get_body_mut), continuation) {
         body.read_payload_bits(input, input.count_bits_before_terminator()?)?;
         input.read_flag()?;
     }
@@ -185,6 +185,7 @@ mod tests {
             stream,
             start: StartCode::Window(START_WINDOWS.find_code(start, 0..=0)),
             skipped_count: start,
+            destinations: Vec::new(),
         }
     }
 

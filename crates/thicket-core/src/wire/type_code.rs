@@ -49,6 +49,8 @@ pub const SUCCESSOR: u32 = 43;
 pub const NAME_VERDICT: u32 = 44;
 pub const SUBSCRIBE: u32 = 45;
 pub const SUBSCRIBE_REPLY: u32 = 46;
+pub const WATCH: u32 = 50;
+pub const PULL: u32 = 51;
 
 pub fn get_type_code(record: &Record) -> u32 {
     match record {
@@ -93,6 +95,8 @@ pub fn get_type_code(record: &Record) -> u32 {
         Record::Log(LogRecord::Located { .. }) => LOCATED,
         Record::Log(LogRecord::Unavailable { .. }) => UNAVAILABLE,
         Record::Log(LogRecord::Repair { .. }) => REPAIR,
+        Record::Log(LogRecord::Watch(_)) => WATCH,
+        Record::Log(LogRecord::Pull(_)) => PULL,
         Record::LateFrame => LATE_FRAME,
         Record::Release => RELEASE,
         Record::Receipt(..) => RECEIPT,

@@ -11,10 +11,12 @@ pub enum FuzzMode {
     Rooms,
     /// Like [`Self::Faults`], on radio nets with hidden stations.
     Nets,
+    /// Like [`Self::Faults`], with steady traffic on a mesh of links that fade.
+    Fades,
 }
 
 impl FuzzMode {
-    pub const ALL: [Self; 4] = [Self::Faults, Self::Healthy, Self::Rooms, Self::Nets];
+    pub const ALL: [Self; 5] = [Self::Faults, Self::Healthy, Self::Rooms, Self::Nets, Self::Fades];
 }
 
 /// A new feature of the generator changes the case of a seed, so a regression test names its version too. Each variant

@@ -6,6 +6,7 @@ mod case_id;
 mod conditions;
 mod convergence;
 mod copies;
+mod fades;
 mod faults;
 mod history_checks;
 mod random;
@@ -90,6 +91,7 @@ impl FuzzCase {
         };
         let topology = match mode {
             FuzzMode::Nets => topology::draw_net_topology(rng),
+            FuzzMode::Fades => fades::draw_fading_topology(rng),
             _ => {
                 let (nodes, links) = topology::draw_topology(rng, node_counts);
                 Scenario { nodes, links, ..Scenario::default() }
@@ -102,6 +104,9 @@ impl FuzzCase {
         let faulty_nodes = if id.has_large_rooms() { LARGE_ROOM_MODE_ACTORS } else { 0..scenario.nodes.len() };
         scenario.faults = faults::draw_faults(rng, &scenario, faulty_nodes, period_s, mode);
         scenario.workload = workload::draw_workload(rng, &scenario, period_s);
+        if mode == FuzzMode::Fades {
+            fades::add_steady_traffic(rng, &mut scenario, period_s);
+        }
         if mode == FuzzMode::Healthy {
             remove_impairments(&mut scenario);
         }
@@ -149,7 +154,9 @@ impl FuzzCase {
                 roster::run_roster_changes(&mut simulator, self.options.seed)?;
             }
             match self.id.mode {
-                FuzzMode::Faults | FuzzMode::Rooms | FuzzMode::Nets => run_to_convergence(simulator).map(drop),
+                FuzzMode::Faults | FuzzMode::Rooms | FuzzMode::Nets | FuzzMode::Fades => {
+                    run_to_convergence(simulator).map(drop)
+                }
                 FuzzMode::Healthy => convergence::run_to_delivery(simulator).map(drop),
             }
         };

@@ -67,7 +67,7 @@ pub(super) fn draw_workload(rng: &mut FuzzRng, scenario: &Scenario, period_s: f6
     draw_actions(rng, &sends)
 }
 
-fn draw_actions(rng: &mut FuzzRng, sends: &[(f64, (usize, usize))]) -> Vec<Action> {
+pub(super) fn draw_actions(rng: &mut FuzzRng, sends: &[(f64, (usize, usize))]) -> Vec<Action> {
     let hint_probability = choose_value(rng, &[0.0, 0.0, 0.3]);
     let urgent_probability = choose_value(rng, &[0.0, 0.15, 0.5]);
     let user_count = choose_value(rng, &[1, 3, 100]);

@@ -170,6 +170,7 @@ fn sum_amounts(amounts: &[NamedAmount]) -> f64 {
 
 impl fmt::Display for SimulatorFigures {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let ProtocolTotals { announced_messages, pulled_messages, .. } = self.totals;
         let ProtocolTotals { sent_bits, sent_frames, lost_frames, resent_messages, repairs, moves, .. } = self.totals;
         let percent_per_bit = 100.0 / sent_bits.get_total().max(1) as f64;
         let shares = sent_bits.iter().map(|(name, bits)| format!("{name} {:.1}%", bits as f64 * percent_per_bit));
@@ -181,7 +182,8 @@ impl fmt::Display for SimulatorFigures {
         )?;
         writeln!(
             formatter,
-            "frames: {sent_frames}, {lost_frames} lost; resends: {resent_messages}; repairs: {repairs}; moves: {moves}"
+            "frames: {sent_frames}, {lost_frames} lost; resends: {resent_messages}; repairs: {repairs}; moves: {moves}; \
+             announcements: {announced_messages}; pulls: {pulled_messages}"
         )?;
         if let ProtocolTotals {
             net_frames: frames @ 1..,

@@ -15,6 +15,8 @@ pub struct ProtocolTotals {
     pub sent_frames: u64,
     pub sent_messages: u64,
     pub resent_messages: u64,
+    pub announced_messages: u64,
+    pub pulled_messages: u64,
     pub lost_frames: u64,
     pub unauthenticated_datagrams: u64,
     pub replayed_datagrams: u64,
@@ -51,6 +53,8 @@ impl ProtocolTotals {
             self.sent_frames += counters.sent_frames;
             self.sent_messages += counters.sent_messages;
             self.resent_messages += counters.resent_messages;
+            self.announced_messages += counters.announced_messages;
+            self.pulled_messages += counters.pulled_messages;
             self.lost_frames += counters.lost_frames;
             self.unauthenticated_datagrams += counters.unauthenticated_datagrams;
             self.replayed_datagrams += counters.replayed_datagrams;

@@ -31,8 +31,11 @@ pub struct FuzzArguments {
     /// Put each scenario on radio nets, with hidden stations
     #[arg(long, conflicts_with_all = ["healthy", "rooms"])]
     nets: bool,
-    /// Run each seed in all four modes
-    #[arg(long, conflicts_with_all = ["healthy", "rooms", "nets", "output_directory"])]
+    /// Give each scenario steady traffic on a mesh of links that fade, so that messages are announced and pulled
+    #[arg(long, conflicts_with_all = ["healthy", "rooms", "nets"])]
+    fades: bool,
+    /// Run each seed in all modes
+    #[arg(long, conflicts_with_all = ["healthy", "rooms", "nets", "fades", "output_directory"])]
     all_modes: bool,
     /// The number of threads [default: the number of cores]
     #[arg(long = "jobs", value_name = "N")]
@@ -61,6 +64,7 @@ impl FuzzArguments {
             (true, ..) => FuzzMode::Healthy,
             (_, true, _) => FuzzMode::Rooms,
             (.., true) => FuzzMode::Nets,
+            _ if self.fades => FuzzMode::Fades,
             _ => FuzzMode::Faults,
         }
     }
@@ -134,5 +138,6 @@ fn get_mode_option(mode: FuzzMode) -> &'static str {
         FuzzMode::Healthy => " --healthy",
         FuzzMode::Rooms => " --rooms",
         FuzzMode::Nets => " --nets",
+        FuzzMode::Fades => " --fades",
     }
 }

@@ -40,6 +40,10 @@ impl Outages {
         (current.outage_s / current.observed_s.max(MIN_OBSERVATION_S)).min(1.0)
     }
 
+    pub fn has_occurred(&self) -> bool {
+        self.count > 0.0
+    }
+
     /// Returns the mean length of an outage, or 0 if there has been none.
     pub fn get_mean_s(&self) -> f64 {
         if self.count > 0.0 { self.outage_s / self.count } else { 0.0 }

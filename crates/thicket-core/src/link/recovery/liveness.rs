@@ -83,6 +83,17 @@ impl Liveness {
         if unheard_s < path.get_response_timeout_s() { 0.0 } else { unheard_s.min(expected_s) }
     }
 
+    /// Returns when the peer will have been unheard for longer than usual. That is sooner than a silence, and more often by chance.
+    pub fn get_overdue_time(&self, path: &PathEstimate) -> Instant {
+        let Some(series) = &self.series else { return Instant::NEVER };
+        if !path.outages.has_occurred() {
+            return series.overdue_at.max(self.last_received_at.add_seconds(path.get_response_timeout_s().max(12.0)));
+        }
+        let missed_at = self.last_received_at.add_seconds(tune!(OVERDUE_FRAMES, 4.0) * self.mean_interval_s);
+        let unanswered_at = series.started_at.add_seconds(path.get_response_timeout_s());
+        missed_at.min(unanswered_at).max(self.last_received_at.add_seconds(tune!(MIN_OVERDUE_S, 12.0)))
+    }
+
     /// Returns when a frame must request an acknowledgement.
     ///
     /// `content_request_at` is when the unresolved content needs a request. `traffic_at` is when the node last saw a

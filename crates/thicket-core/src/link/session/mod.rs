@@ -114,6 +114,10 @@ impl Session {
         self.liveness.get_silence_s(path, now)
     }
 
+    pub fn get_overdue_time(&self, path: &PathEstimate) -> Instant {
+        self.liveness.get_overdue_time(path)
+    }
+
     pub fn get_ready_time(&self) -> Instant {
         self.sent.get_ready_time()
     }

@@ -12,12 +12,13 @@ use crate::log::LogIndex;
 use crate::message::{Message, MessageKind, Priority};
 use crate::range_set::OPEN_END;
 use crate::replication::fragments::TransferClass;
+use crate::replication::lazy::Destinations;
 use crate::replication::session::Session;
 use crate::replication::subscriptions::{Answer, ScanKind, SubscriptionKey, Subscriptions, Supply};
 use crate::replication::tuning::*;
 use crate::replication::view::View;
 use crate::wire::body::Body;
-use crate::wire::item::{Item, StartCode};
+use crate::wire::item::{Item, MAX_DESCRIBED_COUNT, StartCode};
 use crate::wire::room_code::RoomCode;
 use crate::wire::user_code::UserCode;
 use crate::wire::user_table::UserKey;
@@ -31,11 +32,12 @@ enum ScanOutcome {
 
 /// Fills one frame. Its `write_*` functions return `false` if the frame filled up first.
 pub struct FrameFiller<'a, 'b> {
-    view: &'a View<'b>,
-    session: &'a mut Session,
-    subscriptions: &'a mut Subscriptions,
-    scheduler: &'a mut Scheduler,
-    writer: DataWriter<'a>,
+    pub(super) view: &'a View<'b>,
+    pub(super) session: &'a mut Session,
+    pub(super) subscriptions: &'a mut Subscriptions,
+    pub(super) scheduler: &'a mut Scheduler,
+    pub(super) destinations: &'a Destinations,
+    pub(super) writer: DataWriter<'a>,
     /// How many transfers this frame has started, and how many it has not because their class has too many.
     started_transfer_count: usize,
     refused_transfer_count: usize,
@@ -47,10 +49,20 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
         session: &'a mut Session,
         subscriptions: &'a mut Subscriptions,
         scheduler: &'a mut Scheduler,
+        destinations: &'a Destinations,
         frame: &'a mut FrameBuilder,
     ) -> Self {
         let writer = DataWriter::new(frame, &mut session.compressor, view.minute);
-        Self { view, session, subscriptions, scheduler, writer, started_transfer_count: 0, refused_transfer_count: 0 }
+        Self {
+            view,
+            session,
+            subscriptions,
+            scheduler,
+            destinations,
+            writer,
+            started_transfer_count: 0,
+            refused_transfer_count: 0,
+        }
     }
 
     /// Appends the data section.
@@ -91,9 +103,18 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
         let may_expedite = scheduler.live.get_wait_s(now) < MAX_WAIT_FOR_EXPEDITING_S
             && self.subscriptions.scans[ScanKind::CatchUp as usize].is_empty()
             && path.has_own_transmitter();
+        let live_wait_s = scheduler.live.get_wait_s(now);
+        self.write_announcements(false, usize::MAX);
+        let announced_bits = self.writer.get_bit_count();
         let is_drained = self.write_messages(Priority::Urgent);
-        if may_expedite && is_drained && self.writer.get_bit_count() > 0 {
+        if may_expedite && is_drained && self.writer.get_bit_count() > announced_bits {
             self.writer.frame.expedite_content();
+        }
+        if live_wait_s < tune!(ANNOUNCE_WAIT_S, 15.0) {
+            self.write_announcements(
+                true,
+                (self.writer.frame.target_bits as f64 * tune!(ANNOUNCE_SHARE, 0.15)) as usize,
+            );
         }
         let is_drained = is_drained
             && self.write_fragments(|class| class == TransferClass::UrgentLive)
@@ -102,7 +123,9 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
             && (!self.subscriptions.has_peer_returned || self.write_urgent_backlog())
             && self.write_scans(ScanKind::Repair, usize::MAX)
             && (!has_credit || self.write_urgent_backlog() && self.write_scans(ScanKind::CatchUp, 1))
+            && self.write_pull_answers(live_wait_s - tune!(PULL_LEAD_S, 15.0))
             && self.write_messages(Priority::Normal)
+            && self.write_pull_answers(0.0)
             && self.write_scans(ScanKind::Repair, usize::MAX)
             && self.write_fragments(TransferClass::is_live)
             && self.write_urgent_backlog()
@@ -111,6 +134,7 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
             self.pack_short_messages();
         }
         let is_drained = self.write_fragments(|_| true) && is_drained;
+        self.write_announcements(true, usize::MAX);
 
         let (mut has_live_fragments, mut has_catch_up_fragments) = (false, false);
         for (index, _) in self.list_active_transfers() {
@@ -315,26 +339,43 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
         true
     }
 
+    /// Returns the code of `message` as the frame's next item, and the user index that this code defines.
+    pub(super) fn encode_body(&mut self, message: &Message) -> (Body, Option<UserKey>) {
+        let (view, link, compressor) = (self.view, self.session.link, &mut self.session.compressor);
+        let room = RoomCode::from_room(&view.config.federation, message.room, |room| {
+            view.forest.find_peer_room_index(link, room)
+        });
+        let clock_code = compressor.encode_clock(self.writer.frame.number, message, self.writer.has_room(room));
+        let origin = message.id.log.origin;
+        let body = Body::from_message(message, |_| room, |name| compressor.encode_user(origin, name), clock_code);
+        let defined_user = match body.envelope.as_ref().map(|envelope| &envelope.user) {
+            Some(&UserCode::Literal { new_index, .. }) => new_index.map(|index| UserKey::new(origin, index)),
+            _ => None,
+        };
+        (body, defined_user)
+    }
+
     /// Writes `answer` as one item.
     fn write_item(&mut self, answer: &Answer, is_live: bool, is_resend: bool) -> bool {
         let (view, link, &Answer { key, stream, ref sequences, ref message }) = (self.view, self.session.link, answer);
+        let (body, defined_user) = message.as_ref().map(|message| self.encode_body(message)).unzip();
         let (compressor, writer) = (&mut self.session.compressor, &mut self.writer);
         let start = compressor.encode_start(writer.frame.number, stream, sequences.start);
-        let (skipped_count, mut defined_user) = (sequences.len() as u32 - 1, None);
-        let item = message.as_ref().map_or(Item::FilteredRange { stream, start, skipped_count }, |message| {
-            let room = RoomCode::from_room(&view.config.federation, message.room, |room| {
-                view.forest.find_peer_room_index(link, room)
-            });
-            let clock_code = compressor.encode_clock(writer.frame.number, message, writer.has_room(room));
-            let origin = message.id.log.origin;
-            let body = Body::from_message(message, |_| room, |name| compressor.encode_user(origin, name), clock_code);
-            if let Some(&UserCode::Literal { new_index, .. }) = body.envelope.as_ref().map(|envelope| &envelope.user) {
-                defined_user = new_index.map(|index| UserKey::new(origin, index));
+        let (skipped_count, defined_user) = (sequences.len() as u32 - 1, defined_user.flatten());
+        let skipped_end = sequences.end - u32::from(message.is_some());
+        let described = sequences.start.max(skipped_end.saturating_sub(MAX_DESCRIBED_COUNT))..skipped_end;
+        let mut destinations = Vec::new();
+        if is_live && !described.is_empty() && self.scheduler.lazy.describes_skipped(view.now) {
+            destinations = self.destinations.describe_sequences(view, key.log, described);
+        }
+        let item = match body {
+            None => Item::FilteredRange { stream, start, skipped_count, destinations },
+            Some(body) => {
+                let is_continued = !is_live && writer.can_continue_run(stream, sequences.start);
+                let start = if is_continued { StartCode::Continued } else { start };
+                Item::Message { stream, start, skipped_count, destinations, is_live, body }
             }
-            let start =
-                if !is_live && writer.can_continue_run(stream, sequences.start) { StartCode::Continued } else { start };
-            Item::Message { stream, start, skipped_count, is_live, body }
-        });
+        };
         if writer
             .write_item(
                 compressor,

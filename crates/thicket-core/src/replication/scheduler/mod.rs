@@ -2,6 +2,8 @@
 
 mod fair_queue;
 mod filling;
+mod lazy_filling;
+mod lazy_queue;
 mod overflows;
 mod waiting;
 mod writer;
@@ -12,6 +14,8 @@ use std::sync::Arc;
 
 use fair_queue::{FairQueue, OriginShares, QueuedMessage};
 pub use filling::FrameFiller;
+use lazy_queue::LazyQueue;
+pub use lazy_queue::{Announcement, PullAnswer};
 use overflows::Overflows;
 pub use writer::FrameContents;
 use writer::{SentData, SentItem};
@@ -29,6 +33,7 @@ use crate::time::Instant;
 pub struct Scheduler {
     urgent: FairQueue,
     live: FairQueue,
+    pub lazy: LazyQueue,
     overflows: Overflows,
     urgent_shares: OriginShares,
     upward_shares: OriginShares,
@@ -224,6 +229,9 @@ impl Scheduler {
                         if let Some(message) = answer.message {
                             subscriptions.record_delivery(view, session, answer.key.log, message.id.sequence);
                         }
+                    }
+                    SentItem::Announcements(_) | SentItem::Pulled { .. } => {
+                        self.handle_lazy_outcome(view, session, subscriptions, item, is_lost)
                     }
                     SentItem::Fragment { message, bytes } => {
                         self.waiting_since = self.waiting_since.or(is_lost.then_some(view.now));

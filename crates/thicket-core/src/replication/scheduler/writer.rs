@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
+use super::lazy_queue::{Announcement, PullAnswer};
 use crate::link::FrameBuilder;
 use crate::message::{Message, MessageId, MessageKind};
 use crate::replication::fragments::Transfer;
 use crate::replication::session::{Compressor, FrameContext};
 use crate::replication::subscriptions::Answer;
 use crate::status::BitClass;
+use crate::time::Instant;
 use crate::wire::bits::BitWriter;
 use crate::wire::field_model::Observation;
 use crate::wire::item::Item;
@@ -19,8 +21,22 @@ use crate::wire::room_code::RoomCode;
 use crate::wire::user_table::UserKey;
 
 pub enum SentItem {
-    Answer { answer: Answer, is_live: bool, defined_user: Option<UserKey> },
-    Fragment { message: Arc<Message>, bytes: Range<u32> },
+    Answer {
+        answer: Answer,
+        is_live: bool,
+        defined_user: Option<UserKey>,
+    },
+    Fragment {
+        message: Arc<Message>,
+        bytes: Range<u32>,
+    },
+    Announcements(Vec<(Announcement, Instant)>),
+    /// Without a `message` it declines the pull.
+    Pulled {
+        answer: PullAnswer,
+        message: Option<Arc<Message>>,
+        defined_user: Option<UserKey>,
+    },
 }
 
 /// The data section of a sent frame.
@@ -38,6 +54,8 @@ pub struct FrameContents {
     pub text_ids: Vec<MessageId>,
     pub sent_count: u64,
     pub resent_count: u64,
+    pub announced_count: u64,
+    pub pulled_count: u64,
     /// The number of its messages that are catch-up from before the link came up.
     pub catch_up_count: usize,
 }
@@ -138,9 +156,12 @@ impl<'a> DataWriter<'a> {
         let message = match &sent {
             SentItem::Answer { answer, .. } => answer.message.as_ref(),
             SentItem::Fragment { message, .. } => Some(message),
+            SentItem::Pulled { message, .. } => message.as_ref(),
+            SentItem::Announcements(_) => None,
         };
         let (text_class, header_class) = match message.map(|message| message.kind) {
             _ if is_resend => (BitClass::Resend, BitClass::Resend),
+            _ if matches!(item, Item::Announcements(_)) => (BitClass::TreeControl, BitClass::TreeControl),
             Some(MessageKind::Lineage) => (BitClass::TreeControl, BitClass::TreeControl),
             _ => (BitClass::Text, BitClass::MessageHeader),
         };

@@ -122,7 +122,12 @@ impl Compressor {
 
     pub fn record_item(&mut self, frame: u64, stream: u32, end: u32, message: Option<&Message>) {
         self.streams[stream as usize].end.record_item(frame, end);
-        if let Some(message) = message.filter(|message| is_clock_reference(message)) {
+        message.into_iter().for_each(|message| self.record_message(frame, message));
+    }
+
+    /// Like [`Self::record_item`], for an item without a stream.
+    pub fn record_message(&mut self, frame: u64, message: &Message) {
+        if is_clock_reference(message) {
             self.room_clocks.entry(message.room).or_default().record_item(frame, message.room_clock);
         }
     }
@@ -158,7 +163,12 @@ impl Compressor {
         defined_user: Option<UserKey>,
     ) {
         self.streams[stream as usize].end.acknowledge_item(end);
-        if let Some(message) = message.filter(|message| is_clock_reference(message)) {
+        message.into_iter().for_each(|message| self.acknowledge_message(message, defined_user));
+    }
+
+    /// Like [`Self::acknowledge_item`], for an item without a stream.
+    pub fn acknowledge_message(&mut self, message: &Message, defined_user: Option<UserKey>) {
+        if is_clock_reference(message) {
             self.room_clocks.entry(message.room).or_default().acknowledge_item(message.room_clock);
         }
         self.acknowledged_users.extend(defined_user);
@@ -308,7 +318,12 @@ mod tests {
         for frame in 0..5000 {
             minute = minute.wrapping_add_signed([0, 0, 0, 1, 1, -1, 9][rng.random_range(0..7)]);
             let ((context, code), mut section) = (compressor.encode_context(minute), BitWriter::default());
-            let item = Item::FilteredRange { stream: 50 * rng.random_range(0..4), start, skipped_count: 20 };
+            let item = Item::FilteredRange {
+                stream: 50 * rng.random_range(0..4),
+                start,
+                skipped_count: 20,
+                destinations: Vec::new(),
+            };
             let mut encoder = ItemEncoder::new(context.build_item_context());
             let (encoded, _) = encoder.add_item(&item, compressor.get_field_model(), usize::MAX).unwrap();
             code.encode(&mut section);

@@ -4,11 +4,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::{Session, StreamTarget};
+use crate::log::LogIndex;
 use crate::message::{LinkId, Message, MessageId, MessageKind, RoomId};
 use crate::replication::view::View;
 use crate::room_set::RoomSet;
 use crate::wire::bits::{BitReader, DecodeResult};
+use crate::wire::destination::Destination;
 use crate::wire::item::Item;
+use crate::wire::lazy::Announcements;
 use crate::wire::room_clock::{ClockCode, is_clock_reference};
 use crate::wire::room_code::RoomCode;
 
@@ -19,6 +22,21 @@ pub struct ReceivedAnswer {
     pub rooms: Arc<RoomSet>,
     pub message: Option<Arc<Message>>,
     pub is_live: bool,
+    /// It answers a `Pull`, and no request of the `target`.
+    pub is_pulled: bool,
+    /// Those of the last skipped numbers.
+    pub destinations: Vec<Destination>,
+}
+
+pub enum LazyItem {
+    Announcements(Announcements),
+    /// `destinations` are those of the numbers directly before `sequence`. The message is in a [`ReceivedAnswer`].
+    PullAnswer {
+        log: LogIndex,
+        sequence: u32,
+        destinations: Vec<Destination>,
+        has_message: bool,
+    },
 }
 
 impl Session {
@@ -32,26 +50,47 @@ impl Session {
     ) -> DecodeResult<Vec<ReceivedAnswer>> {
         let (mut answers, decompressor) = (Vec::new(), &mut self.decompressor);
         for item in decompressor.read_items(frame_number, reader)? {
-            let target = decompressor.get_target(item.get_stream());
-            let (log, is_fragment) = (&view.logs[target.log], matches!(item, Item::Fragment { .. }));
-            let ((start, last), body, is_live) = match item {
-                Item::Message { stream, start, skipped_count, is_live, body } => {
-                    (decompressor.decode_range(frame_number, stream, start, skipped_count)?, Some(body), is_live)
+            let (is_fragment, is_pulled) = (matches!(item, Item::Fragment { .. }), matches!(item, Item::Pulled { .. }));
+            let (target, (start, last), destinations, body, is_live) = match item {
+                Item::Message { stream, start, skipped_count, destinations, is_live, body } => {
+                    let range = decompressor.decode_range(frame_number, stream, start, skipped_count)?;
+                    (decompressor.get_target(stream), range, destinations, Some(body), is_live)
                 }
-                Item::FilteredRange { stream, start, skipped_count } => {
-                    (decompressor.decode_range(frame_number, stream, start, skipped_count)?, None, true)
+                Item::FilteredRange { stream, start, skipped_count, destinations } => {
+                    let range = decompressor.decode_range(frame_number, stream, start, skipped_count)?;
+                    (decompressor.get_target(stream), range, destinations, None, true)
                 }
-                Item::Fragment { sequence, is_live, total_length, offset, bytes, .. } => {
-                    let (id, is_stored) = (MessageId { log: log.id, sequence }, |id| view.has_message(id));
+                Item::Fragment { stream, sequence, is_live, total_length, offset, bytes } => {
+                    let target = decompressor.get_target(stream);
+                    let (id, is_stored) =
+                        (MessageId { log: view.logs[target.log].id, sequence }, |id| view.has_message(id));
                     self.last_fragments.push((id, bytes.len() as u32, total_length));
                     let (body, is_repeated) =
                         self.reassembler.add_fragment(id, total_length, offset, &bytes, is_stored)?;
                     arrivals.extend(is_repeated.then_some(id));
                     let Some(body) = body else { continue };
-                    ((sequence, sequence), Some(body), is_live)
+                    (target, (sequence, sequence), Vec::new(), Some(body), is_live)
+                }
+                Item::Announcements(announcements) => {
+                    self.lazy_items.push(LazyItem::Announcements(announcements));
+                    continue;
+                }
+                Item::Pulled { index, destinations, body } => {
+                    let (log, sequence) = self.open_pulls.take_pull(index)?;
+                    self.lazy_items.push(LazyItem::PullAnswer {
+                        log,
+                        sequence,
+                        destinations,
+                        has_message: body.is_some(),
+                    });
+                    let Some(body) = body else { continue };
+                    let target = StreamTarget { log, replica: 0, is_unfiltered: true };
+                    (target, (sequence, sequence), Vec::new(), Some(body), true)
                 }
             };
+            let log = &view.logs[target.log];
             let id = MessageId { log: log.id, sequence: last };
+            self.last_pulled_ids.extend(is_pulled.then_some(id));
             let decode_room = |code| resolve_room(view, self.link, code);
             let message = body.map(|body| {
                 let clock_code = body.envelope.as_ref().and_then(|envelope| envelope.room_clock);
@@ -78,7 +117,15 @@ impl Session {
                 view.forest.get_subscribed_rooms(view.get_tree(target.log, target.replica), self.link, frame_number)
             };
             let message = message.map(Arc::new);
-            answers.push(ReceivedAnswer { target, sequences: start..last + 1, rooms, message, is_live });
+            answers.push(ReceivedAnswer {
+                target,
+                sequences: start..last + 1,
+                rooms,
+                message,
+                is_live,
+                is_pulled,
+                destinations,
+            });
         }
         Ok(answers)
     }

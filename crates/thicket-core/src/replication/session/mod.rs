@@ -12,12 +12,13 @@ use std::collections::VecDeque;
 
 use compression::Decompressor;
 pub use compression::{Compressor, FrameContext, StreamTarget};
-pub use decoding::{ReceivedAnswer, resolve_room};
+pub use decoding::{LazyItem, ReceivedAnswer, resolve_room};
 pub use request_lists::{FormerStarts, OpenRequest};
 use rustc_hash::FxHashMap;
 pub use successors::build_header;
 
 use super::fragments::Reassembler;
+use super::lazy::OpenPulls;
 use super::tuning::MAX_QUERY_RANGES;
 use super::view::{Action, View};
 use crate::log::LogIndex;
@@ -48,6 +49,11 @@ pub struct Session {
     pub reassembler: Reassembler,
     /// The message, the length and the message's whole length of each fragment in the last datagram, for tracing.
     pub last_fragments: Vec<(MessageId, u32, u32)>,
+    /// The pulled messages in the last datagram, for tracing.
+    pub last_pulled_ids: Vec<MessageId>,
+    pub open_pulls: OpenPulls,
+    /// What [`Self::read_data`] has read for `lazy`.
+    pub lazy_items: Vec<LazyItem>,
     actions: Vec<Action>,
     /// The number of records in `actions`.
     queued_record_count: u64,
@@ -68,6 +74,9 @@ impl Session {
             decompressor: Decompressor::default(),
             reassembler,
             last_fragments: Vec::new(),
+            last_pulled_ids: Vec::new(),
+            open_pulls: OpenPulls::default(),
+            lazy_items: Vec::new(),
             actions: Vec::new(),
             queued_record_count: 0,
         }

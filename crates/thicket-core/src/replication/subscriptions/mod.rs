@@ -314,6 +314,15 @@ impl Subscriptions {
         }
     }
 
+    /// Answers a request for `sequence` of `log` that has waited while a pull had it in flight.
+    pub fn resume_sequence(&mut self, view: &View, log: LogIndex, sequence: u32) {
+        for replica in view.list_replicas() {
+            if self.get_channel(log).subscriptions[replica].pending.contains(sequence) {
+                self.schedule_scan(view.now, SubscriptionKey { log, replica }, ScanKind::Repair);
+            }
+        }
+    }
+
     /// Records that the peer has acknowledged message `sequence` of `log`.
     pub fn record_delivery(&mut self, view: &View, session: &mut Session, log: LogIndex, sequence: u32) {
         let (channel, sequences) = (self.get_channel(log), sequence..sequence + 1);

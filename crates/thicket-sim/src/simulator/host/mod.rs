@@ -178,12 +178,13 @@ impl Host {
         arrival.datagram = Vec::new();
         let Some(core) = &mut self.node else { return };
         let is_healthy = environment.healthy_periods.contains_time(self.now_us);
-        let (mut fragments, mut changes) = (Vec::new(), Vec::new());
+        let (mut fragments, mut changes, mut pulled_ids) = (Vec::new(), Vec::new(), Vec::new());
         let (ids, is_late) = match environment.media.get_medium(arrival.link) {
             Medium::Link(_) => {
                 let late_count = core.count_late_frames(link_id);
                 let ids = core.handle_datagram(now, link_id, &datagram).unwrap_or_default();
                 fragments.extend_from_slice(core.list_last_fragments(link_id));
+                pulled_ids.extend_from_slice(core.list_last_pulled_ids(link_id));
                 changes.extend(core.get_storage_mut().inserted_changes.drain(..).filter(|_| is_healthy));
                 (Some(ids), core.count_late_frames(link_id) > late_count)
             }
@@ -197,6 +198,7 @@ impl Host {
                 datagram_bytes: datagram.len(),
                 overflow_count: 0,
                 changes,
+                pulled_ids,
                 blocked_ids: blocked_ids.copied().collect(),
             };
             self.add_observation(Observation::Reception(Box::new(reception)));

@@ -142,13 +142,15 @@ impl<'a> DelayTracer<'a> {
         attempts.has_loss |= serialization_us.is_none();
     }
 
-    /// `can_show_log` is whether the receiver has its own history, and the records that precede the message.
+    /// `can_show_log` is whether the receiver has its own history, and the records that precede the message. The bound
+    /// applies only to a path whose every hop `is_on_tree`.
     pub(super) fn record_arrival(
         &mut self,
         now_us: u64,
         id: MessageId,
         arrival: &Arrival,
         can_show_log: bool,
+        is_on_tree: bool,
         paths: &HealthyPathChecker,
     ) {
         let Some(trace) = self.traces.get_mut(&id) else { return };
@@ -157,8 +159,8 @@ impl<'a> DelayTracer<'a> {
         let (Some(sender), None) = (trace.holders.get(&from), trace.holders.get(&to)) else { return };
         let available_us = trace.sent_us + sender.path_delay_us;
         let delay_us = split_hop_delay(available_us, now_us, &attempts, arrival, &self.link_outages);
-        let hop_bound_us =
-            (sender.bound_us < u64::MAX).then(|| paths.compute_hop_bound_us(id, available_us..now_us, arrival));
+        let hop_bound_us = (is_on_tree && sender.bound_us < u64::MAX)
+            .then(|| paths.compute_hop_bound_us(id, available_us..now_us, arrival));
         let mut holder = Holder {
             source: Some((arrival.link as u32, from)),
             hop_delay: Delay::from_us(delay_us),

@@ -101,6 +101,8 @@ pub(super) struct Reception {
     pub changes: Vec<MessageId>,
     /// The messages of the datagram before which the node lacks a record.
     pub blocked_ids: Vec<MessageId>,
+    /// Those that the node has pulled, ahead of their copies on the trees.
+    pub pulled_ids: Vec<MessageId>,
 }
 
 pub(super) struct Observer<'a> {

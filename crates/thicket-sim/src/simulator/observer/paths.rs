@@ -19,6 +19,7 @@ pub struct PathObserver<'a> {
     pub healthy_paths: HealthyPathChecker<'a>,
     /// Those of the last [`Observation::Reception`].
     blocked_ids: Vec<MessageId>,
+    pulled_ids: Vec<MessageId>,
     /// An example for each breach of the healthy-path bound that the checker has yet to get.
     pub(super) violations: Vec<String>,
 }
@@ -41,6 +42,7 @@ impl<'a> PathObserver<'a> {
                 redundancy,
             ),
             blocked_ids: Vec::new(),
+            pulled_ids: Vec::new(),
             violations: Vec::new(),
         }
     }
@@ -67,13 +69,15 @@ impl<'a> PathObserver<'a> {
                     self.delays.record_change_arrival(now_us, reception.arrival.to, record);
                 }
                 self.blocked_ids.clone_from(&reception.blocked_ids);
+                self.pulled_ids.clone_from(&reception.pulled_ids);
             }
             Observation::Arrival { ref arrival, ref ids, is_late: false } => {
                 for &id in ids {
                     let can_show_log = self.healthy_paths.periods.contains_time(now_us)
                         && !self.healthy_paths.trees.is_stripe(id.log)
                         && !self.blocked_ids.contains(&id);
-                    self.delays.record_arrival(now_us, id, arrival, can_show_log, &self.healthy_paths);
+                    let is_on_tree = !self.pulled_ids.contains(&id);
+                    self.delays.record_arrival(now_us, id, arrival, can_show_log, is_on_tree, &self.healthy_paths);
                 }
             }
             Observation::Trees { node, ref sample } => {
