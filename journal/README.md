@@ -12,6 +12,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [layout.md](layout.md) | Roots and trees planned from the map, capacity, and the cold start of 1,000 servers |
 | [capacity.md](capacity.md) | Header bits behind a queue, feedback from queues, and the number of trees |
 | [fades.md](fades.md) | Silent links in the trees, stalls, and why there is no second supplier |
+| [announcements.md](announcements.md) | Lazy announcements, pulls, destinations and detours around short fades |
 | [spreading.md](spreading.md) | An origin that sends most of the traffic |
 | [completeness.md](completeness.md) | The rules that subscriptions, announcements and durability share |
 | [catch-up.md](catch-up.md) | Returning after a cut |

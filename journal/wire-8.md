@@ -8,7 +8,7 @@ The type of a record is an Exp-Golomb code, so the numbers should be sorted by m
 |---|---|---|---|---|---|---|---|---|---|
 | Link control record | 0 to 43 | 44 to 49 | 50 to 53 | 54 to 57 | 58 | 59 | 60 to 62 | 63 to 66 | 67 to 70 |
 | Optional record | 0 to 3, 5, 7, 10 | 4, 6 | 8 | 9, 11, 12 | 13 | 14 | 15, 16 | 17, 18 | 19, 20 |
-| Link data item | 0 to 3 | 5 | 4, 6 | 7 | | | | | 8 |
+| Link data item | 0 to 3 | 6 | 4, 5 | 7 | | | | | 8 |
 | Net item | 0 to 19 | 26, 27 | | 24, 25 | | 20 to 23, 32 and above | | 28, 29 | 30, 31 |
 | Message kind that expires | 0 to 8, 16, 17 | 18, 19 | | 20, 21 | 9 to 15 | | 22, 23 | | 24 to 39 |
 | Message kind that is kept | 128, 140 | 141, 142 | | 143, 144 | 129 to 139 | | | 145 to 149 | 150 to 159 |

@@ -2,23 +2,6 @@
 
 #![forbid(unsafe_code)]
 
-macro_rules! tune {
-    ($name:ident, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("L_", stringify!($name))).map_or($default, |value| value.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-macro_rules! probe {
-    ($view:expr, $($argument:tt)*) => {
-        if tune!(LOG, 0.0) > 0.0 {
-            let line = format!("@ {:.1} {} {}\n", $view.now.as_seconds(), $view.config.server.0, format_args!($($argument)*));
-            eprint!("{line}");
-        }
-    };
-}
-
 mod admission;
 mod broadcast;
 mod config;

@@ -229,14 +229,7 @@ impl Engine {
         self.update_trees(now, store);
         self.update_net_subscriptions(now, store);
         let changed_trees = self.forest.take_changed_trees();
-        if changed_trees != 0 && tune!(GRAFT_COVER, 1.0) > 0.0 {
-            let covers = self.replicator.list_tree_covers(&build_view!(self, now, store), changed_trees);
-            for action in covers {
-                if let crate::replication::Action::Cover(log, sequences, rooms) = action {
-                    self.logs.add_coverage(log, sequences, &rooms);
-                }
-            }
-        }
+        self.cover_described_sequences(now, store, changed_trees);
         let changed_logs = self.logs.take_changed();
         self.update_absent_needs(now, store, changed_trees);
         self.review_net_logs(now, store, &changed_logs);

@@ -83,6 +83,16 @@ impl Engine {
         self.call_replicator(now, store, |replicator, view| replicator.handle_record(view, link, record))
     }
 
+    /// Keeps a `Graft` in the bit set `trees` from making this node request the numbers again whose destinations it knows.
+    pub(super) fn cover_described_sequences(&mut self, now: Instant, store: &mut Store, trees: u32) {
+        if trees != 0 {
+            for (log, sequence, rooms) in self.replicator.list_described_coverage(&build_view!(self, now, store), trees)
+            {
+                self.logs.add_coverage(log, sequence..sequence + 1, &rooms);
+            }
+        }
+    }
+
     fn add_log_with_header(&mut self, now: Instant, store: &mut Store, header: Message, descriptor: LogDescriptor) {
         let (log, header) = (self.add_named_log(store, header.id.log, descriptor), Arc::new(header));
         if self.logs.store_message(store, log, &header) == Insertion::New {

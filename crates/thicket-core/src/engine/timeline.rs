@@ -64,7 +64,6 @@ impl Engine {
 
     pub(super) fn show_message(&mut self, now: Instant, store: &mut Store, message: Arc<Message>, delivery: Delivery) {
         let Some(message) = self.apply_released_message(now, store, message) else { return };
-        probe!(build_view!(self, now, store), "show {} {}", message.id.log.origin.0, message.id.sequence);
         let is_new = store.run_operation(|storage| storage.show_message(&message, delivery));
         if is_new && store.run_operation(|storage| storage.needs_send_order(&message, delivery)) {
             let order = self.logs.get_send_order(store, message.id.log);

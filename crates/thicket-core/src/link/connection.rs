@@ -311,8 +311,8 @@ impl Link {
     }
 
     /// Returns from when the peer has been unheard for longer than usual, while a request waits for its answer.
-    pub fn get_overdue_time(&self) -> Instant {
-        self.session.as_ref().map_or(Instant::NEVER, |session| session.get_overdue_time(&self.path))
+    pub fn get_overdue_time(&self, is_fade_likely: bool) -> Option<Instant> {
+        self.session.as_ref()?.get_overdue_time(&self.path, is_fade_likely)
     }
 
     /// Returns whether the two stations take turns because their frames seemed to collide.

@@ -102,6 +102,8 @@ pub const OUTAGE_MEMORY_S: f64 = 7200.0;
 pub const MIN_OBSERVATION_S: f64 = 600.0;
 /// One unanswered request makes a peer silent if this many of its frames are missing at their recent mean interval.
 pub const SILENT_FRAME_COUNT: f64 = 4.0;
+/// No peer is overdue before it has been unheard for this long.
+pub const MIN_OVERDUE_S: f64 = 12.0;
 /// Such a link sends that request once this many frames are missing, but not before half of its keep-alive interval, if the
 /// node saw a message at most `MAX_BUSY_IDLE_S` before the last frame.
 pub const KEEP_ALIVE_FRAME_COUNT: f64 = 3.0;

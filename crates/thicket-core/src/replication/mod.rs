@@ -423,9 +423,15 @@ impl Replicator {
         })
     }
 
-    /// Returns the coverage that the known destinations give the subtrees in the bit set `trees`, whose rooms may have changed.
-    pub fn list_tree_covers(&self, view: &View, trees: u32) -> Vec<Action> {
-        self.lazy.destinations.list_tree_covers(view, trees)
+    /// Lists the coverage that the known destinations give the subtrees in the bit set `trees`, whose rooms may have grown.
+    pub fn list_described_coverage(&self, view: &View, trees: u32) -> Vec<(LogIndex, u32, Arc<RoomSet>)> {
+        let list_coverage = |log| {
+            let coverage = self.lazy.destinations.list_coverage(view, log, false).into_iter();
+            coverage.map(move |(sequence, rooms)| (log, sequence, rooms))
+        };
+        let indexes = (0..view.config.federation.tree_count).filter(|tree| trees >> tree & 1 == 1);
+        let logs = indexes.flat_map(|tree| view.logs.list_tree_logs(tree)).filter(|&(_, replica)| replica == 0);
+        logs.map(|(log, _)| log).flat_map(list_coverage).collect()
     }
 
     /// Returns when [`Self::review_logs`] has to be called.

@@ -69,7 +69,8 @@ impl Replicator {
                 session.add_action(Action::MarkUnavailable(session.resolve_name(log)?, sequences));
             }
             LogRecord::Barrier => session.send_record(LogRecord::BarrierEcho),
-            LogRecord::BarrierEcho => subscriptions.handle_barrier_echo(|log| scheduler.list_unresolved(log)),
+            LogRecord::BarrierEcho => subscriptions
+                .handle_barrier_echo(|log| scheduler.list_unresolved(log).chain(scheduler.lazy.list_pulled(log))),
             LogRecord::Partial { stream, sequence, bytes } => {
                 scheduler.transfers.record_partial((session.compressor.get_target(stream)?.log, sequence), bytes);
             }

@@ -301,3 +301,26 @@ fn backlog_is_requested_from_new_supplier_if_old_one_does_not_acknowledge_cancel
     assert!(fixture.replicator.take_actions().contains(&Action::Review(fixture.log)));
     assert!(has_want(fixture.review_log()));
 }
+
+#[test]
+fn barrier_does_not_expire_the_crossing_of_a_message_whose_pull_is_unanswered() {
+    let mut fixture = Fixture::new(&[(1, CHILD_ROOM), (3, CHILD_ROOM), (5, CHILD_ROOM)]);
+    let log = fixture.log;
+    fixture.receive(LogRecord::Have { log: CHILD_NAME, sequences: RangeSet::from_iter([1, 3, 5]) }).unwrap();
+    fixture.call(Replicator::compact_channels);
+    let entries = vec![(lazy::build_short_id(&fixture.logs[log], 3), 0)];
+    let check = lazy::compute_ids_check(&fixture.logs, [(log, 3)].into_iter());
+    fixture.receive(LogRecord::Pull(crate::wire::lazy::Pull { entries, check })).unwrap();
+    fixture.receive(LogRecord::BarrierEcho).unwrap();
+    assert_eq!(fixture.replicator.peers[&CHILD].subscriptions.find_channel(log).unwrap().peer_holds, (3..4).into());
+}
+
+#[test]
+fn pull_of_another_log_with_the_same_short_id_is_declined() {
+    let mut fixture = Fixture::new(&[(3, CHILD_ROOM)]);
+    let entries = vec![(lazy::build_short_id(&fixture.logs[fixture.log], 3), 0)];
+    let check = crate::wire::lazy::compute_check([MessageId { log: LogId { incarnation: 2, ..LOG }, sequence: 3 }]);
+    fixture.receive(LogRecord::Pull(crate::wire::lazy::Pull { entries, check })).unwrap();
+    let queue = &fixture.replicator.peers[&CHILD].scheduler.lazy;
+    assert_eq!((queue.count_answers(), queue.list_pulled(fixture.log).count()), (1, 0));
+}

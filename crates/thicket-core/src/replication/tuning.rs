@@ -130,6 +130,18 @@ pub const PAUSED_TRANSFER_TIMEOUT_S: f64 = 3600.0;
 pub const ANNOUNCEMENT_BITS: usize = 20;
 pub const MAX_QUEUED_ANNOUNCEMENTS: usize = 256;
 pub const ANNOUNCEMENT_TIMEOUT_S: f64 = 90.0;
+/// An announcement waits for company for this time, and that of this many empty frames.
+pub const ANNOUNCEMENT_DELAY_S: f64 = 0.5;
+pub const ANNOUNCEMENT_DELAY_FRAMES: f64 = 2.0;
+/// Pulls use a link's spare time. So announcements take this share of a frame until live messages have waited this long, and then
+/// only its rest.
+pub const ANNOUNCEMENT_SHARE: f64 = 0.15;
+pub const MAX_WAIT_FOR_ANNOUNCEMENTS_S: f64 = 4.0;
+/// The answer to a pull goes ahead of live messages once it has waited this long.
+pub const MAX_PULL_WAIT_S: f64 = 40.0;
+/// Items state the destinations of skipped numbers on links of at least this rate, until live messages have waited this long.
+pub const MIN_DESCRIBED_BPS: f64 = 200.0;
+pub const MAX_WAIT_FOR_DESTINATIONS_S: f64 = 30.0;
 
 // Second copies
 

@@ -50,9 +50,7 @@ impl Forest {
             let hold_until = self.trees[index].hold_until;
             let is_due = now.add_seconds(RANK_REQUEST_LEAD_S) >= hold_until && self.may_move(now, index);
             let Some(current) = estimate.filter(|_| is_due) else { continue };
-            let relative_gain = tune!(EXTRA_GAIN, 0.0) * f64::from(now.as_seconds() > 600.0)
-                + self.get_min_relative_gain()
-                + OVERLOAD_GAIN * self.delayed_share;
+            let relative_gain = self.get_min_relative_gain() + OVERLOAD_GAIN * self.delayed_share;
             let Some(&(gain, link)) = self.list_moves(loads, index, &current, relative_gain).first() else { continue };
             if !self.is_feasible(index, link) {
                 self.request_feasibility(index, link);

@@ -79,7 +79,7 @@ impl Forest {
             link_factor,
         ));
         resources[0].usable_share = if path.is_dedicated() { DEDICATED_USABLE_SHARE } else { USABLE_SHARE }
-            * (1.0 - tune!(OUTAGE_RATE, OUTAGE_RATE_FACTOR) * path.outage_share).max(MIN_AVAILABILITY);
+            * (1.0 - OUTAGE_RATE_FACTOR * path.outage_share).max(MIN_AVAILABILITY);
         if let Some(modem_bps) = self.links[&link].get_modem_receive_bps() {
             let [mut total, _] = loads.get_modem_usage(&self.links, link);
             if let Some(parent) = parent

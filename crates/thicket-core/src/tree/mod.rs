@@ -10,6 +10,7 @@ mod backlog;
 mod balance;
 mod cost;
 mod election;
+mod fades;
 mod feasibility;
 mod feedback;
 mod grafts;

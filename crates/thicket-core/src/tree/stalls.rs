@@ -8,9 +8,8 @@
 
 use smallvec::SmallVec;
 
-use super::metric::DELAY_SCALE;
 use super::tuning::*;
-use super::{Action, Forest};
+use super::{Action, Forest, LinkList};
 use crate::message::LinkId;
 use crate::time::Instant;
 use crate::wire::control::{Record, STALL_LEVEL_COUNT, Stall};
@@ -35,31 +34,12 @@ impl Forest {
     pub(super) fn get_stall_s(&self, index: usize, link: LinkId) -> f64 {
         let neighbor = &self.neighbors[&link];
         let failover_s = match self.links[&link].is_dedicated() {
-            true if self.has_short_fades(link) => tune!(FADE_FAILOVER_S, 120.0),
+            true if neighbor.remaining_silence_s > 0.0 && self.has_short_fades(link) => SHORT_FADE_FAILOVER_S,
             true => DEDICATED_FAILOVER_S,
             false => FAILOVER_S,
         };
         let silence_stall_s = SILENCE_STALL_FACTOR * (neighbor.remaining_silence_s - failover_s);
         decode_stall_s(neighbor.routes[index].stall.level).max(silence_stall_s)
-    }
-
-    /// Returns whether the outages of `link` are so short that pulls bridge them better than moves do.
-    fn has_short_fades(&self, link: LinkId) -> bool {
-        let is_fading = |profile: &&super::LinkProfile| profile.outage_share > MIN_FADING_SHARE;
-        let (count, sum_s) = self
-            .links
-            .values()
-            .filter(is_fading)
-            .fold((0.0, 0.0), |(count, sum_s), profile| (count + 1.0, sum_s + profile.mean_outage_s));
-        let profile = &self.links[&link];
-        let own_s = if is_fading(&profile) {
-            profile.mean_outage_s
-        } else if count >= tune!(POOL_COUNT, 100.0) {
-            sum_s / count
-        } else {
-            return false;
-        };
-        (own_s + sum_s / count) / 2.0 < tune!(SHORT_FADE_S, 70.0)
     }
 
     /// Returns whether a silent link stalls the path from the root of tree `index` through the neighbour on `link`.
@@ -80,23 +60,6 @@ impl Forest {
     pub fn get_outage_backlog_s(&self, now: Instant) -> f64 {
         let (backlog_s, updated_at) = self.outage_backlog;
         (backlog_s - OUTAGE_BACKLOG_DECAY * now.get_seconds_since(updated_at)).max(0.0)
-    }
-
-    /// Iterates over the neighbours whose path to the root of tree `index` avoids this node, each with that path's delay.
-    pub fn list_spare_routes(&self, index: usize) -> impl Iterator<Item = (LinkId, f64)> {
-        let candidates =
-            self.list_candidates(index).filter(move |candidate| Some(candidate.root) == self.trees[index].root);
-        candidates.map(move |candidate| {
-            let (link, path) = (candidate.link, &self.links[&candidate.link]);
-            let transit_s = 3.0 * (path.latency_s + (path.empty_frame_bits + MESSAGE_BITS) / path.sustained_bps);
-            (
-                link,
-                transit_s
-                    + path.drain_s
-                    + DELAY_SCALE.decode(self.get_summary(index, link).delay)
-                    + self.get_stall_s(index, link),
-            )
-        })
     }
 
     pub fn handle_stall(&mut self, link: LinkId, trees: u32, stall: Stall) {
@@ -165,18 +128,17 @@ impl Forest {
             MIN_BACKBONE_RATE_SHARE * hub_links.map(|profile| profile.sustained_bps).fold(0.0, f64::max);
         // In a general overload a move only shifts a queue, and costs bytes.
         let queue_factor = QUEUE_STALL_FACTOR * (1.0 - self.delayed_share / MAX_QUEUE_STALL_DELAYED_SHARE).max(0.0);
-        let fading: SmallVec<[LinkId; 8]> =
-            self.neighbors.keys().copied().filter(|&link| self.has_short_fades(link)).collect();
+        // The queue of a short fade drains by itself.
+        let has_queue = |&link: &LinkId| {
+            self.links[&link].is_dedicated() && self.links[&link].drain_s > 0.0 && !self.has_short_fades(link)
+        };
+        let queued_links: LinkList = self.neighbors.keys().copied().filter(has_queue).collect();
         for (&link, neighbor) in self.neighbors.iter_mut() {
             if neighbor.silent_since.is_some() || now < neighbor.next_stall_at {
                 continue;
             }
             let (profile, mut changes) = (&self.links[&link], SmallVec::<[(u32, Stall); 2]>::new());
-            let queue_stall_s = if profile.is_dedicated() {
-                queue_factor * profile.drain_s * if fading.contains(&link) { tune!(FADE_QUEUE, 0.0) } else { 1.0 }
-            } else {
-                0.0
-            };
+            let queue_stall_s = if queued_links.contains(&link) { queue_factor * profile.drain_s } else { 0.0 };
             for (index, route) in
                 neighbor.advertised_routes.iter_mut().enumerate().filter(|(_, route)| route.root.is_some())
             {

@@ -256,6 +256,14 @@ pub const OUTAGE_DRAIN_S: f64 = 60.0;
 /// A `Moved` is forgotten once its link has worked for this long, since the child has then sent any correction.
 pub const MOVED_TIMEOUT_S: f64 = 60.0;
 
+// Short fades: `fades`.
+
+/// Outages with a shorter mean cause no move, unless one lasts for `SHORT_FADE_FAILOVER_S`.
+pub const MAX_SHORT_FADE_S: f64 = 90.0;
+pub const SHORT_FADE_FAILOVER_S: f64 = 150.0;
+/// A link may be of the same kind as one with this share of its rate.
+pub const SIMILAR_RATE_SHARE: f64 = 0.7;
+
 // Stalled paths: `stalls`.
 
 /// The stall of a silent link is its expected rest, less the time that a change of parent takes, times the factor.

@@ -60,6 +60,7 @@ pub enum Field {
     Stripe,
     AnnouncementKind,
     AnnouncementCount,
+    AnnouncedPriority,
     /// Whether the answer to a pull has the message, and its number of destinations.
     PullOutcome,
 }

@@ -15,7 +15,7 @@ pub const PULL_INDEX_BITS: u32 = 6;
 /// The most entries of one [`Announcements`] item or [`Pull`] record.
 pub const MAX_ENTRY_COUNT: usize = 1 << PULL_INDEX_BITS;
 /// The most numbers before a pulled message whose destinations a [`Pull`] can ask for.
-pub const MAX_LACKING_COUNT: u32 = 32;
+pub const MAX_LACKING_COUNT: u32 = 24;
 const AGE_ORDER: u32 = 4;
 
 /// Identifies a message among the recent ones of the logs that its reader knows. The reader may resolve it wrongly, so
@@ -64,8 +64,17 @@ pub enum AnnouncementKind {
     Pulled,
     /// The messages cannot reach their root on their own path. The receiver takes them there, whatever their rooms are.
     Detour,
-    /// The sender lacks the messages, and pulls them if the receiver does.
-    Relayed,
+}
+
+impl AnnouncementKind {
+    const ALL: [Self; 3] = [Self::Watched, Self::Pulled, Self::Detour];
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AnnouncedEntry {
+    pub id: ShortId,
+    pub destination: Destination,
+    pub is_urgent: bool,
 }
 
 /// Messages that the receiver can pull.
@@ -73,55 +82,43 @@ pub enum AnnouncementKind {
 pub struct Announcements {
     pub kind: AnnouncementKind,
     /// Between 1 and [`MAX_ENTRY_COUNT`] of them.
-    pub entries: Vec<(ShortId, Destination)>,
+    pub entries: Vec<AnnouncedEntry>,
     pub check: Option<u32>,
 }
 
 impl Announcements {
     pub(super) fn encode(&self, writer: &mut Writer<impl BitSink>) {
-        writer.begin_field(Field::AnnouncementKind).write_bits(self.kind as u8, 2);
+        writer.begin_field(Field::AnnouncementKind).write_unary(self.kind as u32);
         writer.begin_field(Field::AnnouncementCount).write_golomb(self.entries.len() as u32 - 1, 1);
-        for (id, destination) in &self.entries {
-            id.encode(writer);
-            destination.encode(true, writer);
+        for entry in &self.entries {
+            entry.id.encode(writer);
+            entry.destination.encode(true, writer);
+            writer.begin_field(Field::AnnouncedPriority).write_flag(entry.is_urgent);
         }
         self.check.into_iter().for_each(|check| writer.begin_field(Field::Unmodelled).write_bits(check, 32));
     }
 
     pub(super) fn decode(reader: &mut Reader<impl BitSource>) -> DecodeResult<Self> {
-        use AnnouncementKind::*;
-        let kind =
-            [Watched, Pulled, Detour, Relayed][reader.begin_field(Field::AnnouncementKind).read_bits(2)? as usize];
-        let entries = (0..read_entry_count(reader.begin_field(Field::AnnouncementCount))?)
-            .map(|_| Ok((ShortId::decode(reader)?, Destination::decode(reader, true)?)))
-            .collect::<DecodeResult<_>>()?;
-        let check = (kind == Pulled).then(|| reader.begin_field(Field::Unmodelled).read_bits(32)).transpose()?;
+        let code = reader.begin_field(Field::AnnouncementKind).read_unary(AnnouncementKind::ALL.len())?;
+        let (kind, count) =
+            (AnnouncementKind::ALL[code as usize], read_entry_count(reader.begin_field(Field::AnnouncementCount))?);
+        let read_entry = |_| {
+            let (id, destination) = (ShortId::decode(reader)?, Destination::decode(reader, true)?);
+            Ok(AnnouncedEntry { id, destination, is_urgent: reader.begin_field(Field::AnnouncedPriority).read_flag()? })
+        };
+        let entries = (0..count).map(read_entry).collect::<DecodeResult<_>>()?;
+        let has_check = kind == AnnouncementKind::Pulled;
+        let check = has_check.then(|| reader.begin_field(Field::Unmodelled).read_bits(32)).transpose()?;
         Ok(Self { kind, entries, check })
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum WatchKind {
-    /// The sender's path is stalled.
-    #[default]
-    Stalled,
-    /// The sender, a child, asks on behalf of its neighbours.
-    Relayed,
-    /// The sender's path often fades.
-    Standing,
-}
-
-impl WatchKind {
-    pub const ALL: [Self; 3] = [Self::Stalled, Self::Relayed, Self::Standing];
-}
-
-/// Asks for announcements, and replaces the sender's previous `Watch` of the same kind.
+/// Says that the sender's path is stalled, and asks for announcements. It replaces the sender's previous `Watch`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Watch {
-    pub kind: WatchKind,
     /// A bit set. The other fields are unused if it is empty.
     pub trees: u32,
-    /// In the trees that this record adds, the messages of this many past seconds are announced too.
+    /// For how long the stall has lasted. In the trees that this record adds, the messages of that time are announced too.
     pub age_s: u32,
     /// The servers whose messages are of interest, in ascending order, or none for all.
     pub servers: Vec<ServerId>,
@@ -129,7 +126,6 @@ pub struct Watch {
 
 impl Watch {
     pub(super) fn encode(&self, tree_count: u32, writer: &mut BitWriter) {
-        writer.write_bounded(self.kind as u32, WatchKind::ALL.len() as u32);
         if writer.write_flag(self.trees != 0) {
             writer.write_bits(self.trees, tree_count);
             writer.write_golomb(self.age_s, AGE_ORDER);
@@ -138,12 +134,11 @@ impl Watch {
     }
 
     pub(super) fn decode(reader: &mut BitReader, tree_count: u32) -> DecodeResult<Self> {
-        let kind = WatchKind::ALL[reader.read_bounded(WatchKind::ALL.len() as u32)? as usize];
         if !reader.read_flag()? {
-            return Ok(Self { kind, ..Self::default() });
+            return Ok(Self::default());
         }
         let (trees, age_s) = (reader.read_bits(tree_count)?, reader.read_golomb(AGE_ORDER)?);
-        Ok(Self { kind, trees, age_s, servers: read_servers(reader)? })
+        Ok(Self { trees, age_s, servers: read_servers(reader)? })
     }
 }
 

@@ -1,6 +1,7 @@
 //! Tests of the whole protocol in the simulator.
 
 mod allowances;
+mod announcements;
 mod catch_up;
 mod contacts;
 mod defective_nodes;

@@ -83,15 +83,17 @@ impl Liveness {
         if unheard_s < path.get_response_timeout_s() { 0.0 } else { unheard_s.min(expected_s) }
     }
 
-    /// Returns when the peer will have been unheard for longer than usual. That is sooner than a silence, and more often by chance.
-    pub fn get_overdue_time(&self, path: &PathEstimate) -> Instant {
-        let Some(series) = &self.series else { return Instant::NEVER };
-        if !path.outages.has_occurred() {
-            return series.overdue_at.max(self.last_received_at.add_seconds(path.get_response_timeout_s().max(12.0)));
-        }
-        let missed_at = self.last_received_at.add_seconds(tune!(OVERDUE_FRAMES, 4.0) * self.mean_interval_s);
-        let unanswered_at = series.started_at.add_seconds(path.get_response_timeout_s());
-        missed_at.min(unanswered_at).max(self.last_received_at.add_seconds(tune!(MIN_OVERDUE_S, 12.0)))
+    /// Returns from when the peer is *overdue*, if a request waits for its answer. If `is_fade_likely`, that is sooner than it
+    /// is silent, and more often by chance.
+    pub fn get_overdue_time(&self, path: &PathEstimate, is_fade_likely: bool) -> Option<Instant> {
+        let (series, timeout_s) = self.series.as_ref().map(|series| (series, path.get_response_timeout_s()))?;
+        let overdue_at = if is_fade_likely {
+            let missed_at = self.last_received_at.add_seconds(SILENT_FRAME_COUNT * self.mean_interval_s);
+            missed_at.min(series.started_at.add_seconds(timeout_s))
+        } else {
+            series.overdue_at.max(self.last_received_at.add_seconds(timeout_s))
+        };
+        Some(overdue_at.max(self.last_received_at.add_seconds(MIN_OVERDUE_S)))
     }
 
     /// Returns when a frame must request an acknowledgement.

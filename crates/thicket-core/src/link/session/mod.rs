@@ -114,8 +114,8 @@ impl Session {
         self.liveness.get_silence_s(path, now)
     }
 
-    pub fn get_overdue_time(&self, path: &PathEstimate) -> Instant {
-        self.liveness.get_overdue_time(path)
+    pub fn get_overdue_time(&self, path: &PathEstimate, is_fade_likely: bool) -> Option<Instant> {
+        self.liveness.get_overdue_time(path, is_fade_likely)
     }
 
     pub fn get_ready_time(&self) -> Instant {

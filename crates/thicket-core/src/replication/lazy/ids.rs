@@ -1,8 +1,9 @@
 //! Converts between a message of a known log and its [`ShortId`].
 
 use crate::log::{Log, LogIndex, Logs};
+use crate::message::MessageId;
 use crate::range_set::OPEN_END;
-use crate::wire::lazy::{SEQUENCE_BITS, ShortId};
+use crate::wire::lazy::{SEQUENCE_BITS, ShortId, compute_check};
 
 /// A short ID stands for a number up to this far beyond those that its reader knows of, or else for an earlier one.
 const MAX_LEAD: u32 = 80;
@@ -25,4 +26,9 @@ pub fn resolve_short_id(logs: &Logs, id: ShortId) -> Option<(LogIndex, u32)> {
         .rfind(|&log| logs[log].state.declared_end.is_none())?;
     let highest = logs[log].state.known_end.saturating_add(MAX_LEAD).min(OPEN_END - 3);
     Some((log, highest.checked_sub(highest.wrapping_sub(id.low_sequence.into()) % (1 << SEQUENCE_BITS))?))
+}
+
+/// Returns the [`compute_check`] of `ids`, each a log and a sequence number.
+pub fn compute_ids_check(logs: &Logs, ids: impl Iterator<Item = (LogIndex, u32)>) -> u32 {
+    compute_check(ids.map(|(log, sequence)| MessageId { log: logs[log].id, sequence }))
 }

@@ -4,6 +4,7 @@
 //! that it lacks. A message that cannot climb to its root takes a *detour* through a neighbour's path. The subscriptions stay as they
 //! are and still answer every number, so the loss of anything here costs only time.
 
+mod answers;
 mod destinations;
 mod detours;
 mod ids;
@@ -15,7 +16,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 pub use destinations::Destinations;
-pub use ids::build_short_id;
+use detours::Detour;
+pub use ids::{build_short_id, compute_ids_check};
 use pulls::MissingMessage;
 pub use pulls::OpenPulls;
 use tuning::*;
@@ -26,7 +28,7 @@ use super::scheduler::Announcement;
 use super::view::View;
 use crate::link::Links;
 use crate::log::LogIndex;
-use crate::message::{LinkId, Message, MessageKind};
+use crate::message::{LinkId, Message, MessageKind, Priority};
 use crate::time::Instant;
 use crate::wire::destination::Destination;
 use crate::wire::lazy::AnnouncementKind;
@@ -39,17 +41,23 @@ struct RecentMessage {
     stored_at: Instant,
     /// Whether it came by a pull, so that it may not have reached its root.
     is_pulled: bool,
-    detour: detours::Detour,
+    detour: Detour,
 }
 
 impl RecentMessage {
-    /// Announces the message to `peer`, unless it needs more than a frame.
-    fn announce_to(&self, view: &View, peer: &mut Peer, kind: AnnouncementKind) {
-        let max_bits = 8 * view.links[peer.session.link].path.get_max_frame_bytes();
-        if self.message.estimate_item_bits() + PULLED_FRAME_OVERHEAD_BITS <= max_bits {
-            let destination = Destination::from_message(&view.config.federation, &self.message);
-            let announcement = Announcement { kind, log: self.log, sequence: self.message.id.sequence, destination };
-            peer.scheduler.lazy.enqueue_announcement(view, peer.session.link, announcement);
+    /// Announces the message to `peer`, unless it needs more than one frame.
+    fn send_announcement(&self, view: &View, peer: &mut Peer, kind: AnnouncementKind) {
+        let (link, message) = (peer.session.link, &self.message);
+        let max_bits = 8 * view.links[link].path.get_max_frame_bytes();
+        if is_eligible(view.links, link) && message.estimate_item_bits() + PULLED_FRAME_OVERHEAD_BITS <= max_bits {
+            let announcement = Announcement {
+                kind,
+                log: self.log,
+                sequence: message.id.sequence,
+                destination: Destination::from_message(&view.config.federation, message),
+                is_urgent: message.priority == Priority::Urgent,
+            };
+            peer.scheduler.lazy.enqueue_announcement(view, link, announcement);
         }
     }
 }
@@ -58,12 +66,8 @@ impl RecentMessage {
 #[derive(Default)]
 pub struct LazyLink {
     watches: LinkWatches,
-    /// Whether the queue for the peer is so long that it should pull from others.
-    is_congested: bool,
     /// The number of entries in the peer's `Pull` records so far.
     peer_pull_count: u32,
-    /// The peer's pulls of messages that this node is pulling itself.
-    waiting_pulls: Vec<super::scheduler::PullAnswer>,
 }
 
 #[derive(Default)]
@@ -73,33 +77,38 @@ pub struct Lazy {
     missing: Vec<MissingMessage>,
     pub destinations: Destinations,
     stalled: StalledTrees,
-    /// By tree: until when it counts as stalled, because its parent was overdue.
-    stall_end_times: [Instant; crate::federation::MAX_TREE_COUNT],
-    /// When to review the watches and the detours, and when the pulls. `None` if only an input requires it.
+    /// When to review the watches and the detours, and when the pulls. `None` until an input requires it.
     watch_review_at: Option<Instant>,
     pull_review_at: Option<Instant>,
     /// The `revision` of the trees at the last review of the watches.
     tree_revision: u64,
+    /// Whether any link has had an outage, so that a short silence is likely to be the start of another.
+    has_fades: bool,
 }
 
-/// Returns whether announcements and pulls may use `link`. They would take a shared modem's time from other links, or spend a budget.
-fn is_eligible(links: &Links, link: LinkId) -> bool {
+/// Returns whether `link` may carry announcements, pulls and destinations. On any other they would take time from the other links
+/// of a shared modem, or spend a budget.
+pub fn is_eligible(links: &Links, link: LinkId) -> bool {
     let path = &links[link].path;
-    tune!(ENABLED, 1.0) > 0.0
-        && (path.has_own_transmitter() || tune!(SHARED, 0.0) > 0.0)
-        && !path.has_allowance_at_either_end()
+    path.has_own_transmitter() && !path.has_allowance_at_either_end()
 }
 
-/// Returns whether `peer` can take part in announcements and pulls now.
-fn is_available(view: &View, peer: &Peer) -> bool {
-    !peer.scheduler.lazy.is_overdue && is_eligible(view.links, peer.session.link)
+/// Returns whether the peer on `link` can take part in announcements and pulls now.
+fn is_available(view: &View, peers: &Peers, link: LinkId) -> bool {
+    peers.get(&link).is_some_and(|peer| !peer.scheduler.lazy.is_overdue) && is_eligible(view.links, link)
 }
 
-fn advance_deadline(deadline: &mut Option<Instant>, time: Instant) {
+/// Makes `deadline` at most `time`.
+fn lower_deadline(deadline: &mut Option<Instant>, time: Instant) {
     *deadline = Some(deadline.map_or(time, |other| other.min(time)));
 }
 
 impl Lazy {
+    /// Returns from when the peer on `link` is overdue, if the link is eligible.
+    fn get_overdue_time(&self, links: &Links, link: LinkId) -> Option<Instant> {
+        links[link].get_overdue_time(self.has_fades).filter(|_| is_eligible(links, link))
+    }
+
     /// Announces a newly stored message, and answers the pulls that wait for it.
     pub fn record_message(
         &mut self,
@@ -109,17 +118,14 @@ impl Lazy {
         message: &Arc<Message>,
         is_live: bool,
     ) {
-        if view.logs[log].is_own {
-            probe!(view, "send {} {} {}", message.id.sequence, view.get_tree(log, 0), message.room.0);
+        let missing = self.find_missing(log, message.id.sequence).map(|index| self.missing.remove(index));
+        if missing.is_some() {
+            answers::release_waiting_pulls(peers, |answer| answer.target == Some((log, message.id.sequence)));
         }
-        let missing = self.take_missing(peers, log, message);
         if !is_live || message.kind == MessageKind::Lineage || !peers.keys().any(|&link| is_eligible(view.links, link))
         {
             return;
         }
-        let is_expired = |recent: &mut RecentMessage| view.now.get_seconds_since(recent.stored_at) > RECENT_TIMEOUT_S;
-        while self.recent.pop_front_if(is_expired).is_some() {}
-        self.recent.drain(..(self.recent.len() + 1).saturating_sub(MAX_RECENT_COUNT));
         let mut recent = RecentMessage {
             log,
             tree: view.get_tree(log, 0),
@@ -131,67 +137,55 @@ impl Lazy {
         recent.update_detour(view, peers, &self.stalled);
         for replica in view.list_replicas().filter(|_| recent.is_pulled) {
             for link in view.forest.find_suppliers(view.get_tree(log, replica), message.id.log.origin).0 {
-                let peer =
-                    peers.get_mut(&link).filter(|_| is_eligible(view.links, link) && recent.detour.link != Some(link));
-                peer.into_iter().for_each(|peer| recent.announce_to(view, peer, AnnouncementKind::Pulled));
+                if let Some(peer) = peers.get_mut(&link).filter(|_| recent.detour.link != Some(link)) {
+                    recent.send_announcement(view, peer, AnnouncementKind::Pulled);
+                }
             }
         }
         for peer in peers.values_mut() {
             if peer.lazy.watches.is_watched(view, peer.session.link, &recent) {
-                recent.announce_to(view, peer, AnnouncementKind::Watched);
+                recent.send_announcement(view, peer, AnnouncementKind::Watched);
             }
         }
+        self.remove_old_messages(view.now);
         self.recent.push_back(recent);
+    }
+
+    fn remove_old_messages(&mut self, now: Instant) {
+        let old_count =
+            self.recent.partition_point(|recent| now.get_seconds_since(recent.stored_at) > RECENT_TIMEOUT_S);
+        self.recent.drain(..old_count.max((self.recent.len() + 1).saturating_sub(MAX_RECENT_COUNT)));
     }
 
     /// Acts on the inputs since the last call, and on the timeouts.
     pub fn apply_changes(&mut self, view: &View, peers: &mut Peers) {
         let mut has_changed = std::mem::replace(&mut self.tree_revision, view.forest.revision) != view.forest.revision;
-        for (&link, peer) in peers.iter_mut().filter(|(link, _)| is_eligible(view.links, **link)) {
-            let limit_s = tune!(QUEUE_WATCH_S, 20000.0) * if peer.lazy.is_congested { 0.4 } else { 1.0 };
-            let is_congested = view.forest.delayed_share < tune!(MAX_DELAYED_SHARE, 0.25)
-                && peer.scheduler.count_queued_bits() > 0
-                && peer.scheduler.count_queued_bits() as f64 > limit_s * view.links[link].path.get_sustained_bps();
-            has_changed |= std::mem::replace(&mut peer.lazy.is_congested, is_congested) != is_congested;
-            let is_overdue = view.links[link].get_overdue_time() <= view.now;
-            if std::mem::replace(&mut peer.scheduler.lazy.is_overdue, is_overdue) != is_overdue {
-                has_changed = true;
-                probe!(
-                    view,
-                    "overdue {} {} {}",
-                    view.config.links[link.0].peer.0,
-                    is_overdue as u8,
-                    view.links[link].path.get_sustained_bps() as u32
-                );
-                self.pull_review_at = Some(view.now);
-            }
+        for (&link, peer) in peers.iter_mut() {
+            self.has_fades |= view.links[link].path.outages.has_occurred();
+            let is_overdue = self.get_overdue_time(view.links, link).is_some_and(|time| time <= view.now);
+            has_changed |= std::mem::replace(&mut peer.scheduler.lazy.is_overdue, is_overdue) != is_overdue;
         }
         if self.watch_review_at.take_if(|time| has_changed || *time <= view.now).is_some() || has_changed {
-            let old = (self.stalled.silent, self.stalled.blocked);
             self.update_watches(view, peers);
-            if old != (self.stalled.silent, self.stalled.blocked) {
-                self.pull_review_at = Some(view.now);
-            }
-            let blocked = self
-                .recent
-                .iter_mut()
-                .filter(|recent| self.stalled.blocked >> recent.tree & 1 == 1 || recent.detour.source.is_some());
-            blocked.for_each(|recent| recent.update_detour(view, peers, &self.stalled));
+            self.remove_old_messages(view.now);
+            self.recent.iter_mut().for_each(|recent| recent.update_detour(view, peers, &self.stalled));
+            has_changed = true;
         }
-        if self.pull_review_at.take_if(|time| *time <= view.now).is_some() {
+        if self.pull_review_at.take_if(|time| has_changed || *time <= view.now).is_some() || has_changed {
+            self.expire_waiting_pulls(view.now, peers);
             self.send_pulls(view, peers);
         }
     }
 
     pub fn end_session(&mut self, link: LinkId) {
-        self.missing.iter_mut().for_each(|missing| missing.forget_link(link));
-        (self.watch_review_at, self.pull_review_at) = (Some(Instant::default()), Some(Instant::default()));
+        self.missing.iter_mut().for_each(|missing| missing.remove_source(link));
+        self.watch_review_at = Some(Instant::default());
     }
 
     /// Returns when [`Self::apply_changes`] has to be called.
     pub fn get_timeout(&self, links: &Links, peers: &Peers) -> Instant {
-        let heard = peers.iter().filter(|(link, peer)| !peer.scheduler.lazy.is_overdue && is_eligible(links, **link));
-        let overdue_times = heard.map(|(&link, _)| links[link].get_overdue_time());
+        let heard = peers.iter().filter(|(_, peer)| !peer.scheduler.lazy.is_overdue);
+        let overdue_times = heard.filter_map(|(&link, _)| self.get_overdue_time(links, link));
         overdue_times.chain(self.watch_review_at).chain(self.pull_review_at).min().unwrap_or(Instant::NEVER)
     }
 }

@@ -1,28 +1,27 @@
-//! Pulls the announced messages that this node lacks, and accepts its neighbours' pulls.
+//! Pulls the announced messages that this node lacks.
 //!
 //! A message must not cross a link twice. So a node pulls only one that it has not stored, and counts it as in flight on that link
 //! until the answer, which keeps it from sending a copy from elsewhere the other way. The peer sends it only if it has not already.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use smallvec::SmallVec;
 
 use super::detours::Detour;
-use super::ids::{build_short_id, resolve_short_id};
+use super::ids::{build_short_id, compute_ids_check, resolve_short_id};
 use super::tuning::*;
-use super::{Lazy, advance_deadline, is_available, is_eligible};
+use super::watches::StalledTrees;
+use super::{Lazy, is_available, is_eligible, lower_deadline};
 use crate::log::LogIndex;
-use crate::message::{LinkId, Message, MessageId};
+use crate::message::{LinkId, MessageId};
 use crate::replication::peer::{Peer, Peers};
-use crate::replication::scheduler::{Announcement, PullAnswer};
+use crate::replication::scheduler::Announcement;
 use crate::replication::session::{LazyItem, ReceivedAnswer};
 use crate::replication::view::{Action, View};
 use crate::time::Instant;
 use crate::wire::bits::{DecodeError, DecodeResult};
 use crate::wire::control::LogRecord;
-use crate::wire::destination::Destination;
-use crate::wire::lazy::{AnnouncementKind, Announcements, MAX_ENTRY_COUNT, MAX_LACKING_COUNT, Pull, compute_check};
+use crate::wire::lazy::{AnnouncedEntry, AnnouncementKind, Announcements, MAX_ENTRY_COUNT, MAX_LACKING_COUNT, Pull};
 
 /// This node's pulls on one link, from the oldest unanswered one on. An answered one is `None`.
 #[derive(Default)]
@@ -43,107 +42,100 @@ impl OpenPulls {
     }
 }
 
+/// What has become of a neighbour's announcement.
 #[derive(Clone, Copy, PartialEq)]
 enum SourceState {
     Announced,
     Pulled(Instant),
-    Declined,
-}
-
-/// A neighbour that has announced a message.
-struct Source {
-    link: LinkId,
-    is_relayed: bool,
-    state: SourceState,
+    Answered,
 }
 
 pub struct MissingMessage {
     log: LogIndex,
     sequence: u32,
     announced_at: Instant,
-    /// `false` if this node has only relayed the announcement.
-    is_needed: bool,
-    /// Whether it is known not to be on its way.
-    is_late: bool,
+    is_urgent: bool,
+    /// Whether it is known to have gone around its usual path, so that nothing is gained by waiting.
+    is_bypassed: bool,
     /// The greatest count of preceding numbers whose destinations a neighbour's pull waits for.
-    relayed_lacking_count: u32,
-    sources: SmallVec<[Source; 2]>,
+    peer_lacking_count: u32,
+    sources: SmallVec<[(LinkId, SourceState); 2]>,
     pub detour: Detour,
     /// Whether a pull has been answered with it.
     pub has_arrived: bool,
 }
 
+/// Returns the distance from `sequence` back to the first number of `log` that is not covered for this node's subtree.
+fn count_lacking(view: &View, log: LogIndex, sequence: u32) -> u32 {
+    let (rooms, log) = (view.forest.get_subtree_rooms(view.get_tree(log, 0)), &view.logs[log]);
+    sequence.saturating_sub(log.coverage.find_first_uncovered(log.state.shown_end, rooms))
+}
+
 impl MissingMessage {
-    pub fn forget_link(&mut self, link: LinkId) {
-        self.sources.retain(|source| source.link != link);
+    pub fn remove_source(&mut self, link: LinkId) {
+        self.sources.retain(|source| source.0 != link);
     }
 
-    /// Returns how many numbers directly before the message start with one that is not covered.
-    fn count_lacking(&self, view: &View) -> u32 {
-        let (log, rooms) = (&view.logs[self.log], view.forest.get_subtree_rooms(view.get_tree(self.log, 0)));
-        self.sequence.saturating_sub(log.coverage.find_first_uncovered(log.state.shown_end, rooms))
+    pub fn record_peer_pull(&mut self, link: LinkId, lacking_count: u32) {
+        (self.is_bypassed, self.peer_lacking_count) = (true, self.peer_lacking_count.max(lacking_count));
+        self.remove_source(link);
     }
-}
 
-fn get_message_id(view: &View, log: LogIndex, sequence: u32) -> MessageId {
-    MessageId { log: view.logs[log].id, sequence }
-}
+    /// Returns from when the message is pulled, or pulled again.
+    fn get_due_time(&self, view: &View, peers: &Peers, stalled: &StalledTrees) -> Instant {
+        let tree = view.get_tree(self.log, 0);
+        let delay_s = match stalled.is_blocked(tree) {
+            _ if self.is_bypassed || stalled.is_silent(tree) => 0.0,
+            true => STALLED_PULL_DELAY_S,
+            false => RECOVERED_PULL_DELAY_S,
+        };
+        let retry_times = self.sources.iter().filter_map(|&(link, state)| match state {
+            SourceState::Pulled(time) if is_available(view, peers, link) => Some(time.add_seconds(PULL_RETRY_S)),
+            _ => None,
+        });
+        retry_times.fold(self.announced_at.add_seconds(delay_s), Instant::max)
+    }
 
-/// Returns the time after which a further pull from `peer` would be answered, or `None` if its link has enough open ones.
-fn estimate_pull_s(view: &View, peer: &Peer) -> Option<f64> {
-    let (path, pulls) = (&view.links[peer.session.link].path, &peer.session.open_pulls.pulls);
-    let (message_s, open_count) = (PULLED_MESSAGE_BITS / path.get_sustained_bps(), pulls.iter().flatten().count());
-    let round_trip_s = 2.0 * (path.get_latency_s() + path.get_empty_frame_bits() / path.get_sustained_bps());
-    let open_s = message_s * open_count as f64;
-    (pulls.len() < MAX_ENTRY_COUNT && open_s <= round_trip_s + tune!(WINDOW_S, 4.0))
-        .then_some(round_trip_s.max(open_s) + tune!(AIRTIME_FACTOR, 3.0) * message_s)
+    /// Returns the cost of pulling the message from `peer`, or `None` if that is not possible now.
+    fn estimate_pull_s(&self, view: &View, Peer { session, subscriptions, .. }: &Peer) -> Option<f64> {
+        let (path, pulls) = (&view.links[session.link].path, &session.open_pulls.pulls);
+        let (bps, sequences) = (path.get_sustained_bps(), self.sequence..self.sequence + 1);
+        let (message_s, round_trip_s) =
+            (PULLED_MESSAGE_BITS / bps, 2.0 * (path.get_latency_s() + path.get_empty_frame_bits() / bps));
+        let open_s = message_s * pulls.iter().flatten().count() as f64;
+        let is_possible = pulls.len() < MAX_ENTRY_COUNT
+            && open_s <= round_trip_s + PULL_WINDOW_S
+            && subscriptions.find_channel(self.log).is_none_or(|channel| !channel.in_flight.contains(self.sequence))
+            && session.reassembler.list_partial_messages(view.logs[self.log].id, &sequences.into()).is_empty();
+        is_possible.then_some(round_trip_s.max(open_s) + AIRTIME_WEIGHT * message_s)
+    }
+
+    /// Opens a pull on the link that can bring the message soonest, and returns that link. The caller sends the record.
+    fn open_pull(&mut self, view: &View, peers: &mut Peers) -> Option<LinkId> {
+        let estimates = self.sources.iter().enumerate().filter_map(|(index, &(link, state))| {
+            let is_candidate = state == SourceState::Announced && is_available(view, peers, link);
+            Some((index, self.estimate_pull_s(view, peers.get(&link).filter(|_| is_candidate)?)?))
+        });
+        let (index, _) = estimates.min_by(|(_, first_s), (_, second_s)| first_s.total_cmp(second_s))?;
+        let (link, state) = &mut self.sources[index];
+        let id = MessageId { log: view.logs[self.log].id, sequence: self.sequence };
+        let peer = peers.get_mut(link).filter(|_| !view.has_message(id))?;
+        *state = SourceState::Pulled(view.now);
+        peer.session.open_pulls.pulls.push_back(Some((self.log, self.sequence)));
+        peer.subscriptions.get_channel(self.log).in_flight.insert(self.sequence..self.sequence + 1);
+        Some(*link)
+    }
 }
 
 impl Lazy {
-    fn find_missing(&mut self, log: LogIndex, sequence: u32) -> Option<&mut MissingMessage> {
-        self.missing.iter_mut().find(|missing| (missing.log, missing.sequence) == (log, sequence))
-    }
-
-    /// Forgets that the newly stored `message` is missing, and answers the pulls that wait for it.
-    pub(super) fn take_missing(
-        &mut self,
-        peers: &mut Peers,
-        log: LogIndex,
-        message: &Arc<Message>,
-    ) -> Option<MissingMessage> {
-        let key = (log, message.id.sequence);
-        let index = self.missing.iter().position(|missing| (missing.log, missing.sequence) == key)?;
-        for Peer { lazy, scheduler, .. } in peers.values_mut().map(Box::as_mut) {
-            let answers = lazy.waiting_pulls.extract_if(.., |answer| answer.target == Some(key));
-            answers.for_each(|answer| scheduler.lazy.enqueue_answer(answer));
-        }
-        Some(self.missing.remove(index))
+    /// Returns the index in `missing`.
+    pub(super) fn find_missing(&self, log: LogIndex, sequence: u32) -> Option<usize> {
+        self.missing.iter().position(|missing| (missing.log, missing.sequence) == (log, sequence))
     }
 
     /// Records the `answers` of one frame from `link`, and its other items, before the caller stores the messages.
     pub fn record_frame(&mut self, view: &View, peers: &mut Peers, link: LinkId, answers: &[ReceivedAnswer]) {
         for answer in answers {
-            probe!(
-                view,
-                "got {} {} {} {} {} {} {}",
-                view.config.links[link.0].peer.0,
-                view.logs[answer.target.log].id.origin.0,
-                answer.sequences.end - 1,
-                answer.sequences.start,
-                if answer.is_pulled {
-                    "pull"
-                } else if answer.message.is_none() {
-                    "range"
-                } else if answer.target.is_unfiltered {
-                    "up"
-                } else {
-                    "down"
-                },
-                answer.message.as_ref().is_some_and(|message| view.has_message(message.id)) as u8,
-                answer.message.as_ref().map_or(0, |message| message.room.0)
-            );
-        }
-        for answer in answers.iter().filter(|answer| !answer.destinations.is_empty()) {
             let end = answer.sequences.end - u32::from(answer.message.is_some());
             self.destinations.insert_destinations(answer.target.log, end, &answer.destinations);
         }
@@ -153,253 +145,139 @@ impl Lazy {
             match item {
                 LazyItem::Announcements(announcements) => self.handle_announcements(view, peers, link, announcements),
                 LazyItem::PullAnswer { log, sequence, destinations, has_message } => {
-                    let Some(peer) = peers.get_mut(&link) else { continue };
-                    probe!(
-                        view,
-                        "answer {} {} {sequence} {} {}",
-                        view.config.links[link.0].peer.0,
-                        view.logs[log].id.origin.0,
-                        has_message as u8,
-                        destinations.iter().filter(|destination| **destination != Destination::Unknown).count()
-                    );
                     self.destinations.insert_destinations(log, sequence, &destinations);
-                    let sequences = sequence.saturating_sub(MAX_LACKING_COUNT)..sequence;
-                    self.destinations
-                        .list_covers(view, log, sequences)
-                        .for_each(|action| peer.session.add_action(action));
-                    let channel = peer.subscriptions.get_channel(log);
-                    channel.in_flight.remove(sequence..sequence + 1);
-                    if has_message {
-                        channel.peer_holds.insert(sequence..sequence + 1);
-                    }
-                    peer.subscriptions.resume_sequence(view, log, sequence);
-                    if let Some(missing) = self.find_missing(log, sequence) {
-                        missing.has_arrived |= has_message;
-                        let sources = missing.sources.iter_mut().filter(|source| source.link == link);
-                        sources.for_each(|source| source.state = SourceState::Declined);
+                    if let Some(peer) = peers.get_mut(&link) {
+                        self.close_pull(view, peer, log, sequence, has_message);
                     }
                 }
             }
         }
     }
 
+    fn close_pull(&mut self, view: &View, peer: &mut Peer, log: LogIndex, sequence: u32, has_message: bool) {
+        for (covered, rooms) in self.destinations.list_coverage(view, log, true) {
+            peer.session.add_action(Action::Cover(log, covered..covered + 1, rooms));
+        }
+        let channel = peer.subscriptions.get_channel(log);
+        channel.in_flight.remove(sequence..sequence + 1);
+        if has_message {
+            channel.peer_holds.insert(sequence..sequence + 1);
+        }
+        peer.subscriptions.resume_sequence(view, log, sequence);
+        if let Some(missing) = self.find_missing(log, sequence).map(|index| &mut self.missing[index]) {
+            missing.has_arrived |= has_message;
+            let sources = missing.sources.iter_mut().filter(|source| source.0 == peer.session.link);
+            sources.for_each(|source| source.1 = SourceState::Answered);
+        }
+    }
+
     fn handle_announcements(&mut self, view: &View, peers: &mut Peers, link: LinkId, announcements: Announcements) {
         let Announcements { kind, entries, check } = announcements;
-        let resolve_entry = |&(id, destination)| Some((resolve_short_id(view.logs, id)?, destination));
-        let entries: Vec<((LogIndex, u32), Destination)> = entries.iter().filter_map(resolve_entry).collect();
-        let ids = entries.iter().map(|&((log, sequence), _)| get_message_id(view, log, sequence));
-        if let Some(peer) = peers.get_mut(&link).filter(|_| check.is_some_and(|check| check == compute_check(ids))) {
-            for &((log, sequence), _) in &entries {
+        let resolve_entry = |&AnnouncedEntry { id, destination, is_urgent }| {
+            resolve_short_id(view.logs, id).map(|(log, sequence)| Announcement {
+                kind,
+                log,
+                sequence,
+                destination,
+                is_urgent,
+            })
+        };
+        let resolved = Vec::from_iter(entries.iter().filter_map(resolve_entry));
+        let ids = resolved.iter().map(|announcement| (announcement.log, announcement.sequence));
+        let is_verified = check.is_some_and(|check| check == compute_ids_check(view.logs, ids.clone()));
+        if let Some(peer) = peers.get_mut(&link).filter(|_| is_verified) {
+            for (log, sequence) in ids {
                 peer.subscriptions.record_holdings(view, &mut peer.session, log, &(sequence..sequence + 1).into());
                 peer.session.add_action(Action::Review(log));
             }
         }
-        for ((log, sequence), destination) in entries.into_iter().filter(|_| is_eligible(view.links, link)) {
-            self.handle_announcement(view, peers, link, Announcement { kind, log, sequence, destination });
+        for announcement in resolved.into_iter().filter(|_| is_eligible(view.links, link)) {
+            self.handle_announcement(view, peers, link, announcement);
         }
     }
 
     fn handle_announcement(&mut self, view: &View, peers: &mut Peers, link: LinkId, announcement: Announcement) {
-        let Announcement { kind, log, sequence, destination } = announcement;
-        let (id, tree, is_detour) =
-            (get_message_id(view, log, sequence), view.get_tree(log, 0), kind == AnnouncementKind::Detour);
-        probe!(
-            view,
-            "ann {} {} {sequence} {kind:?} {}",
-            view.config.links[link.0].peer.0,
-            id.log.origin.0,
-            view.has_message(id) as u8
-        );
+        let Announcement { kind, log, sequence, destination, is_urgent } = announcement;
+        let (id, tree) = (MessageId { log: view.logs[log].id, sequence }, view.get_tree(log, 0));
+        let is_detour = kind == AnnouncementKind::Detour;
         if view.logs[log].is_own || view.has_message(id) {
-            let recent = self.recent.iter_mut().rfind(|recent| {
-                is_detour
-                    && (recent.is_pulled || view.forest.get_supplying_parent(tree) == Some(link))
-                    && recent.message.id == id
-            });
-            if let Some(recent) = recent {
+            // One that has come from the root needs no detour.
+            let is_from_parent = view.forest.get_supplying_parent(tree) == Some(link);
+            let recent = self.recent.iter_mut().rev().take_while(|_| is_detour).find(|recent| recent.message.id == id);
+            if let Some(recent) = recent.filter(|recent| recent.is_pulled || is_from_parent) {
                 recent.detour.source = Some(link);
                 recent.update_detour(view, peers, &self.stalled);
             }
             return;
         }
         let rooms = view.forest.get_subtree_rooms(tree);
+        // A normal message that follows a backlog would only be held.
         let is_needed = destination.may_match(&view.config.federation, id.log.origin, rooms)
-            && view.logs[log].coverage.find_first_uncovered(sequence, rooms) == sequence;
-        let is_new = self.find_missing(log, sequence).is_none();
-        if is_new {
-            let mut is_relayed = false;
-            let parent = view.forest.get_supplying_parent(tree);
-            if !is_needed && !is_detour {
-                for (&other, peer) in peers.iter_mut().filter(|(other, _)| **other != link) {
-                    let watches = &peer.lazy.watches;
-                    if parent == Some(link) && watches.may_be_watched(view, other, tree, id.log.origin, destination)
-                        || parent == Some(other) && watches.may_be_awaited(view, tree, id.log.origin, destination)
-                    {
-                        let announcement = Announcement { kind: AnnouncementKind::Relayed, ..announcement };
-                        peer.scheduler.lazy.enqueue_announcement(view, other, announcement);
-                        is_relayed = true;
-                    }
-                }
-            }
-            if !(is_needed || is_relayed || is_detour) || self.missing.len() >= MAX_MISSING_COUNT {
-                return;
-            }
+            && view.logs[log].coverage.find_first_uncovered(sequence, rooms) == sequence
+            && (is_urgent || count_lacking(view, log, sequence) <= MAX_LACKING_COUNT);
+        let index = self.find_missing(log, sequence).unwrap_or(self.missing.len());
+        if index == self.missing.len() && (is_needed || is_detour) && index < MAX_MISSING_COUNT {
             self.missing.push(MissingMessage {
                 log,
                 sequence,
                 announced_at: view.now,
-                is_needed: false,
-                is_late: false,
-                relayed_lacking_count: 0,
+                is_urgent,
+                is_bypassed: false,
+                peer_lacking_count: 0,
                 sources: SmallVec::new(),
                 detour: Detour::default(),
                 has_arrived: false,
             });
         }
-        let Some(missing) = self.find_missing(log, sequence) else { return };
-        let is_relayed = kind == AnnouncementKind::Relayed;
-        if missing.sources.iter().all(|source| source.link != link) {
-            missing.sources.push(Source { link, is_relayed, state: SourceState::Announced });
+        let Some(missing) = self.missing.get_mut(index) else { return };
+        if missing.sources.iter().all(|source| source.0 != link) {
+            missing.sources.push((link, SourceState::Announced));
         }
+        missing.is_bypassed |= kind != AnnouncementKind::Watched;
         if is_detour {
+            // The next node's pull is then under way while the message is, which saves a round trip for each hop.
             missing.detour.source = Some(link);
-        }
-        // A message that follows a backlog would only be held.
-        if is_detour || is_needed && missing.count_lacking(view) <= MAX_LACKING_COUNT {
-            missing.is_needed = true;
-            missing.is_late |= matches!(kind, AnnouncementKind::Detour | AnnouncementKind::Pulled);
-        }
-        let index = self.missing.iter().position(|missing| (missing.log, missing.sequence) == (log, sequence));
-        if let Some(missing) =
-            index.filter(|_| is_detour && tune!(CUT_THROUGH, 1.0) > 0.0).map(|index| &mut self.missing[index])
-        {
-            for next in missing.detour.choose_next_links(view, peers, &self.stalled, (log, sequence)) {
-                peers
-                    .get_mut(&next)
-                    .into_iter()
-                    .for_each(|peer| peer.scheduler.lazy.enqueue_announcement(view, next, announcement));
-            }
-        }
-    }
-
-    pub fn handle_pull(
-        &mut self,
-        view: &View,
-        peers: &mut Peers,
-        link: LinkId,
-        Pull { entries, check }: Pull,
-    ) -> DecodeResult<()> {
-        let Some(peer) = peers.get_mut(&link) else { return Ok(()) };
-        let open_count = peer.scheduler.lazy.count_answers() + peer.lazy.waiting_pulls.len() + entries.len();
-        crate::wire::bits::check_below("open pull count", open_count as u64, MAX_ENTRY_COUNT + 1)?;
-        let targets = Vec::from_iter(entries.iter().map(|&(id, _)| resolve_short_id(view.logs, id)));
-        let ids = targets.iter().flatten().map(|&(log, sequence)| get_message_id(view, log, sequence));
-        let is_verified = compute_check(ids) == check;
-        for (target, (_, lacking_count)) in targets.into_iter().zip(entries) {
-            let (number, target) = (peer.lazy.peer_pull_count, target.filter(|_| is_verified));
-            peer.lazy.peer_pull_count = number.wrapping_add(1);
-            let answer = PullAnswer { number, target, lacking_count, pulled_at: view.now, is_resend: false };
-            if let Some(missing) = target.and_then(|(log, sequence)| self.find_missing(log, sequence)) {
-                (missing.is_needed, missing.is_late) = (true, true);
-                missing.relayed_lacking_count = missing.relayed_lacking_count.max(lacking_count);
-                missing.forget_link(link);
-                peer.lazy.waiting_pulls.push(answer);
-                self.pull_review_at = Some(view.now);
-            } else {
-                peer.scheduler.lazy.enqueue_answer(answer);
-            }
-        }
-        Ok(())
-    }
-
-    /// Pulls the messages that are due, the oldest first, each from the link that can bring it soonest.
-    pub(super) fn send_pulls(&mut self, view: &View, peers: &mut Peers) {
-        let now = view.now;
-        for Peer { lazy, scheduler, .. } in peers.values_mut().map(Box::as_mut) {
-            let get_deadline = |answer: &PullAnswer| answer.pulled_at.add_seconds(WAITING_PULL_TIMEOUT_S);
-            let expired = lazy.waiting_pulls.extract_if(.., |answer| get_deadline(answer) <= now);
-            expired.for_each(|answer| scheduler.lazy.enqueue_answer(answer));
-            lazy.waiting_pulls
-                .iter()
-                .for_each(|answer| advance_deadline(&mut self.pull_review_at, get_deadline(answer)));
-        }
-        self.missing.retain(|missing| now.get_seconds_since(missing.announced_at) < MISSING_TIMEOUT_S);
-        let mut pulls = Vec::new();
-        let (detours, others): (Vec<_>, Vec<_>) =
-            self.missing.iter_mut().partition(|missing| missing.detour.source.is_some());
-        for missing in detours.into_iter().chain(others).filter(|missing| missing.is_needed) {
-            let (log, sequence) = (missing.log, missing.sequence);
-            let get_retry_time = |source: &Source| match source.state {
-                SourceState::Pulled(time) if peers.get(&source.link).is_some_and(|peer| is_available(view, peer)) => {
-                    Some(time.add_seconds(tune!(RETRY_S, 40.0)))
+            for next in missing.detour.choose_next_links(view, peers, &self.stalled, log, sequence) {
+                if let Some(peer) = peers.get_mut(&next) {
+                    peer.scheduler.lazy.enqueue_announcement(view, next, announcement);
                 }
-                _ => None,
-            };
-            let tree = view.get_tree(log, 0);
-            let is_relayed = missing.sources.iter().all(|source| source.is_relayed);
-            let due_at = if missing.is_late {
-                missing.announced_at
-            } else if self.stalled.silent >> tree & 1 == 1 {
-                missing
-                    .announced_at
-                    .add_seconds(if is_relayed { 2.0 } else { 0.0 })
-                    .max(self.stalled.since.add_seconds(tune!(SILENT_DELAY_S, 12.0)))
-            } else if self.stalled.blocked >> tree & 1 == 1 {
-                missing.announced_at.add_seconds(tune!(PULL_DELAY_S, 8.0) + if is_relayed { 4.0 } else { 0.0 })
-            } else {
-                missing.announced_at.add_seconds(tune!(LATE_DELAY_S, 18.0))
-            };
-            let due_at = missing.sources.iter().filter_map(get_retry_time).fold(due_at, Instant::max);
-            if due_at > now {
-                advance_deadline(&mut self.pull_review_at, due_at);
-                continue;
             }
-            let id = get_message_id(view, log, sequence);
-            let estimate_source_s = |source: &Source| {
-                let peer = peers
-                    .get(&source.link)
-                    .filter(|peer| source.state == SourceState::Announced && is_available(view, peer))?;
-                let is_in_flight =
-                    peer.subscriptions.find_channel(log).is_some_and(|channel| channel.in_flight.contains(sequence));
-                let has_fragments = !peer
-                    .session
-                    .reassembler
-                    .list_partial_messages(id.log, &(sequence..sequence + 1).into())
-                    .is_empty();
-                let pull_s = estimate_pull_s(view, peer).filter(|_| !is_in_flight && !has_fragments)?;
-                Some(pull_s + if source.is_relayed { tune!(RELAY_COST_S, 15.0) } else { 0.0 })
-            };
-            let lacking_count = missing.count_lacking(view).max(missing.relayed_lacking_count).min(MAX_LACKING_COUNT);
-            let has_holder = missing.sources.iter().any(|source| {
-                !source.is_relayed
-                    && source.state == SourceState::Announced
-                    && peers.get(&source.link).is_some_and(|peer| is_available(view, peer))
-            });
-            let sources = missing.sources.iter_mut().filter(|source| !(has_holder && source.is_relayed));
-            let estimates = sources.filter_map(|source| Some((estimate_source_s(source)?, source)));
-            let Some((_, source)) = estimates.min_by(|first, second| first.0.total_cmp(&second.0)) else { continue };
-            let Some(peer) = peers.get_mut(&source.link).filter(|_| !view.has_message(id)) else { continue };
-            source.state = SourceState::Pulled(now);
-            probe!(
-                view,
-                "pull {} {} {sequence} {lacking_count}",
-                view.config.links[source.link.0].peer.0,
-                id.log.origin.0
-            );
-            peer.session.open_pulls.pulls.push_back(Some((log, sequence)));
-            peer.subscriptions.get_channel(log).in_flight.insert(sequence..sequence + 1);
-            pulls.push((source.link, id, (build_short_id(&view.logs[log], sequence), lacking_count)));
         }
-        pulls.sort_by_key(|pull| pull.0);
-        for group in pulls.chunk_by(|first, second| first.0 == second.0) {
-            let pull = Pull {
-                entries: group.iter().map(|pull| pull.2).collect(),
-                check: compute_check(group.iter().map(|pull| pull.1)),
-            };
-            peers
-                .get_mut(&group[0].0)
-                .into_iter()
-                .for_each(|peer| peer.session.send_record(LogRecord::Pull(pull.clone())));
+    }
+
+    /// Pulls the messages that are due: those on a detour, then the urgent ones, each the oldest first.
+    pub(super) fn send_pulls(&mut self, view: &View, peers: &mut Peers) {
+        self.missing.retain(|missing| view.now.get_seconds_since(missing.announced_at) < MISSING_TIMEOUT_S);
+        let (mut ordered, mut pulls) = (Vec::from_iter(&mut self.missing), Vec::new());
+        ordered.sort_by_key(|missing| (missing.detour.source.is_none(), !missing.is_urgent));
+        for missing in ordered {
+            let due_at = missing.get_due_time(view, peers, &self.stalled);
+            if due_at > view.now {
+                lower_deadline(&mut self.pull_review_at, due_at);
+            } else if let Some(link) = missing.open_pull(view, peers) {
+                let lacking_count = count_lacking(view, missing.log, missing.sequence).max(missing.peer_lacking_count);
+                pulls.push((link, missing.log, missing.sequence, lacking_count.min(MAX_LACKING_COUNT)));
+            }
         }
+        for (&link, peer) in peers.iter_mut().filter(|(link, _)| pulls.iter().any(|pull| pull.0 == **link)) {
+            let pulls = pulls.iter().filter(|pull| pull.0 == link);
+            let check = compute_ids_check(view.logs, pulls.clone().map(|&(_, log, sequence, _)| (log, sequence)));
+            let entries = pulls.map(|&(_, log, sequence, count)| (build_short_id(&view.logs[log], sequence), count));
+            peer.session.send_record(LogRecord::Pull(Pull { entries: entries.collect(), check }));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_pull_is_answered_once_in_any_order_across_the_wrap_of_its_index() {
+        let mut open = OpenPulls { pulls: [Some((7, 1)), Some((7, 2)), Some((8, 1))].into(), first_number: 63 };
+        assert_eq!(open.take_pull(0), Ok((7, 2)));
+        assert!(open.take_pull(0).is_err() && open.take_pull(2).is_err());
+        assert_eq!([open.take_pull(63), open.take_pull(1)], [Ok((7, 1)), Ok((8, 1))]);
+        assert_eq!((open.pulls.len(), open.first_number), (0, 66));
     }
 }

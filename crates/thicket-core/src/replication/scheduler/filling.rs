@@ -19,6 +19,7 @@ use crate::replication::tuning::*;
 use crate::replication::view::View;
 use crate::wire::body::Body;
 use crate::wire::item::{Item, MAX_DESCRIBED_COUNT, StartCode};
+use crate::wire::lazy::AnnouncementKind;
 use crate::wire::room_code::RoomCode;
 use crate::wire::user_code::UserCode;
 use crate::wire::user_table::UserKey;
@@ -103,18 +104,17 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
         let may_expedite = scheduler.live.get_wait_s(now) < MAX_WAIT_FOR_EXPEDITING_S
             && self.subscriptions.scans[ScanKind::CatchUp as usize].is_empty()
             && path.has_own_transmitter();
-        let live_wait_s = scheduler.live.get_wait_s(now);
-        self.write_announcements(false, usize::MAX);
+        let has_spare_time = scheduler.live.get_wait_s(now) < MAX_WAIT_FOR_ANNOUNCEMENTS_S;
+        self.write_announcements(AnnouncementKind::Detour, usize::MAX);
+        self.write_announcements(AnnouncementKind::Pulled, usize::MAX);
         let announced_bits = self.writer.get_bit_count();
         let is_drained = self.write_messages(Priority::Urgent);
         if may_expedite && is_drained && self.writer.get_bit_count() > announced_bits {
             self.writer.frame.expedite_content();
         }
-        if live_wait_s < tune!(ANNOUNCE_WAIT_S, 15.0) {
-            self.write_announcements(
-                true,
-                (self.writer.frame.target_bits as f64 * tune!(ANNOUNCE_SHARE, 0.15)) as usize,
-            );
+        if has_spare_time {
+            let max_bits = ANNOUNCEMENT_SHARE * self.writer.frame.target_bits as f64;
+            self.write_announcements(AnnouncementKind::Watched, max_bits as usize);
         }
         let is_drained = is_drained
             && self.write_fragments(|class| class == TransferClass::UrgentLive)
@@ -123,7 +123,7 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
             && (!self.subscriptions.has_peer_returned || self.write_urgent_backlog())
             && self.write_scans(ScanKind::Repair, usize::MAX)
             && (!has_credit || self.write_urgent_backlog() && self.write_scans(ScanKind::CatchUp, 1))
-            && self.write_pull_answers(live_wait_s - tune!(PULL_LEAD_S, 15.0))
+            && self.write_pull_answers(MAX_PULL_WAIT_S)
             && self.write_messages(Priority::Normal)
             && self.write_pull_answers(0.0)
             && self.write_scans(ScanKind::Repair, usize::MAX)
@@ -134,7 +134,7 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
             self.pack_short_messages();
         }
         let is_drained = self.write_fragments(|_| true) && is_drained;
-        self.write_announcements(true, usize::MAX);
+        self.write_announcements(AnnouncementKind::Watched, usize::MAX);
 
         let (mut has_live_fragments, mut has_catch_up_fragments) = (false, false);
         for (index, _) in self.list_active_transfers() {
@@ -358,16 +358,14 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
     /// Writes `answer` as one item.
     fn write_item(&mut self, answer: &Answer, is_live: bool, is_resend: bool) -> bool {
         let (view, link, &Answer { key, stream, ref sequences, ref message }) = (self.view, self.session.link, answer);
+        let skipped = sequences.start..sequences.end - u32::from(message.is_some());
+        // A longer filtered range is that of an origin which has nothing for the peer.
+        let is_described = is_live && (message.is_some() || skipped.len() <= MAX_DESCRIBED_COUNT as usize);
+        let destinations = if is_described { self.describe_skipped(key.log, skipped) } else { Vec::new() };
         let (body, defined_user) = message.as_ref().map(|message| self.encode_body(message)).unzip();
         let (compressor, writer) = (&mut self.session.compressor, &mut self.writer);
         let start = compressor.encode_start(writer.frame.number, stream, sequences.start);
         let (skipped_count, defined_user) = (sequences.len() as u32 - 1, defined_user.flatten());
-        let skipped_end = sequences.end - u32::from(message.is_some());
-        let described = sequences.start.max(skipped_end.saturating_sub(MAX_DESCRIBED_COUNT))..skipped_end;
-        let mut destinations = Vec::new();
-        if is_live && !described.is_empty() && self.scheduler.lazy.describes_skipped(view.now) {
-            destinations = self.destinations.describe_sequences(view, key.log, described);
-        }
         let item = match body {
             None => Item::FilteredRange { stream, start, skipped_count, destinations },
             Some(body) => {

@@ -1,6 +1,7 @@
 //! The announcements, and the answers to pulls, that wait for one link.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use crate::log::LogIndex;
 use crate::message::LinkId;
@@ -16,23 +17,19 @@ pub struct Announcement {
     pub log: LogIndex,
     pub sequence: u32,
     pub destination: Destination,
-}
-
-impl Announcement {
-    /// Returns whether it answers a `Watch`. Any other saves a message or releases many receivers, and so goes first.
-    pub fn is_watched(&self) -> bool {
-        matches!(self.kind, AnnouncementKind::Watched | AnnouncementKind::Relayed)
-    }
+    pub is_urgent: bool,
 }
 
 /// An entry of the peer's `Pull`.
 #[derive(Clone, Copy)]
 pub struct PullAnswer {
     pub number: u32,
-    /// The log and the sequence number, or `None` if the pull's check has failed.
+    /// The log and the sequence number, or `None` to decline.
     pub target: Option<(LogIndex, u32)>,
     pub lacking_count: u32,
     pub pulled_at: Instant,
+    /// Whether it goes ahead of the link's own live messages: an urgent message, a detour or a resend.
+    pub is_urgent: bool,
     pub is_resend: bool,
 }
 
@@ -41,39 +38,47 @@ pub struct LazyQueue {
     /// Each with the time at which it needs a frame of its own.
     pub(super) announcements: VecDeque<(Announcement, Instant)>,
     pub(super) answers: VecDeque<PullAnswer>,
-    /// The earliest time at which an announcement needs a frame.
+    /// The answers to pulls of messages that this node is pulling itself.
+    pub waiting_answers: Vec<PullAnswer>,
+    /// The earliest time in `announcements`.
     announce_at: Option<Instant>,
     /// Set while the peer has not been heard for longer than usual. Announcements wait meanwhile.
     pub is_overdue: bool,
-    /// When the peer last sent a `Watch`.
-    pub watched_at: Option<Instant>,
 }
 
 impl LazyQueue {
     pub fn enqueue_announcement(&mut self, view: &View, link: LinkId, announcement: Announcement) {
         let path = &view.links[link].path;
-        let frame_s = path.get_empty_frame_bits() / path.get_sustained_bps();
-        let delay_s = if announcement.kind == AnnouncementKind::Detour {
-            0.0
-        } else {
-            tune!(BATCH_FRAMES, 2.0) * frame_s + tune!(BATCH_S, 0.5)
-        };
-        self.announcements.drain(..(self.announcements.len() + 1).saturating_sub(MAX_QUEUED_ANNOUNCEMENTS));
-        self.announcements.push_back((announcement, view.now.add_seconds(delay_s)));
+        let batching_s =
+            ANNOUNCEMENT_DELAY_S + ANNOUNCEMENT_DELAY_FRAMES * path.get_empty_frame_bits() / path.get_sustained_bps();
+        let delay_s = if announcement.kind == AnnouncementKind::Detour { 0.0 } else { batching_s };
+        let index =
+            self.announcements.iter().take_while(|(queued, _)| queued.is_urgent || !announcement.is_urgent).count();
+        self.announcements.insert(index, (announcement, view.now.add_seconds(delay_s)));
+        self.announcements.truncate(MAX_QUEUED_ANNOUNCEMENTS);
         self.update_announcement_time();
     }
 
     pub fn enqueue_answer(&mut self, answer: PullAnswer) {
-        self.answers.push_back(answer);
+        let index = self.answers.iter().take_while(|queued| queued.is_urgent || !answer.is_urgent).count();
+        self.answers.insert(index, answer);
     }
 
     pub fn count_answers(&self) -> usize {
-        self.answers.len()
+        self.answers.len() + self.waiting_answers.len()
+    }
+
+    /// Iterates over the sequence numbers of `log` whose pulls have no answer yet. The link must not forget that one has crossed it.
+    pub fn list_pulled(&self, log: LogIndex) -> impl Iterator<Item = Range<u32>> {
+        let targets = self.answers.iter().chain(&self.waiting_answers).filter_map(|answer| answer.target);
+        targets.filter(move |target| target.0 == log).map(|(_, sequence)| sequence..sequence + 1)
     }
 
     /// Drops the answers to a `Watch` outside the bit set `trees`.
     pub fn retain_watched_trees(&mut self, view: &View, trees: u32) {
-        self.announcements.retain(|(queued, _)| !queued.is_watched() || trees >> view.get_tree(queued.log, 0) & 1 == 1);
+        self.announcements.retain(|(queued, _)| {
+            queued.kind != AnnouncementKind::Watched || trees >> view.get_tree(queued.log, 0) & 1 == 1
+        });
         self.update_announcement_time();
     }
 
@@ -83,14 +88,6 @@ impl LazyQueue {
 
     /// Returns since when, or from when, the queue needs a frame.
     pub fn get_due_time(&self) -> Option<Instant> {
-        let answer_at = self.answers.front().map(|answer| answer.pulled_at);
-        self.announce_at.filter(|_| !self.is_overdue).into_iter().chain(answer_at).min()
-    }
-
-    /// Returns whether the items on this link state the destinations of the numbers that they skip. Only a peer that has
-    /// neighbours with stalled paths has a use for them.
-    pub(super) fn describes_skipped(&self, now: Instant) -> bool {
-        tune!(DESCRIBE, 0.0) > 0.0
-            || self.watched_at.is_some_and(|time| now.get_seconds_since(time) < tune!(DESCRIPTION_TIMEOUT_S, 1800.0))
+        self.answers.front().map(|answer| answer.pulled_at).or(self.announce_at.filter(|_| !self.is_overdue))
     }
 }
