@@ -22,6 +22,8 @@ fn fast_link_carries_messages_within_seconds_of_its_return() {
     for outage_s in [40.0, 200.0, 2000.0] {
         let (mut scenario, return_s) = (build_parallel_links(1_000_000), START_S + outage_s);
         scenario.add_cut(START_S, outage_s, 1);
+        // A message for no other server would wait for the timer of offers, whichever link is in use.
+        scenario.rooms[EVEN_NODES_ROOM].nodes.push(1);
         scenario.add_load(START_S - 20.0..return_s + 20.0, 0.5, 0..2);
         let probes =
             Vec::from_iter((5..20).flat_map(|offset_s| [0, 1].map(|node| (return_s + f64::from(offset_s), node))));
