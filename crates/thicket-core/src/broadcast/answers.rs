@@ -19,8 +19,12 @@ pub struct LiveRange {
     pub filtered: RangeSet,
     /// Their messages wait in a queue.
     pub queued: RangeSet,
+    /// Their messages wait in the store, with the priority of catch-up.
+    pub backlog: RangeSet,
     /// The end of the highest answer, or at first the start of the range.
     pub sent_end: u32,
+    /// The receivers have to be told the length of the log, since much of it waits in the backlog.
+    pub is_length_due: bool,
     /// A receiver has requested filtered numbers below this.
     pub flush_end: u32,
     /// An open request has arrived, and `flush_end` does not include the log's length yet.
@@ -61,6 +65,7 @@ impl LiveRange {
         let mut pending = self.unresolved.clone();
         pending.union_with(&self.filtered);
         pending.union_with(&self.queued);
+        pending.union_with(&self.backlog);
         pending
     }
 
@@ -109,13 +114,12 @@ impl LiveRange {
         let log = &view.logs[log];
         let is_due = |range: &Range<u32>| {
             let is_overtaken = range.start < self.sent_end && !self.unresolved.contains(range.end);
-            let is_closed = log.state.declared_end.is_some() && self.deferred_header.is_none();
-            is_overtaken
-                || is_closed
-                || range.len() >= MAX_DEFERRED_LENGTH
-                || range.start < self.flush_end.max(log.aged_end)
+            is_overtaken || range.len() >= MAX_DEFERRED_LENGTH || range.start < self.flush_end.max(log.aged_end)
         };
-        self.filtered.iter().filter(|range| !self.queued.contains(range.end)).find(is_due)
+        self.filtered
+            .iter()
+            .filter(|range| !self.queued.contains(range.end) && !self.backlog.contains(range.end))
+            .find(is_due)
     }
 
     pub fn record_answer(&mut self, sequences: Range<u32>) {

@@ -45,8 +45,9 @@ struct Tables {
     room_clocks: FxHashMap<RoomId, u32>,
     minute: u32,
     audience: u32,
-    /// The log's index and the end of the last answer that was not live, and the minute of the last such message.
-    requested_end: Option<(usize, u32)>,
+    is_backlog: bool,
+    /// The log's index, the end and the liveness of the last answer that was requested or overtaken, and the minute of the last such message.
+    requested_end: Option<(usize, u32, bool)>,
     requested_minute: u32,
 }
 
@@ -73,10 +74,11 @@ impl Tables {
     }
 
     fn record_answer(&mut self, index: usize, is_live: bool, end: u32, message: Option<&Message>) {
-        if is_live {
-            self.logs[index].live_end = self.logs[index].live_end.max(end);
+        let is_newest = is_live && end >= self.logs[index].live_end;
+        if is_newest {
+            self.logs[index].live_end = end;
         } else {
-            self.requested_end = Some((index, end));
+            self.requested_end = Some((index, end, is_live));
         }
         if let Some(message) =
             message.filter(|message| is_clock_reference(message) && self.room_clocks.len() < MAX_TABLE_LENGTH)
@@ -84,7 +86,7 @@ impl Tables {
             self.room_clocks.insert(message.room, message.room_clock.max(self.get_clock_reference(message.room)));
         }
         let Some(message) = message.filter(|message| message.sent_minute != 0) else { return };
-        if is_live {
+        if is_newest {
             self.logs[index].minute_offset = message.sent_minute.wrapping_sub(self.minute);
         } else {
             self.requested_minute = message.sent_minute;
@@ -195,6 +197,13 @@ impl ItemWriter {
         self.tables.name_log(log.id, log.state.text_model, is_live.then_some(end));
     }
 
+    /// Says whether the following live messages are backlog, unless the receivers know.
+    pub fn set_backlog(&mut self, is_backlog: bool) {
+        if std::mem::replace(&mut self.tables.is_backlog, is_backlog) != is_backlog {
+            self.write_item(&NetItem::Backlog(is_backlog));
+        }
+    }
+
     /// Returns the index of `log`, after naming it if it has none.
     pub fn find_or_name_log(&mut self, log: &Log) -> u32 {
         if !self.tables.logs.contains_key(&log.id) {
@@ -221,11 +230,11 @@ impl ItemWriter {
             self.write_item(&NetItem::Tick(minute.wrapping_sub(self.tables.minute)));
             self.tables.minute = minute;
         }
-        let is_continued = !is_live && self.tables.requested_end == Some((index, sequences.start));
+        let is_continued = self.tables.requested_end == Some((index, sequences.start, is_live));
         let is_adjacent = is_continued || is_live && self.tables.logs[index].live_end == sequences.start;
         let base_minute = self.tables.predict_minute(index, is_continued);
         self.write_item(&NetItem::Answer(Answer {
-            is_live,
+            is_live: is_live && !is_continued,
             log: (!is_continued).then_some(index as u32),
             start: (!is_adjacent).then_some(sequences.start),
             skipped_count: sequences.len() as u32 - u32::from(message.is_some()),
@@ -253,6 +262,8 @@ pub enum Statement {
         sequences: Range<u32>,
         message: Option<Arc<Message>>,
         audience: Option<u32>,
+        /// The answer is live, but its message is old.
+        is_backlog: bool,
     },
     Unavailable {
         log: LogId,
@@ -296,6 +307,7 @@ impl ItemReader {
             NetItem::Reset => self.tables = Tables::default(),
             NetItem::Tick(minutes) => self.tables.minute = self.tables.minute.wrapping_add(minutes),
             NetItem::Audience(stations) => self.tables.audience = stations,
+            NetItem::Backlog(is_backlog) => self.tables.is_backlog = is_backlog,
             NetItem::Answer(answer) => return self.resolve_answer(federation, answer).map(Some),
             NetItem::Part { first, is_last, bits } => return self.add_part(federation, first, is_last, &bits),
             NetItem::Unavailable { log, sequences } => {
@@ -314,8 +326,8 @@ impl ItemReader {
 
     fn resolve_answer(&mut self, federation: &Federation, answer: Answer) -> DecodeResult<Statement> {
         let Answer { is_live, log, start, skipped_count, body } = answer;
-        let (index, default_start) = match log {
-            Some(index) => (index as usize, self.tables.logs[index as usize].live_end),
+        let (index, default_start, is_live) = match log {
+            Some(index) => (index as usize, self.tables.logs[index as usize].live_end, is_live),
             None => {
                 self.tables.requested_end.ok_or(DecodeError::InvalidValue { field: "continued answer", value: 0 })?
             }
@@ -331,7 +343,8 @@ impl ItemReader {
             .transpose()?;
         self.tables.record_answer(index, is_live, end, message.as_deref());
         let audience = (!is_live).then_some(self.tables.audience);
-        Ok(Statement::Answer { log: self.get_log(index), sequences: start..end, message, audience })
+        let is_backlog = is_live && message.is_some() && self.tables.is_backlog;
+        Ok(Statement::Answer { log: self.get_log(index), sequences: start..end, message, audience, is_backlog })
     }
 
     fn add_part(
@@ -355,6 +368,12 @@ impl ItemReader {
         self.long_message = None;
         let message = Some(self.tables.decode_body(federation, body, key, 0)?);
         let (MessageId { log, sequence }, _) = key;
-        Ok(Some(Statement::Answer { log, sequences: sequence..sequence + 1, message, audience: None }))
+        Ok(Some(Statement::Answer {
+            log,
+            sequences: sequence..sequence + 1,
+            message,
+            audience: None,
+            is_backlog: false,
+        }))
     }
 }

@@ -4,7 +4,7 @@ use super::downstream::{Child, Downstream};
 use super::outgoing::{Control, Outgoing};
 use super::tuning::LIVE_RATE_SHARE;
 use super::{Broadcaster, NetState};
-use crate::message::{NetId, Payload, ServerId};
+use crate::message::{NetId, Payload, ServerId, TYPICAL_MESSAGE_BITS};
 use crate::replication::View;
 use crate::time::Instant;
 use crate::wire::bits::{BitReader, BitWriter};
@@ -109,21 +109,22 @@ pub(super) fn estimate_wait_s(outgoing: &Outgoing, now: Instant, net_bps: f64) -
 }
 
 impl Broadcaster {
-    /// Returns how long the waiting live messages take in the stream to the children on `net`, whose rate is `net_bps`.
-    pub fn estimate_downstream_wait_s(&self, now: Instant, net: NetId, net_bps: f64) -> f64 {
-        let Some(Downstream { outgoing, .. }) = &self.nets[net.0].downstream else { return 0.0 };
-        estimate_wait_s(outgoing, now, net_bps)
-    }
-
-    /// Returns how many live messages wait in the stream to the children on `net`.
-    pub fn count_downstream_messages(&self, net: NetId) -> usize {
-        self.nets[net.0].downstream.as_ref().map_or(0, |downstream| downstream.outgoing.count_live_messages())
+    /// Returns how long the waiting live messages and the backlog take in the stream to the children on `net`, and their number.
+    pub fn estimate_downstream_lag(&self, view: &View, net: NetId) -> (f64, usize) {
+        let Some(Downstream { outgoing, .. }) = &self.nets[net.0].downstream else { return (0.0, 0) };
+        let (net_bps, backlog_count) = (view.config.nets[net.0].bps, outgoing.count_backlog_messages(view));
+        let backlog_s = (backlog_count * TYPICAL_MESSAGE_BITS) as f64 / (LIVE_RATE_SHARE * net_bps);
+        (estimate_wait_s(outgoing, view.now, net_bps) + backlog_s, outgoing.count_live_messages() + backlog_count)
     }
 
     /// Returns the longest airtime that the children on one net need for their catch-up.
     pub fn estimate_catch_up_s(&self, view: &View) -> f64 {
         let times_s = self.nets.iter().zip(&view.config.nets).filter_map(|(net, config)| {
-            Some(net.downstream.as_ref()?.outgoing.get_backlog(view).catch_up_bits as f64 / config.bps)
+            let outgoing = &net.downstream.as_ref()?.outgoing;
+            Some(
+                (outgoing.get_backlog(view).catch_up_bits + outgoing.get_bulk_backlog(view).catch_up_bits) as f64
+                    / config.bps,
+            )
         });
         times_s.fold(0.0, f64::max)
     }

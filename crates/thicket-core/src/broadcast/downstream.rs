@@ -6,14 +6,15 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 
 use super::congestion::Prices;
+use super::frontier::Frontier;
 use super::incoming::Incoming;
 use super::outgoing::{Control, Outgoing};
+use super::resumption::{ChildFrontier, PositionRequest};
 use super::tuning::*;
 use super::{SentEnds, find_first_unsent};
-use crate::config::NetConfig;
-use crate::federation::Federation;
 use crate::log::LogIndex;
-use crate::message::{LinkId, LogId, Priority, RoomId, ServerId};
+use crate::message::{LinkId, RoomId, ServerId};
+use crate::net::list_stations;
 use crate::range_set::RangeSet;
 use crate::replication::View;
 use crate::room_set::RoomSet;
@@ -31,6 +32,11 @@ pub struct Child {
     /// The rooms of the other subscribers, if there are any.
     other_rooms: Option<Arc<RoomSet>>,
     subscription_count: u32,
+    /// Set until the last subscription is confirmed.
+    pub has_new_subscription: bool,
+    /// Whether the answers hold for its rooms. They do not while the parent waits for the positions of a child that is ahead.
+    pub is_served: bool,
+    pub frontier: ChildFrontier,
     /// The length of the stream in symbols when the child joined. It acknowledges none of those.
     entry: u64,
     /// The child's last report of the delays behind it.
@@ -52,14 +58,14 @@ impl Children {
     }
 
     pub fn has_subscribers(&self) -> bool {
-        self.rooms.is_some()
+        self.by_station.values().any(|child| child.interest.count_servers() > 0)
     }
 
     fn merge_rooms(&self, is_included: impl Fn(usize) -> bool) -> Option<Arc<RoomSet>> {
         let subscribers = self
             .by_station
             .iter()
-            .filter(|&(&station, child)| is_included(station) && child.interest.count_servers() > 0);
+            .filter(|&(&station, child)| is_included(station) && child.is_served && child.interest.count_servers() > 0);
         subscribers.map(|(_, child)| child.rooms.clone()).reduce(|mut rooms, other| {
             Arc::make_mut(&mut rooms).union_with(&other);
             rooms
@@ -122,44 +128,43 @@ pub struct Downstream {
     /// The delayed servers that were named last, and whether a child has joined since.
     pub delayed_servers: LevelChanges,
     pub has_new_child: bool,
-    /// The configured rooms of all stations of the net.
-    net_rooms: RoomSet,
-    /// How far the stream that this station had been listening to had come.
-    overheard_ends: FxHashMap<LogId, u32>,
+    pub position_request: Option<PositionRequest>,
+    /// The frontier's clock when this stream started, or last adopted the positions of another.
+    pub merged_clock: u32,
+    /// Set until the caller has been told to review all logs.
+    pub needs_review: bool,
     sent_queries: BTreeMap<LogIndex, (RangeSet, Instant)>,
     /// The logs whose unsent messages the children have been offered since this server became their only holder.
     offered_logs: BTreeSet<LogIndex>,
     /// The lengths that the children have been told of the logs that are only announced.
     announced_ends: FxHashMap<LogIndex, u32>,
-    /// The logs of which a message of the live range has just arrived as catch-up.
-    catch_up_logs: BTreeSet<LogIndex>,
+    /// The messages that have arrived live since their log was last updated.
+    pub live_arrivals: FxHashMap<LogIndex, RangeSet>,
 }
 
 impl Downstream {
-    pub fn new(view: &View, net: &NetConfig, overheard_ends: FxHashMap<LogId, u32>) -> Self {
-        let others = Vec::from_iter(
-            net.stations.iter().map(|station| station.server).filter(|&server| server != view.config.server),
-        );
-        let mut interest = Interest::default();
-        interest.apply_graft(&others, &[]);
+    pub fn new(frontier: Frontier) -> Self {
         Self {
-            outgoing: Outgoing::default(),
+            merged_clock: frontier.get_clock(),
+            outgoing: Outgoing::from_frontier(frontier),
             children: Children::default(),
             prices: Some(Prices::default()),
             delayed_servers: Vec::new(),
             has_new_child: false,
-            net_rooms: interest.build_room_set(&view.config.federation),
-            overheard_ends,
+            position_request: None,
+            needs_review: false,
             sent_queries: BTreeMap::new(),
             offered_logs: BTreeSet::new(),
             announced_ends: FxHashMap::default(),
-            catch_up_logs: BTreeSet::new(),
+            live_arrivals: FxHashMap::default(),
         }
     }
 
     pub fn add_child(&mut self, station: usize) {
         let entry = self.outgoing.count_written_symbols();
         self.children.by_station.insert(station, Child { entry, ..Child::default() });
+        // The stream is reset before the child enters it.
+        self.outgoing.get_frontier_mut().named_logs.clear();
         self.has_new_child = true;
         self.prices.take_if(|prices| *prices != Prices::default());
         self.children.update_rooms();
@@ -167,20 +172,19 @@ impl Downstream {
     }
 
     pub fn remove_child(&mut self, station: usize) {
-        let was_subscribed =
-            self.children.by_station.remove(&station).is_some_and(|child| child.subscription_count > 0);
+        let was_subscribed = self.children.by_station.remove(&station).is_some_and(|child| child.is_served);
         self.children.update_rooms();
         // The other children may have entered the stream after these.
         self.outgoing.renewals.clear();
         let first_entry = self.children.by_station.values().map(|child| child.entry).min();
         self.outgoing.forget_own_messages(first_entry.unwrap_or(u64::MAX));
-        self.outgoing.requests.retain(|_, request| {
-            request.audience &= !(1 << station);
-            request.audience != 0
-        });
+        self.outgoing.remove_requests_of_station(station);
+        self.outgoing.bulk.stations &= !(1 << station);
         self.outgoing.control.retain(|control| match control {
             Control::Item(
-                NetItem::Subscribed { station: other, count: 1.. } | NetItem::Want { station: Some(other), .. },
+                NetItem::Subscribed { station: other, count: 1.. }
+                | NetItem::Want { station: Some(other), .. }
+                | NetItem::Resume { station: Some(other), .. },
             ) => *other != station,
             _ => true,
         });
@@ -213,11 +217,44 @@ impl Downstream {
         let logs = Vec::from_iter(logs.copied());
         child.reported_ends.extend(logs.iter().map(|&log| (log, view.logs[log].state.known_end)));
         self.outgoing.control.extend(logs.into_iter().map(Control::ExtentForOrigin));
+        child.has_new_subscription = true;
+        if child.is_served {
+            self.confirm_subscription(station);
+        } else {
+            self.children.update_rooms();
+        }
+    }
+
+    /// Makes the later answers hold for the rooms of `station`.
+    pub fn confirm_subscription(&mut self, station: usize) {
+        let Some(child) = self.children.by_station.get_mut(&station) else { return };
+        (child.has_new_subscription, child.is_served) = (false, true);
         self.outgoing
             .control
             .push_back(Control::Item(NetItem::Subscribed { station, count: child.subscription_count }));
+        if self.outgoing.bulk.stations >> station & 1 == 1 {
+            self.outgoing
+                .bulk
+                .subscriptions
+                .push_back(NetItem::Subscribed { station, count: child.subscription_count });
+        }
         self.children.update_rooms();
         self.reconsider_filtered();
+        self.needs_review = true;
+    }
+
+    /// Returns which of the bit set `children` the catch-up stream serves from now on. It has the receivers `members`.
+    pub fn choose_bulk_stations(&mut self, view: &View, children: u32, members: u32) -> u32 {
+        if members == 0 {
+            self.outgoing.bulk = Default::default();
+        }
+        let stations = self.outgoing.choose_bulk_stations(view, children, members);
+        let previous = std::mem::replace(&mut self.outgoing.bulk.stations, stations);
+        for station in list_stations(stations & !(previous & members)) {
+            let count = self.children.by_station.get(&station).map_or(0, |child| child.subscription_count);
+            self.outgoing.bulk.subscriptions.push_back(NetItem::Subscribed { station, count });
+        }
+        stations
     }
 
     /// Call it when the rooms of live answers may have grown.
@@ -227,15 +264,10 @@ impl Downstream {
         self.announced_ends.clear();
     }
 
-    pub fn record_catch_up(&mut self, log: LogIndex, sequence: u32) {
-        if self.outgoing.live.get(&log).is_none_or(|live| live.unresolved.contains(sequence)) {
-            self.catch_up_logs.insert(log);
-        }
-    }
-
     /// A log that `goes_up` to a parent on the same net is only announced to the children, since a station transmits a message
     /// without a request only once. They then request all the rest of it.
     pub fn update_log(&mut self, view: &View, log: LogIndex, sent_ends: &SentEnds, goes_up: bool) {
+        let live_arrivals = self.live_arrivals.remove(&log).unwrap_or_default();
         self.outgoing.schedule_request(log);
         self.report_excess_length(view, log);
         let Some(rooms) = self.children.find_live_rooms(view, log).cloned() else {
@@ -246,10 +278,11 @@ impl Downstream {
         if goes_up {
             let was_live = self.outgoing.live.contains_key(&log);
             self.outgoing.stop_live(log);
-            let request = self.outgoing.requests.get(&log).filter(|request| request.sequences.is_open());
+            let request = self.outgoing.requests.get(&log);
             let supplier = self.children.find_supplier(view.logs[log].id.origin).map_or(0, |station| 1 << station);
-            let is_requested =
-                request.is_some_and(|request| self.children.get_audience() & !(request.audience | supplier) == 0);
+            let is_requested = list_stations(self.children.get_audience() & !supplier).all(|station| {
+                request.and_then(|request| request.get_sequences(station)).is_some_and(RangeSet::is_open)
+            });
             let is_new = self.announced_ends.insert(log, state.known_end) != Some(state.known_end);
             if was_live || is_new && !is_requested && view.logs[log].needs_announcement() {
                 self.outgoing.control.push_back(Control::Extent(log));
@@ -258,12 +291,16 @@ impl Downstream {
         }
         if !self.outgoing.live.contains_key(&log) {
             let has_unsent = is_sole_holder && has_unsent_messages(view, log);
-            if !view.logs[log].needs_announcement() && !has_unsent {
+            let position = self.outgoing.get_frontier().get_position(view.logs[log].id);
+            if !view.logs[log].needs_announcement() && !has_unsent && !position.is_open() {
                 return;
             }
-            let first = if is_sole_holder { find_first_unsent(view, log) } else { self.find_start(view, log, &rooms) };
-            let start = first.max(sent_ends.get(&view.logs[log].id).copied().unwrap_or(0));
-            self.outgoing.start_live(view, log, start, false);
+            let first = match state.known_end.saturating_sub(position.end) {
+                _ if is_sole_holder => find_first_unsent(view, log),
+                ..=MAX_RESUMED_LENGTH => position.end,
+                _ => state.known_end,
+            };
+            self.outgoing.start_live(view, log, first.max(sent_ends.get(&view.logs[log].id).copied().unwrap_or(0)));
         }
         if is_sole_holder && self.offered_logs.insert(log) {
             let passed = state.forwarded_end..self.outgoing.live[&log].sent_end;
@@ -271,21 +308,7 @@ impl Downstream {
                 self.outgoing.add_request(log, &passed.into(), self.children.get_audience());
             }
         }
-        let expects_messages = shares_room(&view.config.federation, view.logs[log].id.origin, &rooms);
-        self.outgoing.update_live(view, log, &rooms, expects_messages);
-        // An urgent message that overtakes a queue leaves as many numbers unresolved, but those then arrive as live messages.
-        let is_overtaken = || {
-            let last = view.read_messages(log, state.known_end - 1..state.known_end, 1);
-            last.iter().any(|message| message.priority == Priority::Urgent)
-        };
-        let (live, has_catch_up) = (&self.outgoing.live[&log], self.catch_up_logs.remove(&log));
-        if !is_sole_holder
-            && live.unresolved.count_below(state.known_end)
-                > MAX_LIVE_BACKLOG + START_SEARCH_DEPTH * u32::from(live.sent_end == 0)
-            && (has_catch_up || !is_overtaken())
-        {
-            self.outgoing.start_live(view, log, state.known_end, true);
-        }
+        self.outgoing.update_live(view, log, &rooms, &live_arrivals);
     }
 
     /// Tells the child that supplies `log` if the log is longer than it has said. The origin has then lost messages.
@@ -302,19 +325,6 @@ impl Downstream {
         } else if end > 0 && view.logs[log].needs_announcement() && child.reported_ends.insert(log, end) != Some(end) {
             self.outgoing.control.push_back(Control::ExtentForOrigin(log));
         }
-    }
-
-    /// Returns the position that the children have probably reached. Too low a one repeats messages, and too high a one costs
-    /// each child a request.
-    fn find_start(&mut self, view: &View, log: LogIndex, rooms: &RoomSet) -> u32 {
-        if let Some(end) = self.overheard_ends.remove(&view.logs[log].id) {
-            return end;
-        }
-        let known_end = view.logs[log].state.known_end;
-        let first = known_end.saturating_sub(START_SEARCH_DEPTH);
-        let stored = view.read_messages(log, first.max(1)..known_end, START_SEARCH_DEPTH as usize);
-        let last_needed = stored.iter().rfind(|message| self.net_rooms.matches(message) || rooms.matches(message));
-        last_needed.map_or(first, |message| message.id.sequence + 1)
     }
 
     /// Asks the children for the `missing` messages of each log, and withdraws the queries that have ended.
@@ -343,10 +353,4 @@ impl Children {
     pub fn get_audience(&self) -> u32 {
         self.by_station.keys().fold(0, |audience, station| audience | 1 << station)
     }
-}
-
-fn shares_room(federation: &Federation, origin: ServerId, rooms: &RoomSet) -> bool {
-    federation
-        .get_configured_rooms(origin)
-        .is_some_and(|own_rooms| own_rooms.iter().any(|room| rooms.contains_urgent(room)))
 }

@@ -41,7 +41,7 @@ impl Broadcaster {
             Direction::Up => {
                 downstream.as_ref().is_some_and(|downstream| downstream.children.find_supplier(origin) == Some(station))
             }
-            Direction::Down => {
+            Direction::Down | Direction::CatchUp => {
                 upstream.as_ref().is_some_and(|upstream| upstream.is_subscribed() && !upstream.supplies_origin(origin))
             }
         }

@@ -30,8 +30,6 @@ struct Expected {
 pub struct Incoming {
     pub reader: ItemReader,
     logs: FxHashMap<LogId, Expected>,
-    /// Set when the sender announces a log with messages, as it does for all of them when a stream starts.
-    has_announced: bool,
 }
 
 impl Incoming {
@@ -42,14 +40,19 @@ impl Incoming {
         if expected.is_announced_only {
             expected.overtaken = RangeSet::default();
         }
-        if is_live {
-            (expected.live_end, expected.overtaken) = (Some(end), RangeSet::default());
-            self.has_announced |= end > 1;
+        // A live range that is named again after a reset still has its overtaken numbers.
+        if is_live && expected.live_end.replace(end) != Some(end) {
+            expected.overtaken = RangeSet::default();
         }
     }
 
-    pub fn take_announcement_flag(&mut self) -> bool {
-        std::mem::take(&mut self.has_announced)
+    pub fn record_position(&mut self, log: LogId, end: u32) {
+        let expected = self.logs.entry(log).or_default();
+        (expected.is_named, expected.known_end) = (true, expected.known_end.max(end));
+    }
+
+    pub fn is_announced_only(&self, log: LogId) -> bool {
+        self.logs.get(&log).is_some_and(|expected| expected.is_announced_only)
     }
 
     /// Returns the length that the sender has shown to know of `log`.
@@ -108,10 +111,5 @@ impl Incoming {
             true => LogReference::Short(log.id.origin, log.id.incarnation as u8),
             false => LogReference::Full(log.id, log.get_descriptor()),
         }
-    }
-
-    /// Returns the end of the live answers of each log.
-    pub fn list_live_ends(&self) -> FxHashMap<LogId, u32> {
-        self.logs.iter().filter_map(|(&log, expected)| Some((log, expected.live_end?))).collect()
     }
 }

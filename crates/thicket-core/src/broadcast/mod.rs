@@ -1,7 +1,7 @@
 //! Moves the logs over the streams of nets.
 //!
 //! A request for each log from each station would fill a net, so a stream is pushed: a parent sends what any of its children
-//! subscribes to, once, and a child sends all that comes from behind it. The sender announces where it starts in each log, and
+//! subscribes to, once, and a child sends all that comes from behind it. A new stream continues at the net's `frontier`, and
 //! a receiver requests what it lacks below that. Each answer says for which sequence numbers it holds, as on a link, so a
 //! wrong guess about a start costs airtime and never a message.
 
@@ -9,11 +9,13 @@ mod answers;
 mod coding;
 mod congestion;
 mod downstream;
+mod frontier;
 mod hints;
 mod incoming;
 mod optional;
 mod outgoing;
 mod receiving;
+mod resumption;
 mod second_copies;
 mod source;
 #[cfg(test)]
@@ -28,6 +30,7 @@ use std::sync::Arc;
 
 pub use congestion::{NetCongestion, NetLevels, Prices as NetPrices};
 use downstream::Downstream;
+use frontier::Frontier;
 use incoming::Incoming;
 use outgoing::{Control, Outgoing};
 use rustc_hash::FxHashMap;
@@ -96,6 +99,8 @@ pub enum Action {
         station: usize,
         bits: Payload,
     },
+    /// Another child has subscribed for the server of this one.
+    ChildMoved(NetPeer),
     Review(LogIndex),
     ReviewAll,
 }
@@ -107,8 +112,9 @@ struct NetState {
     sent_ends: SentEnds,
     /// Its deficit tells whether the net is idle enough for hints.
     traffic: TokenBucket,
-    /// How far the last stream from a parent had come, and when it ended.
-    overheard: Option<(FxHashMap<LogId, u32>, Instant)>,
+    /// The frontier of the streams from parents, and that of the stream to children while there is none.
+    heard: Frontier,
+    sent: Frontier,
 }
 
 pub struct Broadcaster {
@@ -118,17 +124,20 @@ pub struct Broadcaster {
     have_children_changed: bool,
     is_isolated: bool,
     catch_up_at: Option<Instant>,
+    /// When the frontiers are saved next.
+    save_at: Instant,
     actions: Vec<Action>,
 }
 
 impl Broadcaster {
-    pub fn new(net_count: usize) -> Self {
+    fn new(net_count: usize) -> Self {
         Self {
             nets: std::iter::repeat_with(NetState::default).take(net_count).collect(),
             received_requests: Vec::new(),
             have_children_changed: false,
             is_isolated: false,
             catch_up_at: None,
+            save_at: Instant::default(),
             actions: Vec::new(),
         }
     }
@@ -141,7 +150,7 @@ impl Broadcaster {
         let net = &self.nets[stream.net.0];
         match stream.direction {
             Direction::Up => net.upstream.as_ref().map(|upstream| &upstream.outgoing),
-            Direction::Down => net.downstream.as_ref().map(|downstream| &downstream.outgoing),
+            Direction::Down | Direction::CatchUp => net.downstream.as_ref().map(|downstream| &downstream.outgoing),
         }
     }
 
@@ -149,7 +158,7 @@ impl Broadcaster {
         let net = &mut self.nets[stream.net.0];
         match stream.direction {
             Direction::Up => net.upstream.as_mut().map(|upstream| &mut upstream.outgoing),
-            Direction::Down => net.downstream.as_mut().map(|downstream| &mut downstream.outgoing),
+            Direction::Down | Direction::CatchUp => net.downstream.as_mut().map(|downstream| &mut downstream.outgoing),
         }
     }
 
@@ -198,10 +207,11 @@ impl Broadcaster {
             || self.list_downstreams().any(|downstream| downstream.children.has_subscribers())
     }
 
-    /// Call it for each new message that does not arrive live.
-    pub fn record_catch_up(&mut self, log: LogIndex, sequence: u32) {
-        let downstreams = self.nets.iter_mut().filter_map(|net| net.downstream.as_mut());
-        downstreams.for_each(|downstream| downstream.record_catch_up(log, sequence));
+    /// Call it for each new message that arrives live.
+    pub fn record_live_arrival(&mut self, log: LogIndex, sequence: u32) {
+        for downstream in self.nets.iter_mut().filter_map(|net| net.downstream.as_mut()) {
+            downstream.live_arrivals.entry(log).or_default().insert(sequence..sequence + 1);
+        }
     }
 
     /// Queues what log `log` has gained, and returns what the streams need of it that the node may lack.
@@ -247,9 +257,7 @@ impl Broadcaster {
     fn find_origin_requests(&self, view: &View, log: LogIndex) -> RangeSet {
         let find_request = |downstream: &Downstream| {
             let station = downstream.children.find_supplier(view.logs[log].id.origin)?;
-            let request =
-                downstream.outgoing.requests.get(&log).filter(|request| request.audience >> station & 1 == 1)?;
-            Some(request.sequences.clone())
+            downstream.outgoing.requests.get(&log)?.get_sequences(station).cloned()
         };
         self.list_downstreams().find_map(find_request).unwrap_or_default()
     }
@@ -335,7 +343,9 @@ impl Broadcaster {
 
     /// Call it periodically.
     pub fn audit_logs(&mut self, view: &View) {
-        self.nets.iter_mut().filter_map(|net| net.upstream.as_mut()).for_each(|upstream| upstream.audit_logs(view));
+        for NetState { upstream, heard, .. } in &mut self.nets {
+            upstream.iter_mut().for_each(|upstream| upstream.audit_logs(view, heard));
+        }
     }
 
     /// Returns the logs whose messages had to wait for space in a queue.

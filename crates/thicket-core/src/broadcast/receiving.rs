@@ -8,11 +8,11 @@ use super::congestion::{DELAYS_KIND, PRICE_KIND, Prices, decode_delayed_servers}
 use super::downstream::Downstream;
 use super::hints::HINT_KIND;
 use super::incoming::Incoming;
-use super::tuning::MAX_INHERITED_AGE_S;
+use super::outgoing::Outgoing;
 use super::upstream::Upstream;
 use super::{Action, Broadcaster, NetState};
 use crate::log::LogIndex;
-use crate::message::{LogId, Message, NetId, NetPeer};
+use crate::message::{LogId, Message, MessageKind, NetId, NetPeer};
 use crate::net::StreamId;
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::replication::View;
@@ -34,27 +34,15 @@ pub struct ReceivedRequest {
 impl Broadcaster {
     pub fn set_parent(&mut self, view: &View, id: NetId, parent: Option<usize>) {
         let net = &mut self.nets[id.0];
-        let upstream = parent.map(|station| Upstream::new(view.config.nets[id.0].stations[station].server));
-        if let Some(previous) = std::mem::replace(&mut net.upstream, upstream) {
-            let live_ends = previous.incoming.list_live_ends();
-            if !live_ends.is_empty() {
-                net.overheard = Some((live_ends, view.now));
-            }
-        }
+        net.upstream = parent.map(|station| Upstream::new(view.config.nets[id.0].stations[station].server));
+        net.resume_upstream();
         self.received_requests.retain(|request| request.stream != StreamId { net: id, direction: Direction::Down });
         self.actions.push(Action::ReviewAll);
     }
 
-    pub fn add_child(&mut self, view: &View, id: NetId, station: usize) {
-        let NetState { downstream, overheard, upstream, .. } = &mut self.nets[id.0];
-        let make_downstream = || {
-            let ended =
-                overheard.take().filter(|(_, ended_at)| view.now.get_seconds_since(*ended_at) < MAX_INHERITED_AGE_S);
-            let current = upstream.as_ref().map(|upstream| upstream.incoming.list_live_ends());
-            let live_ends = current.filter(|ends| !ends.is_empty()).or(ended.map(|(ends, _)| ends));
-            Downstream::new(view, &view.config.nets[id.0], live_ends.unwrap_or_default())
-        };
-        downstream.get_or_insert_with(make_downstream).add_child(station);
+    pub fn add_child(&mut self, id: NetId, station: usize) {
+        let NetState { downstream, sent, .. } = &mut self.nets[id.0];
+        downstream.get_or_insert_with(|| Downstream::new(std::mem::take(sent))).add_child(station);
     }
 
     pub fn remove_child(&mut self, id: NetId, station: usize) {
@@ -63,15 +51,20 @@ impl Broadcaster {
             downstream.remove_child(station);
             downstream.reconsider_filtered();
         }
-        net.downstream.take_if(|downstream| downstream.children.by_station.is_empty());
+        if let Some(mut downstream) = net.downstream.take_if(|downstream| downstream.children.by_station.is_empty()) {
+            net.sent = std::mem::take(downstream.outgoing.get_frontier_mut());
+        }
         self.received_requests.retain(|request| (request.stream.net, request.station) != (id, station));
         self.have_children_changed = true;
         self.actions.push(Action::ReviewAll);
     }
 
     pub fn handle_acknowledgement(&mut self, stream: StreamId, station: usize, symbols: Range<u64>) {
-        let forwarded =
-            self.get_outgoing_mut(stream).map(|outgoing| outgoing.take_forwarded(symbols)).unwrap_or_default();
+        let take_forwarded = |outgoing: &mut Outgoing| match stream.direction {
+            Direction::CatchUp => outgoing.use_bulk_stream(|outgoing| outgoing.take_forwarded(symbols)),
+            _ => outgoing.take_forwarded(symbols),
+        };
+        let forwarded = self.get_outgoing_mut(stream).map(take_forwarded).unwrap_or_default();
         let holder = NetPeer { net: stream.net, station };
         self.actions.extend(forwarded.into_iter().map(|(log, sequence)| Action::MarkForwarded(holder, log, sequence)));
     }
@@ -80,15 +73,25 @@ impl Broadcaster {
         let net = &mut self.nets[stream.net.0];
         match stream.direction {
             Direction::Up => Some(&mut net.downstream.as_mut()?.children.by_station.get_mut(&station)?.incoming),
-            Direction::Down => Some(&mut net.upstream.as_mut()?.incoming),
+            Direction::Down | Direction::CatchUp => Some(&mut net.upstream.as_mut()?.incoming),
+        }
+    }
+
+    pub fn restart_bulk_reader(&mut self, net: NetId) {
+        if let Some(upstream) = &mut self.nets[net.0].upstream {
+            (upstream.bulk_reader, upstream.bulk_subscription_count) = Default::default();
         }
     }
 
     /// Reads the next `bytes` of the incoming `stream` from `station`.
     pub fn read_stream(&mut self, view: &View, stream: StreamId, station: usize, bytes: Vec<u8>) -> DecodeResult<()> {
         self.nets[stream.net.0].record_traffic(view, stream.net, 8 * bytes.len());
-        let Some(incoming) = self.get_incoming(stream, station) else { return Ok(()) };
-        for statement in incoming.reader.read_statements(&view.config.federation, bytes)? {
+        let reader = match stream.direction {
+            Direction::CatchUp => self.nets[stream.net.0].upstream.as_mut().map(|upstream| &mut upstream.bulk_reader),
+            _ => self.get_incoming(stream, station).map(|incoming| &mut incoming.reader),
+        };
+        let Some(reader) = reader else { return Ok(()) };
+        for statement in reader.read_statements(&view.config.federation, bytes)? {
             self.handle_statement(view, stream, station, statement);
         }
         Ok(())
@@ -100,8 +103,10 @@ impl Broadcaster {
             tracing::trace!("server={} {stream:?} station={station} {item:?}", view.config.server.0);
         }
         match statement {
-            Statement::Answer { log, sequences, message, audience } => {
-                self.handle_answer(view, (stream, station), log, sequences, message, audience);
+            Statement::Answer { log, sequences, message, audience, is_backlog } => {
+                let is_backlog =
+                    is_backlog && message.as_ref().is_some_and(|message| message.kind != MessageKind::Lineage);
+                self.handle_answer(view, (stream, station), log, sequences, message, (audience, is_backlog));
             }
             Statement::Unavailable { log, sequences } => {
                 if is_from_child || self.nets[stream.net.0].upstream.as_ref().is_some_and(Upstream::is_subscribed) {
@@ -112,7 +117,23 @@ impl Broadcaster {
                 self.get_incoming(stream, station)
                     .into_iter()
                     .for_each(|incoming| incoming.record_name(log, end, is_live));
+                if is_live && !is_from_child {
+                    self.nets[stream.net.0].heard.record_name(log, end, false);
+                }
                 self.actions.push(Action::AddLog(log, descriptor, end));
+            }
+            Statement::Item(
+                item @ (NetItem::Position { .. } | NetItem::Resume { .. } | NetItem::Checkpoint { .. }),
+            ) => {
+                if let NetItem::Position { log, descriptor, end, .. } = item {
+                    self.actions.push(Action::AddLog(log, descriptor, end));
+                }
+                match stream.direction {
+                    Direction::Up => self.nets[stream.net.0].handle_child_position(view, station, &item),
+                    Direction::Down | Direction::CatchUp => {
+                        self.nets[stream.net.0].handle_parent_position(view, own, &item)
+                    }
+                }
             }
             Statement::Item(NetItem::Want { station: target, log, sequences })
                 if is_from_child || target == Some(own) =>
@@ -125,9 +146,26 @@ impl Broadcaster {
             Statement::Item(NetItem::Subscribe { servers, absent_servers, rooms }) if is_from_child => {
                 if let Some(downstream) = &mut self.nets[stream.net.0].downstream {
                     downstream.handle_subscription(view, station, (&servers, &absent_servers), &rooms);
+                    let moved = downstream.children.by_station.keys().filter(|&&other| {
+                        let server = view.config.nets[stream.net.0].stations[other].server;
+                        other != station
+                            && servers.contains(&server)
+                            && downstream
+                                .children
+                                .by_station
+                                .get(&station)
+                                .is_some_and(|child| child.interest.contains_server(server))
+                    });
+                    self.actions.extend(moved.map(|&station| Action::ChildMoved(NetPeer { net: stream.net, station })));
                 }
                 self.have_children_changed = true;
                 self.actions.push(Action::ReviewAll);
+            }
+            Statement::Item(NetItem::Subscribed { station: target, count })
+                if stream.direction == Direction::CatchUp =>
+            {
+                let upstream = self.nets[stream.net.0].upstream.iter_mut().filter(|_| target == own);
+                upstream.for_each(|upstream| upstream.bulk_subscription_count = count);
             }
             Statement::Item(NetItem::Subscribed { station: target, count }) if !is_from_child && target == own => {
                 self.nets[stream.net.0].upstream.iter_mut().for_each(|upstream| upstream.confirm_subscriptions(count));
@@ -169,20 +207,28 @@ impl Broadcaster {
         log: LogId,
         sequences: Range<u32>,
         message: Option<Arc<Message>>,
-        audience: Option<u32>,
+        (audience, is_backlog): (Option<u32>, bool),
     ) {
         let (own, is_from_child) = (view.config.find_own_station(stream.net), stream.direction == Direction::Up);
         let (is_live, is_own_request) =
             (audience.is_none(), audience.is_some_and(|audience| is_from_child || audience >> own & 1 == 1));
-        self.catch_up_at = is_own_request.then_some(view.now).or(self.catch_up_at);
+        self.catch_up_at = (is_own_request || is_backlog).then_some(view.now).or(self.catch_up_at);
         let Some(incoming) = self.get_incoming(stream, station) else { return };
         incoming.record_answer(log, sequences.clone(), is_live, is_own_request);
+        // The requested answers of such a log stand in for live ones.
+        if incoming.is_announced_only(log) && stream.direction == Direction::Down && message.is_some() {
+            view.logs.find_log(log).into_iter().for_each(|log| self.record_live_arrival(log, sequences.end - 1));
+        }
+        if is_live && !is_from_child {
+            self.nets[stream.net.0].heard.record_answer(log, sequences.end);
+        }
         let mut upstream = self.nets[stream.net.0].upstream.as_mut().filter(|_| !is_from_child);
         if is_live && let Some((upstream, index)) = upstream.as_mut().zip(view.logs.find_log(log)) {
             upstream.handle_live_answer(index, sequences.clone());
         }
         let peer = NetPeer { net: stream.net, station };
         let rooms = match &upstream {
+            Some(upstream) if stream.direction == Direction::CatchUp && !upstream.is_bulk_current() => None,
             Some(upstream) => upstream.find_answered_rooms(log.origin, is_live).filter(|_| is_live || is_own_request),
             None => Some(RoomSet::get_universal().clone()),
         };
@@ -194,7 +240,7 @@ impl Broadcaster {
                 message.id.sequence,
             )));
         }
-        self.actions.push(Action::Answer { peer, log, sequences, message, rooms, is_live });
+        self.actions.push(Action::Answer { peer, log, sequences, message, rooms, is_live: is_live && !is_backlog });
     }
 
     fn add_request(&mut self, request: ReceivedRequest) {

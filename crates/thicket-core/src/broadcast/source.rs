@@ -2,6 +2,7 @@
 
 use super::Broadcaster;
 use super::downstream::Downstream;
+use super::outgoing::Outgoing;
 use crate::message::{NetId, Payload};
 use crate::net::{Backlog, StreamId, StreamSource};
 use crate::replication::View;
@@ -19,7 +20,14 @@ impl StreamSource for BroadcastSource<'_> {
     }
 
     fn get_backlog(&self, stream: StreamId) -> Backlog {
-        self.broadcaster.get_outgoing(stream).map(|outgoing| outgoing.get_backlog(&self.view)).unwrap_or_default()
+        let get_backlog =
+            if stream.direction == Direction::CatchUp { Outgoing::get_bulk_backlog } else { Outgoing::get_backlog };
+        self.broadcaster.get_outgoing(stream).map(|outgoing| get_backlog(outgoing, &self.view)).unwrap_or_default()
+    }
+
+    fn choose_catch_up_stations(&mut self, net: NetId, children: u32, members: u32) -> u32 {
+        let downstream = self.broadcaster.nets[net.0].downstream.as_mut();
+        downstream.map_or(0, |downstream| downstream.choose_bulk_stations(&self.view, children, members))
     }
 
     fn take_bits(&mut self, stream: StreamId, min_bits: usize) -> Payload {
@@ -28,14 +36,16 @@ impl StreamSource for BroadcastSource<'_> {
             (Direction::Up, Some(upstream), _) => {
                 upstream.outgoing.take_bits(view, &|_, _| RoomSet::get_universal().clone(), min_bits)
             }
-            (Direction::Down, _, Some(Downstream { outgoing, children, .. })) => {
+            (Direction::Down | Direction::CatchUp, _, Some(Downstream { outgoing, children, .. })) => {
                 // A new copy is for any child, whatever its rooms.
                 let renewed_logs = Vec::from_iter(outgoing.renewals.keys().copied());
                 let find_rooms = |audience, log| match renewed_logs.contains(&log) {
                     true => RoomSet::get_universal().clone(),
                     false => children.find_requested_rooms(view, audience, log),
                 };
-                outgoing.take_bits(view, &find_rooms, min_bits)
+                let take_bits =
+                    if stream.direction == Direction::Down { Outgoing::take_bits } else { Outgoing::take_bulk_bits };
+                take_bits(outgoing, view, &find_rooms, min_bits)
             }
             _ => Payload::default(),
         };
@@ -44,9 +54,11 @@ impl StreamSource for BroadcastSource<'_> {
     }
 
     fn restart_stream(&mut self, stream: StreamId) -> Payload {
-        self.broadcaster
-            .get_outgoing_mut(stream)
-            .map(|outgoing| outgoing.restart_stream(&self.view))
-            .unwrap_or_default()
+        let restart = if stream.direction == Direction::CatchUp {
+            Outgoing::restart_bulk_stream
+        } else {
+            Outgoing::restart_stream
+        };
+        self.broadcaster.get_outgoing_mut(stream).map(restart).unwrap_or_default()
     }
 }

@@ -72,7 +72,7 @@ impl Stream {
     fn new(live_start: u32) -> Self {
         let (mut node, mut outgoing) = (Node::new(), Outgoing::default());
         let log = node.logs.find_or_add_log(&mut node.store, LOG, LogDescriptor::default());
-        outgoing.start_live(&node.get_view(), log, live_start, true);
+        outgoing.start_live(&node.get_view(), log, live_start);
         let rooms = Arc::new(build_interest(&[1]).build_room_set(&node.config.federation));
         Self { node, log, rooms, outgoing, reader: ItemReader::default() }
     }
@@ -85,7 +85,7 @@ impl Stream {
             ..draft.into_message(MessageId { log: LOG, sequence }, 0, BUILTIN_TEXT_MODEL)
         };
         self.node.logs.store_message(&mut self.node.store, self.log, &Arc::new(message));
-        self.outgoing.update_live(&self.node.get_view(), self.log, &self.rooms, true);
+        self.outgoing.update_live(&self.node.get_view(), self.log, &self.rooms, &RangeSet::default());
     }
 
     fn store_normal_messages(&mut self, sequences: impl IntoIterator<Item = u32>) {
@@ -155,7 +155,7 @@ fn overlapping_requests_of_two_stations_get_one_answer() {
     stream.store_message(2, OTHER_ROOM, Priority::Normal, 8);
     stream.outgoing.add_request(stream.log, &(1..4).into(), 0b010);
     stream.outgoing.add_request(stream.log, &(3..4).into(), 0b100);
-    assert_eq!(stream.receive_answers(), [(1..2, true, Some(0b110)), (2..4, true, Some(0b110))]);
+    assert_eq!(stream.receive_answers(), [(1..2, true, Some(0b010)), (2..4, true, Some(0b110))]);
     assert!(stream.outgoing.requests.is_empty());
 }
 
@@ -174,7 +174,7 @@ fn new_receiver_decodes_restarted_stream_including_unfinished_long_message() {
     stream.store_normal_messages([1]);
     stream.store_message(2, SHARED_ROOM, Priority::Normal, 3 * PART_BITS / 8);
     stream.outgoing.take_bits(&stream.node.get_view(), &|_, _| stream.rooms.clone(), PART_BITS);
-    stream.outgoing.restart_stream(&stream.node.get_view());
+    stream.outgoing.restart_stream();
     stream.store_normal_messages([3]);
     assert_eq!(stream.receive_sequences(), [3, 2]);
 }
@@ -188,7 +188,7 @@ fn long_message_that_receivers_keep_interrupting_leaves_room_for_other_messages(
         stream.outgoing.add_request(stream.log, &(1..3).into(), 1);
         for _ in 0..20 {
             stream.outgoing.take_bits(&stream.node.get_view(), &|_, _| stream.rooms.clone(), PART_BITS);
-            stream.outgoing.restart_stream(&stream.node.get_view());
+            stream.outgoing.restart_stream();
         }
         assert!(stream.outgoing.requests.is_empty(), "priority={priority:?}");
         assert_eq!(stream.receive_sequences(), [3], "priority={priority:?}");
@@ -291,7 +291,7 @@ fn open_request_ends_deferral_of_length_that_was_announced_before_it() {
     stream.outgoing.control.push_back(Control::Extent(stream.log));
     assert_eq!(stream.receive_answers(), [(1..2, true, None)]);
     stream.outgoing.add_request(stream.log, &(0..OPEN_END).into(), 0b10);
-    stream.outgoing.update_live(&stream.node.get_view(), stream.log, &stream.rooms, true);
+    stream.outgoing.update_live(&stream.node.get_view(), stream.log, &stream.rooms, &RangeSet::default());
     assert!(stream.receive_answers().contains(&(2..3, false, None)));
 }
 
@@ -332,26 +332,6 @@ fn supplier_fetches_from_origin_what_its_parent_queries() {
 }
 
 #[test]
-fn parent_leaves_backlog_to_requests_unless_urgent_message_has_overtaken_it() {
-    for (priority, has_catch_up, expected_start) in
-        [(Priority::Normal, false, 501), (Priority::Urgent, false, 1), (Priority::Urgent, true, 501)]
-    {
-        let mut stream = Stream::new(1);
-        stream.store_message(500, SHARED_ROOM, priority, 8);
-        let (view, log) = (stream.node.get_view(), stream.log);
-        let mut downstream =
-            Downstream::new(&view, &crate::net::tests::build_net_config(), [(LOG, 1)].into_iter().collect());
-        downstream.add_child(1);
-        downstream.handle_subscription(&view, 1, (&[ServerId(1)], &[]), &[]);
-        if has_catch_up {
-            downstream.record_catch_up(log, 1);
-        }
-        downstream.update_log(&view, log, &SentEnds::default(), false);
-        assert_eq!(downstream.outgoing.live[&log].sent_end, expected_start, "{priority:?} {has_catch_up}");
-    }
-}
-
-#[test]
 fn own_message_awaits_acknowledgement_only_while_child_remains_that_was_sent_it() {
     for (leaving_station, expected) in [(1, RangeSet::default()), (2, (0..1).into())] {
         let mut node = Node::new();
@@ -360,7 +340,7 @@ fn own_message_awaits_acknowledgement_only_while_child_remains_that_was_sent_it(
         let message = Draft::from_lineage(Default::default()).into_message(id, MINUTE, BUILTIN_TEXT_MODEL);
         node.logs.store_message(&mut node.store, log, &Arc::new(message));
         let (view, rooms) = (node.get_view(), RoomSet::get_universal());
-        let mut downstream = Downstream::new(&view, &crate::net::tests::build_net_config(), Default::default());
+        let mut downstream = Downstream::new(Frontier::default());
         downstream.add_child(1);
         downstream.outgoing.add_request(log, &(0..1).into(), 0b10);
         downstream.outgoing.take_bits(&view, &|_, _| rooms.clone(), usize::MAX);
@@ -368,4 +348,47 @@ fn own_message_awaits_acknowledgement_only_while_child_remains_that_was_sent_it(
         downstream.remove_child(leaving_station);
         assert_eq!(downstream.outgoing.find_unacknowledged(log), expected, "leaving_station={leaving_station}");
     }
+}
+
+#[test]
+fn short_request_does_not_wait_for_long_one_of_another_station() {
+    let mut stream = Stream::new(200);
+    stream.store_normal_messages(1..200);
+    stream.outgoing.add_request(stream.log, &(1..200).into(), 0b010);
+    stream.outgoing.add_request(stream.log, &(195..200).into(), 0b100);
+    let sequences = stream.receive_sequences();
+    assert!(sequences.iter().position(|&sequence| sequence == 199) < Some(30), "{sequences:?}");
+    assert_eq!(RangeSet::from_iter(sequences.iter().copied()), (1..200).into());
+    assert_eq!(sequences.len(), 199);
+}
+
+#[test]
+fn new_messages_overtake_backlog_of_parent_and_order_overtakes_old_ones() {
+    let mut stream = Stream::new(1);
+    stream.outgoing = Outgoing::from_frontier(Frontier::default());
+    stream.outgoing.start_live(&stream.node.get_view(), stream.log, 1);
+    // A message is as many minutes old as its sequence number.
+    stream.store_normal_messages(10..30);
+    stream.store_message(30, SHARED_ROOM, Priority::Urgent, 8);
+    stream.store_normal_messages([2]);
+    stream.store_message(1, SHARED_ROOM, Priority::Urgent, 8);
+    assert_eq!(stream.outgoing.count_live_messages(), 3);
+    let mut sequences = stream.receive_sequences();
+    assert_eq!(sequences[0], 1);
+    assert!(sequences[..4].contains(&2) && sequences[..4].contains(&30), "{sequences:?}");
+    sequences.sort_unstable();
+    assert_eq!(sequences, Vec::from_iter([1, 2].into_iter().chain(10..=30)));
+}
+
+#[test]
+fn child_does_not_trust_catch_up_stream_for_subscription_that_it_has_replaced() {
+    let (mut node, mut upstream) = (Node::new(), Upstream::new(ServerId(9)));
+    upstream.set_interest(&node.get_view(), &build_interest(&[1]));
+    upstream.confirm_subscriptions(1);
+    assert!(!upstream.is_bulk_current());
+    upstream.bulk_subscription_count = 1;
+    upstream.set_interest(&node.get_view(), &build_interest(&[1, 2]));
+    assert!(upstream.is_bulk_current());
+    upstream.confirm_subscriptions(2);
+    assert!(!upstream.is_bulk_current());
 }

@@ -1,15 +1,26 @@
 //! The constants of what the streams of a net carry.
 
-/// A parent that is catching up on more of a log than this leaves it to its children to request.
-pub const MAX_LIVE_BACKLOG: u32 = 64;
+/// A parent leaves it to its children to request a log of which more sequence numbers than this lie beyond the frontier.
+pub const MAX_RESUMED_LENGTH: u32 = 512;
+/// A normal message that is older than this is backlog.
+pub const MAX_LIVE_AGE_MINUTES: u32 = 3;
+/// A parent tells its children the length of a log whose backlog reaches this far beyond what they know.
+pub const MAX_UNANNOUNCED_BACKLOG: u32 = 32;
+/// A parent repeats what its children have if that takes at most this long. Otherwise it waits for their positions.
+pub const MAX_REPETITION_S: f64 = 20.0;
+/// It stops waiting after this many cycles without one.
+pub const POSITION_TIMEOUT_CYCLES: f64 = 5.0;
+/// A digest that has not matched is followed by at least this many names.
+pub const MIN_WIDENED_NAMES: usize = 16;
+pub const FRONTIER_SAVE_INTERVAL_S: f64 = 5.0;
+/// A child that has requested this many sequence numbers gets them in the catch-up stream.
+pub const MIN_BULK_LENGTH: u32 = 64;
+/// The requested answers that one station gets before the next.
+pub const STATION_TURN_BITS: usize = 1024;
 /// The most live messages that wait in memory for one stream.
 pub const MAX_QUEUE_LENGTH: usize = 2048;
 /// A run of filtered sequence numbers of this length is reported without waiting for the next message.
 pub const MAX_DEFERRED_LENGTH: usize = 128;
-/// How far back a new parent looks for the last message that its children need.
-pub const START_SEARCH_DEPTH: u32 = 256;
-/// The position of an overheard stream is continued only for this long.
-pub const MAX_INHERITED_AGE_S: f64 = 900.0;
 /// The most stored messages that are read at once.
 pub const SCAN_LENGTH: usize = 64;
 /// Only this many last sequence numbers of a log are searched for requested urgent messages, and this many batches for a frame.

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::coding::ItemReader;
 use super::congestion::Prices;
+use super::frontier::Frontier;
 use super::incoming::Incoming;
 use super::outgoing::{Control, Outgoing};
 use super::tuning::QUERY_GAP_DELAY_S;
@@ -27,6 +29,9 @@ pub struct Upstream {
     pub parent: ServerId,
     pub outgoing: Outgoing,
     pub incoming: Incoming,
+    /// The reader of the catch-up stream, and the number of subscriptions for which its answers hold.
+    pub bulk_reader: ItemReader,
+    pub bulk_subscription_count: u32,
     /// Empty while this station only listens.
     interest: Interest,
     /// The interest after each subscription from the last one that the parent has confirmed, with its rooms.
@@ -57,6 +62,8 @@ impl Upstream {
             parent_delays: Vec::new(),
             outgoing: Outgoing::default(),
             incoming: Incoming::default(),
+            bulk_reader: ItemReader::default(),
+            bulk_subscription_count: 0,
             interest: Interest::default(),
             versions: VecDeque::new(),
             dropped_count: 0,
@@ -108,6 +115,11 @@ impl Upstream {
         self.is_confirmed = count > 0 && !self.versions.is_empty();
     }
 
+    /// Returns whether the catch-up stream answers for a subscription that the main stream has not replaced yet.
+    pub fn is_bulk_current(&self) -> bool {
+        self.bulk_subscription_count > self.dropped_count
+    }
+
     /// Returns the rooms for which an answer from the parent holds, whichever unconfirmed subscriptions it has seen. A
     /// parent's live answers ignore the rooms of the child that supplies `origin`.
     pub fn find_answered_rooms(&self, origin: ServerId, is_live: bool) -> Option<Arc<RoomSet>> {
@@ -136,13 +148,13 @@ impl Upstream {
                 state.known_end * u32::from(state.known_end > NEW_LOG_LENGTH)
             };
             let start = first.max(sent_ends.get(&view.logs[log].id).copied().unwrap_or(0));
-            self.outgoing.start_live(view, log, start, true);
+            self.outgoing.start_live(view, log, start);
             // Accepting a subscription requests the child's own messages that no neighbour has acknowledged.
             if is_own && first < start {
                 self.outgoing.add_request(log, &(first..start).into(), 0);
             }
         }
-        self.outgoing.update_live(view, log, RoomSet::get_universal(), true);
+        self.outgoing.update_live(view, log, RoomSet::get_universal(), &RangeSet::default());
         self.outgoing.schedule_request(log);
     }
 
@@ -155,21 +167,20 @@ impl Upstream {
 
     /// Tells the parent of messages that it has not mentioned in two audits. Their origin may be gone or have lost them, and the
     /// parent then has to search for them.
-    pub fn audit_logs(&mut self, view: &View) {
+    pub fn audit_logs(&mut self, view: &View, heard: &Frontier) {
         let previous_ends = std::mem::take(&mut self.unconfirmed_ends);
-        let is_announcing = self.incoming.take_announcement_flag();
         for log in (0..view.logs.count_logs()).filter(|_| self.is_confirmed && self.interest.count_servers() > 0) {
             let (id, end) = (view.logs[log].id, view.logs[log].state.known_end);
             // A parent leaves out a log that has only a header which names no other.
             let omitted_end = u32::from(view.logs[log].state.predecessors.is_empty());
             if view.logs[log].is_settled()
                 || self.supplies_origin(id.origin)
-                || end <= self.incoming.get_known_end(id).max(omitted_end)
+                || end <= self.incoming.get_known_end(id).max(heard.get_position(id).end).max(omitted_end)
             {
                 continue;
             }
             let previous = previous_ends.get(&log).filter(|(previous_end, _)| *previous_end == end);
-            let is_due = !is_announcing && previous == Some(&(end, false));
+            let is_due = !heard.is_unverified && previous == Some(&(end, false));
             self.outgoing.control.extend(is_due.then_some(Control::Extent(log)));
             self.unconfirmed_ends.insert(log, (end, is_due || previous == Some(&(end, true))));
         }

@@ -180,9 +180,8 @@ impl Engine {
             }
         }
         for net in self.list_supplied_nets() {
-            let delay_s =
-                self.broadcaster.estimate_downstream_wait_s(now, net, self.config.nets[net.0].bps) + own_delay_s;
-            let count_backlog = || self.broadcaster.count_downstream_messages(net) as u64;
+            let (wait_s, message_count) = self.broadcaster.estimate_downstream_lag(&build_view!(self, now, store), net);
+            let (delay_s, count_backlog) = (wait_s + own_delay_s, || message_count as u64);
             if let Some(lag) = self.lag_reports.poll_report(now, ReportPeer::NetChildren(net), delay_s, count_backlog) {
                 self.send_report(ReportPeer::NetChildren(net), HealthRecord::Lag(lag));
             }

@@ -148,9 +148,9 @@ impl Engine {
         forest.list_saved_links().for_each(|link| links.activate_link(link));
         links.select_peers(now, false, &[], &mut rng);
         Ok(Self {
-            nets: Nets::new(now, &config, forest.get_local_path()),
+            nets: Nets::load(now, &config, forest.get_local_path(), &stored)?,
             replicator: Replicator::load(&config, &stored, &mut logs, store)?,
-            broadcaster: Broadcaster::new(config.nets.len()),
+            broadcaster: Broadcaster::load(config.nets.len(), &stored, &logs)?,
             directory: Directory::load(now, &config, store, ChaCha12Rng::from_rng(&mut rng))?,
             admission: Admission::load(now, &config, &logs, store),
             start_recovery: StartRecovery::new(now),
@@ -256,6 +256,7 @@ impl Engine {
         self.events.extend(self.hints.take_dropped_count().map(Event::HintsDropped));
         self.decrypt_events();
         self.replicator.save_state(&self.config, store);
+        self.broadcaster.save_frontiers(now, store);
         self.save_logs(store);
     }
 

@@ -2,6 +2,7 @@
 
 use super::Engine;
 use super::start::NetProgress;
+use super::timers::Timer;
 use crate::broadcast::{Action, BroadcastSource};
 use crate::config::Config;
 use crate::event::Event;
@@ -93,7 +94,7 @@ impl Engine {
                     parent.into_iter().for_each(|station| self.probe_holder(NetPeer { net, station }, Direction::Up));
                 }
                 NetEvent::ChildJoined { net, station } => {
-                    self.broadcaster.add_child(&view, net, station);
+                    self.broadcaster.add_child(net, station);
                     self.probe_holder(NetPeer { net, station }, Direction::Down);
                     self.reachability.repeat_report(ReportPeer::NetChildren(net));
                     self.backlog_reports.repeat_report(ReportPeer::NetChildren(net));
@@ -108,6 +109,7 @@ impl Engine {
                     self.broadcaster.remove_child(net, station);
                     self.end_reports(ReportPeer::NetChild(NetPeer { net, station }));
                 }
+                NetEvent::CatchUpRestarted { net } => self.broadcaster.restart_bulk_reader(net),
                 NetEvent::Acknowledged { stream, station, symbols } => {
                     self.broadcaster.handle_acknowledgement(stream, station, symbols)
                 }
@@ -144,6 +146,10 @@ impl Engine {
                         "server={server} net answer {:?} {sequences:?} is_live={is_live} has_rooms={has_rooms}",
                         self.logs[log].id
                     );
+                    // An empty answer announces a backlog, whose first messages follow at once.
+                    if sequences.is_empty() {
+                        self.timers.schedule(Timer::SampleCatchUp, now);
+                    }
                     let mut new_message = None;
                     if let Some(message) = message {
                         arrivals.extend((message.kind == MessageKind::Text).then_some(message.id));
@@ -188,7 +194,7 @@ impl Engine {
                 }
                 Action::Announcement { peer, direction, kind, body } => {
                     let peer = match direction {
-                        Direction::Down => ReportPeer::NetParent(peer.net),
+                        Direction::Down | Direction::CatchUp => ReportPeer::NetParent(peer.net),
                         Direction::Up => ReportPeer::NetChild(peer),
                     };
                     self.handle_report(peer, kind, &body).ok();
@@ -198,6 +204,7 @@ impl Engine {
                     let hint = self.hints.read_net_hint(&view, &self.broadcaster, (stream, station), &bits);
                     self.events.extend(hint.map(Event::Hint));
                 }
+                Action::ChildMoved(peer) => self.nets.remove_moved_child(now, peer.net, peer.station),
                 Action::Review(log) => self.logs.mark_changed(log),
                 Action::ReviewAll => (0..self.logs.count_logs()).for_each(|log| self.logs.mark_changed(log)),
             }
@@ -215,6 +222,7 @@ impl Engine {
             |server| self.forest.is_in_subtree(0, server),
             &mut self.rng,
         );
+        self.nets.save_terms(store);
         self.handle_net_events(now, store);
         self.forest.set_uplink(self.nets.get_route().map(|(_, path)| path));
         self.broadcaster.update_isolation(&build_view!(self, now, store));
@@ -231,6 +239,7 @@ impl Engine {
         let route = self.nets.get_route().map(|(net, _)| (net, self.forest.build_total_interest()));
         self.broadcaster.set_interest(&build_view!(self, now, store), route.as_ref());
         let get_cycle_s = |net| self.nets.get_cycle_s(net);
+        self.broadcaster.review_frontiers(&build_view!(self, now, store), get_cycle_s);
         self.hints.forward_to_nets(&build_view!(self, now, store), &mut self.broadcaster, get_cycle_s);
         self.broadcaster.take_postponed_logs().into_iter().for_each(|log| self.logs.mark_changed(log));
         self.apply_broadcast_actions(now, store, &mut Vec::new());

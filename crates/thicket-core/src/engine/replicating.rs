@@ -190,11 +190,9 @@ impl Engine {
         if is_live {
             self.forest.record_message(now, tree, message);
             self.spreading.record_message(&self.config.federation, message, self.logs.is_current(log));
+            self.broadcaster.record_live_arrival(log, message.id.sequence);
         } else if message.kind.is_from_user() {
             self.forest.record_catch_up(tree, message.priority);
-        }
-        if !is_live {
-            self.broadcaster.record_catch_up(log, message.id.sequence);
         }
         if is_live || message.kind.is_from_user() {
             let max_age_s = (f64::from(self.minute.abs_diff(message.sent_minute)) + 1.0) * 60.0;

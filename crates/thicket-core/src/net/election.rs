@@ -16,6 +16,8 @@ use crate::wire::net_frame::{NetFrame, Plan, PlanRelay, Successor};
 const MAX_CLASS: u8 = 12;
 /// The wait for stations of higher classes grows with the beacon interval only up to this.
 const MAX_CLASS_WAIT_S: f64 = 20.0;
+/// A restarted coordinator continues its term once the channel has been silent for this many slots and a frame.
+const RESUMPTION_SLOT_COUNT: f64 = 3.0;
 /// Unreadable frames keep an orphan silent for at most this many of its timeouts.
 const MAX_DEFERRAL_COUNT: f64 = 6.0;
 
@@ -56,7 +58,9 @@ pub struct Election {
     /// When this station learned that the term's key has to be replaced. It sends nothing more with that key.
     pub revoked_at: Option<Instant>,
     /// Set when the others still follow a term of this station from before its restart.
-    is_awaited: bool,
+    pub is_awaited: bool,
+    /// That term, while nothing has shown that the others have left it.
+    pub resumable_term: Option<Term>,
     /// Until then this station only listens, for the plan of a better term.
     pub silent_until: Instant,
 }
@@ -78,6 +82,7 @@ impl Election {
             confirmed_at: now,
             revoked_at: None,
             is_awaited: false,
+            resumable_term: None,
             silent_until: now,
         }
     }
@@ -128,7 +133,14 @@ impl Election {
         let is_repeating =
             self.schedule.as_ref().is_none_or(|schedule| schedule.is_repeating) || medium.is_budget_small();
         let interval_s = self.get_cycle_s() + if is_repeating { medium.get_beacon_interval_s() } else { 0.0 };
-        (ORPHAN_INTERVAL_COUNT * interval_s).max(MIN_ORPHAN_TIMEOUT_S)
+        let bursts_s = self
+            .schedule
+            .as_ref()
+            .filter(|schedule| !is_repeating && schedule.layout.extra_burst_count > 0)
+            .map_or(f64::INFINITY, |schedule| {
+                (ORPHAN_BURST_COUNT * schedule.get_burst_interval_s()).max(MIN_BUSY_ORPHAN_TIMEOUT_S)
+            });
+        (ORPHAN_INTERVAL_COUNT * interval_s).min(bursts_s).max(MIN_ORPHAN_TIMEOUT_S)
     }
 
     /// The same for a station other than the coordinator.
@@ -276,6 +288,9 @@ impl Election {
             }
         };
         if !is_followed {
+            if !is_new_term && !plan.is_starting {
+                self.adopt_later_plan(now, medium, frame, plan);
+            }
             return !is_new_term;
         }
         let was_false_alarm = if is_new_term { self.term.is_some() && !is_newer } else { self.is_orphan(now, medium) };
@@ -283,7 +298,8 @@ impl Election {
             let memory_s = FALSE_ALARM_MEMORY_BEACONS * medium.get_beacon_interval_s();
             self.false_alarms.try_spend_seconds(now, memory_s, MAX_FALSE_ALARM_COUNT * memory_s);
         }
-        let is_new_source = is_new_term || self.source.is_none_or(|source| source.station != frame.sender);
+        let is_new_source =
+            is_new_term || plan.is_starting || self.source.is_none_or(|source| source.station != frame.sender);
         self.clock.add_sample(now, frame.time, medium.latency_s, medium.jitter_s, is_new_source);
         let frame_time_s = self.clock.expand_timestamp(now, frame.time);
         self.schedule = Some(Schedule::from_plan(medium, term.coordinator, plan, frame_time_s));
@@ -291,9 +307,22 @@ impl Election {
             Some(Source { station: frame.sender, hop_count, planned_at, heard_at: now, orphaned_at: Instant::NEVER });
         if is_new_term {
             (self.term, self.followed_since, self.trial_cycles) = (Some(term), now, None);
-            (self.revoked_at, self.silent_until) = (None, now);
+            (self.revoked_at, self.silent_until, self.resumable_term) = (None, now, None);
         }
         true
+    }
+
+    /// Takes the turns from a `plan` of another station than the source, if the source has not sent that of the same cycle yet.
+    fn adopt_later_plan(&mut self, now: Instant, medium: &Medium, frame: &NetFrame, plan: &Plan) {
+        let Some((term, current)) = self.term.zip(self.schedule.as_mut()).filter(|_| self.source.is_some()) else {
+            return;
+        };
+        let schedule =
+            Schedule::from_plan(medium, term.coordinator, plan, self.clock.expand_timestamp(now, frame.time));
+        let is_current = (schedule.start_s..schedule.start_s + schedule.cycle_s).contains(&self.clock.get_time_s(now));
+        if !plan.is_repeating && is_current && schedule.start_s > current.start_s {
+            *current = schedule;
+        }
     }
 
     /// Makes this station an orphan if it takes its plans from `station`, which has become one.
@@ -321,6 +350,10 @@ impl Election {
         let Some(term) = self.term else {
             if self.is_awaited {
                 return now;
+            }
+            // The others finish the last cycle, and then wait in silence.
+            if self.resumable_term.is_some() {
+                return self.activity_at.add_seconds(stagger_s + RESUMPTION_SLOT_COUNT * medium.get_slot_s(0));
             }
             let class_deficit = f64::from(MAX_CLASS.saturating_sub(self.capacity_class)) / f64::from(MAX_CLASS);
             let class_wait_s = 2.0 * class_deficit * beacon_s.min(MAX_CLASS_WAIT_S);
@@ -438,6 +471,7 @@ impl Election {
     /// The caller then sets the first schedule.
     pub fn start_term(&mut self, now: Instant, term: Term) {
         self.clock.become_reference();
+        self.resumable_term = None;
         // The plans of a term that is being replaced go on until its stations have the new key.
         self.trial_cycles = Some(if self.term.is_some() { f64::from(STARTUP_CYCLES) } else { 0.0 });
         (self.followed_since, self.revoked_at) = (now, None);

@@ -2,6 +2,7 @@
 
 use rand::{Rng, RngExt};
 
+use super::find_next_station;
 use super::medium::Medium;
 use crate::config::MAX_NET_STATIONS;
 use crate::time::Instant;
@@ -32,6 +33,8 @@ pub struct Grants {
     unreadable_count: u32,
     request_count: u32,
     pub request_at: Instant,
+    /// Until then, the frames that a key from before the restart opens postpone the request.
+    pub latest_request_at: Instant,
     /// The turns that this station has had since the plans stopped.
     pub orphan_turn_count: u64,
     /// For each station, how often in a row it was invited, and when last.
@@ -44,11 +47,6 @@ pub struct Grants {
     /// How often unreadable datagrams have caused offers in this term, and from when they may again.
     search_count: u32,
     search_at: Instant,
-}
-
-/// Returns the first one of the bit set `stations` from `first` on, wrapping around.
-pub fn find_next_station(stations: u32, first: usize) -> usize {
-    (first + stations.rotate_right(first as u32).trailing_zeros() as usize) % MAX_NET_STATIONS
 }
 
 impl Grants {
@@ -64,6 +62,7 @@ impl Grants {
             unreadable_count: 0,
             request_count: 0,
             request_at,
+            latest_request_at: Instant::default(),
             orphan_turn_count: 0,
             invitations: Default::default(),
             offered_at: Instant::default(),

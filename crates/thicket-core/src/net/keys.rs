@@ -7,6 +7,8 @@
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 
+use serde::{Deserialize, Serialize};
+
 use crate::config::{Key, Station};
 use crate::link::compute_shared_secret;
 
@@ -57,7 +59,7 @@ impl Cipher {
 }
 
 /// One station's time as the coordinator.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Term {
     secret: [u8; SECRET_BYTES],
     pub coordinator: usize,
@@ -158,7 +160,7 @@ impl KeyRing {
         term
     }
 
-    fn add_term(&mut self, term: Term, current: Option<Term>) {
+    pub fn add_term(&mut self, term: Term, current: Option<Term>) {
         if self.terms.iter().all(|(known, _)| *known != term) {
             self.terms.push_back((term, Cipher::new(&term.secret)));
         }

@@ -90,14 +90,19 @@ impl Medium {
             + self.get_airtime_s(TYPICAL_HEADER_BYTES + last_bytes)
     }
 
+    /// Returns the airtime of one symbol in a full frame, with its share of the header.
+    pub fn get_symbol_s(&self) -> f64 {
+        self.get_airtime_s(self.max_datagram_bytes) / self.count_frame_symbols() as f64
+    }
+
     /// Returns about how many symbols back-to-back frames carry in `duration_s`.
     pub fn estimate_symbol_count(&self, duration_s: f64) -> usize {
         (duration_s / self.get_airtime_s(self.max_datagram_bytes) * self.count_frame_symbols() as f64) as usize
     }
 
-    /// Returns the number of symbols that a slot of demand `class` holds. Each class adds about half to the previous one.
+    /// Returns the number of symbols that a slot of demand `class` holds. Each class adds about a quarter to the previous one.
     pub fn count_slot_symbols(&self, class: u8) -> usize {
-        self.base_slot_symbols + (0..class).fold(0, |extra, _| extra + extra / 2 + 6)
+        self.base_slot_symbols + (0..class).fold(0, |extra, _| extra + extra / 4 + 6)
     }
 
     /// Returns the length of the datagram that fills a slot without demand. It holds at least one grant.

@@ -5,6 +5,7 @@
 //! its *parent* (`routing`). A parent has one reliable stream to all its children, and each child one to it (`sessions`,
 //! `stream`). `broadcast` decides what the streams carry.
 
+mod catch_up;
 mod clock;
 mod election;
 mod grants;
@@ -12,6 +13,7 @@ mod keys;
 mod medium;
 mod neighbors;
 mod outbound;
+mod peers;
 mod planner;
 mod routing;
 mod schedule;
@@ -30,9 +32,10 @@ use rand::Rng;
 use routing::Router;
 use station::NetStation;
 
-use crate::config::Config;
+use crate::config::{Config, MAX_NET_STATIONS};
 use crate::message::{NetId, Payload, ServerId};
 use crate::status::{NetStatus, StationStatus};
+use crate::storage::{StateKey, StorageError, Store, StoredState};
 use crate::time::Instant;
 use crate::wire::net_frame::{Backbone, Direction, Path};
 
@@ -62,6 +65,9 @@ pub trait StreamSource {
     /// Returns the stream's next bits. If there are fewer than `min_bits`, they end at the end of a symbol.
     fn take_bits(&mut self, stream: StreamId, min_bits: usize) -> Payload;
 
+    /// Returns which of the bit set `children` the catch-up stream of `net` serves from now on. It has the receivers `members`.
+    fn choose_catch_up_stations(&mut self, net: NetId, children: u32, members: u32) -> u32;
+
     /// Returns the bits up to the end of a symbol, after which a receiver needs nothing that came earlier.
     fn restart_stream(&mut self, stream: StreamId) -> Payload;
 }
@@ -79,10 +85,22 @@ pub enum NetEvent {
         /// The child has stopped answering, so it has probably not taken another parent.
         is_absent: bool,
     },
+    /// This station has entered or left its parent's catch-up stream.
+    CatchUpRestarted { net: NetId },
     /// The next whole symbols of an incoming stream.
     Received { stream: StreamId, station: usize, bytes: Vec<u8> },
     /// `station` has stored these symbols, counted from the start of the outgoing stream.
     Acknowledged { stream: StreamId, station: usize, symbols: Range<u64> },
+}
+
+/// Iterates over the bit set `stations` in ascending order.
+pub fn list_stations(stations: u32) -> impl Iterator<Item = usize> {
+    (0..MAX_NET_STATIONS).filter(move |station| stations >> station & 1 == 1)
+}
+
+/// Returns the first one of the bit set `stations` from `first` on, wrapping around.
+pub fn find_next_station(stations: u32, first: usize) -> usize {
+    (first + stations.rotate_right(first as u32).trailing_zeros() as usize) % MAX_NET_STATIONS
 }
 
 pub struct Nets {
@@ -103,6 +121,25 @@ impl Nets {
             review_at: if config.nets.is_empty() { Instant::NEVER } else { now },
             events: Vec::new(),
         }
+    }
+
+    pub fn load(now: Instant, config: &Config, local_path: Path, stored: &StoredState) -> Result<Self, StorageError> {
+        let mut nets = Self::new(now, config, local_path);
+        for (index, station) in nets.stations.iter_mut().enumerate() {
+            stored.get_value(StateKey::NetTerm(index))?.into_iter().for_each(|saved| station.load_term(now, saved));
+        }
+        Ok(nets)
+    }
+
+    pub fn save_terms(&mut self, store: &mut Store) {
+        for (index, station) in self.stations.iter_mut().enumerate() {
+            station.take_unsaved_term().into_iter().for_each(|saved| store.put_value(StateKey::NetTerm(index), &saved));
+        }
+    }
+
+    /// Call it when another child has subscribed for the server of the child `station`.
+    pub fn remove_moved_child(&mut self, now: Instant, net: NetId, station: usize) {
+        self.stations[net.0].remove_moved_child(now, station, &mut self.events);
     }
 
     /// Applies the keys and the retirements in `config`, whose nets have the same servers as before.
@@ -147,7 +184,7 @@ impl Nets {
         let own = &mut self.stations[stream.net.0];
         match stream.direction {
             Direction::Up => own.children.remove_child(station, &mut self.events),
-            Direction::Down => own.set_parent(now, None, rng, &mut self.events),
+            Direction::Down | Direction::CatchUp => own.set_parent(now, None, rng, &mut self.events),
         }
     }
 

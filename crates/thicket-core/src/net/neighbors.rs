@@ -4,7 +4,7 @@ use super::clock::TICKS_PER_S;
 use super::keys::Term;
 use super::medium::Medium;
 use crate::time::Instant;
-use crate::wire::net_frame::{NetFrame, Path, Report};
+use crate::wire::net_frame::{NetFrame, Path, Reply, Report};
 
 /// One report relays the demands of at most this many stations, the highest first.
 const MAX_RELAYED_DEMANDS: usize = 3;
@@ -19,6 +19,9 @@ pub struct Neighbor {
     /// Since when the station has advertised `path` in `term`.
     pub path_since: Instant,
     pub is_feeding: bool,
+    pub has_budget: bool,
+    /// When it last sent a reply to this station, which shows that it hears it.
+    pub replied_at: Instant,
     /// The station's parent on this net.
     pub parent: Option<usize>,
     pub report: Option<Report>,
@@ -95,6 +98,14 @@ impl Neighbors {
         }
         let is_same_path = |neighbor: &&Neighbor| (neighbor.term, neighbor.path) == (term, frame.path);
         let path_since = self.get(frame.sender).filter(is_same_path).map_or(now, |neighbor| neighbor.path_since);
+        let replied_at = match frame
+            .replies
+            .iter()
+            .any(|&(station, reply)| station == self.own && !matches!(reply, Reply::Unheard(_)))
+        {
+            true => now,
+            false => self.get(frame.sender).map_or(Instant::default(), |neighbor| neighbor.replied_at),
+        };
         self.neighbors[frame.sender] = Some(Neighbor {
             heard_at: now,
             time: frame.time,
@@ -102,6 +113,8 @@ impl Neighbors {
             path: frame.path,
             path_since,
             is_feeding: frame.is_feeding,
+            has_budget: frame.has_budget,
+            replied_at,
             parent: frame.session.map(|(parent, _)| parent),
             report: frame.report.clone(),
         });
@@ -151,9 +164,16 @@ impl Neighbors {
     }
 
     /// Returns the demands that reach the coordinator only through this station.
-    pub fn list_relayed_demands(&self, now: Instant, medium: &Medium) -> Vec<(usize, u8)> {
+    pub fn list_relayed_demands(&self, now: Instant, medium: &Medium, max_age_s: f64) -> Vec<(usize, u8)> {
         let relayed = self.list_relayed(now, medium).filter(|&(_, _, relay)| self.is_follower(relay));
         let mut demands = Vec::from_iter(relayed.map(|(station, demand, _)| (station, demand.class)));
+        // A child that takes its plans from the coordinator has probably left it because it is not heard there.
+        demands.extend(self.list_present(now, medium).filter_map(|(station, neighbor)| {
+            let report =
+                neighbor.report.as_ref().filter(|report| report.source.is_none() && report.demand_class > 0)?;
+            (neighbor.parent == Some(self.own) && now.get_seconds_since(neighbor.heard_at) < max_age_s)
+                .then_some((station, report.demand_class))
+        }));
         demands.sort_by_key(|&(_, class)| std::cmp::Reverse(class));
         demands.truncate(MAX_RELAYED_DEMANDS);
         demands

@@ -4,6 +4,7 @@ use super::medium::Medium;
 use super::stream::{DECODING_MARGIN, StreamSender, SymbolCounts};
 use super::tuning::*;
 use super::{Backlog, StreamId, StreamSource};
+use crate::message::TYPICAL_MESSAGE_BITS;
 use crate::time::Instant;
 use crate::wire::net_frame::{Direction, SYMBOL_BITS};
 
@@ -11,8 +12,6 @@ use crate::wire::net_frame::{Direction, SYMBOL_BITS};
 #[derive(Clone, Copy)]
 pub struct Capacity {
     pub frame: usize,
-    /// The part of the frame that ends before the next station's turn may start.
-    pub exclusive: usize,
     pub turn: usize,
 }
 
@@ -30,6 +29,8 @@ pub struct Outbound {
     turn_source_count: usize,
     /// The recent live traffic in symbols a second, as of `rate_at`.
     rate: f64,
+    /// The same for the parity that the children send each other.
+    peer_rate: f64,
     rate_at: Instant,
 }
 
@@ -45,6 +46,7 @@ impl Outbound {
             parity_scale: 1.0,
             turn_source_count: 0,
             rate: 0.0,
+            peer_rate: 0.0,
             rate_at: now,
         }
     }
@@ -62,6 +64,8 @@ impl Outbound {
                 self.sender.assume_loss();
             }
             // A child that lost the whole previous burst does not know it.
+            // A child that lost the end of the previous turn does not know it.
+            Direction::CatchUp => self.optional_parity = DECODING_MARGIN as f64,
             Direction::Down => {
                 self.optional_parity = CARRIED_PARITY_SHARE * previous_count
                     + if previous_count > 0.0 { DECODING_MARGIN as f64 } else { 0.0 }
@@ -69,15 +73,41 @@ impl Outbound {
         }
     }
 
-    fn get_rate(&self, now: Instant) -> f64 {
+    pub fn get_rate(&self, now: Instant) -> f64 {
         self.rate * (-now.get_seconds_since(self.rate_at) / TRAFFIC_MEMORY_S).exp()
+    }
+
+    /// Records that a child has sent `symbol_count` repair symbols to its siblings.
+    pub fn record_peer_parity(&mut self, now: Instant, symbol_count: usize) {
+        self.add_traffic(now, 0.0, symbol_count as f64);
+    }
+
+    fn add_traffic(&mut self, now: Instant, live_count: f64, peer_count: f64) {
+        let decay = (-now.get_seconds_since(std::mem::replace(&mut self.rate_at, now)) / TRAFFIC_MEMORY_S).exp();
+        self.rate = decay * self.rate + live_count / TRAFFIC_MEMORY_S;
+        self.peer_rate = decay * self.peer_rate + peer_count / TRAFFIC_MEMORY_S;
+    }
+
+    /// Returns the share of the parity in advance that the children do not send each other.
+    fn get_own_parity_share(&self) -> f64 {
+        (1.0 - self.peer_rate / (SUFFICIENT_PEER_PARITY * self.rate).max(1e-9)).max(MIN_OWN_PARITY)
+    }
+
+    /// Returns the symbols that this turn has to carry yet.
+    pub fn count_required(&self, source: &dyn StreamSource) -> usize {
+        let backlog = if self.is_paused { Backlog::default() } else { source.get_backlog(self.id) };
+        let new_count = (backlog.live_bits + backlog.catch_up_bits).div_ceil(SYMBOL_BITS).min(self.sender.count_free());
+        self.sender.count_owed() + self.sender.count_ready() + self.required_parity as usize + new_count
     }
 
     /// Returns the parity that `source_count` symbols in one turn get in any case.
     fn count_required_parity(&self, medium: &Medium, source_count: usize) -> f64 {
         let (share, frame_count) = match self.id.direction {
             Direction::Up => (UP_PARITY_SHARE, 0.0),
-            Direction::Down => (DOWN_PARITY_SHARE, DOWN_PARITY_FRAMES),
+            Direction::CatchUp => (CATCH_UP_PARITY_SHARE, 0.0),
+            Direction::Down => {
+                (self.get_own_parity_share() * DOWN_PARITY_SHARE, self.get_own_parity_share() * DOWN_PARITY_FRAMES)
+            }
         };
         share * source_count as f64 + frame_count * source_count.min(medium.count_frame_symbols()) as f64
     }
@@ -91,11 +121,19 @@ impl Outbound {
         horizon_s: f64,
     ) -> (usize, usize) {
         let backlog = if self.is_paused { Backlog::default() } else { source.get_backlog(self.id) };
-        let arriving_count = (self.get_rate(now) * horizon_s) as usize;
+        // A child's few messages a cycle vary widely, and a slot that is too short delays them by a cycle.
+        let mean_count = self.get_rate(now) * horizon_s;
+        let deviation = (mean_count * TYPICAL_MESSAGE_BITS as f64 / SYMBOL_BITS as f64).sqrt();
+        let deviation_count = if self.id.direction == Direction::Up { SLOT_DEVIATIONS } else { 0.0 };
+        let arriving_count = (mean_count + deviation_count * deviation * f64::from(mean_count >= 1.0)) as usize;
         let live_count = self.sender.count_ready() + backlog.live_bits.div_ceil(SYMBOL_BITS) + arriving_count;
         let all_count = live_count + backlog.catch_up_bits.div_ceil(SYMBOL_BITS);
         let add_parity = |count: usize| count + self.count_required_parity(medium, count) as usize;
-        (self.sender.count_owed() + add_parity(live_count), add_parity(all_count) - add_parity(live_count))
+        let (live_count, all_count) = (add_parity(live_count), add_parity(all_count));
+        match self.id.direction {
+            Direction::CatchUp => (0, self.sender.count_owed() + all_count),
+            _ => (self.sender.count_owed() + live_count, all_count - live_count),
+        }
     }
 
     /// Takes data from `source`, and returns the contents of the next frame.
@@ -118,7 +156,7 @@ impl Outbound {
             let live_bits = source.get_backlog(self.id).live_bits;
             let bits = source.take_bits(self.id, free_count * SYMBOL_BITS);
             let live_count = bits.bit_count.min(live_bits) as f64 / SYMBOL_BITS as f64;
-            (self.rate, self.rate_at) = (self.get_rate(now) + live_count / TRAFFIC_MEMORY_S, now);
+            self.add_traffic(now, live_count, 0.0);
             self.sender.append_bits(&bits);
         }
         let source_count = self.sender.count_ready().min(source_limit);
@@ -128,7 +166,6 @@ impl Outbound {
                 self.turn_source_count.max(self.optional_parity as usize * usize::from(self.turn_source_count == 0)),
             ) + DECODING_MARGIN;
         let parity_count = (self.optional_parity as usize)
-            .min(capacity.exclusive.saturating_sub(owed_count + source_count))
             .max(self.required_parity as usize)
             .min(capacity.frame - owed_count - source_count)
             .min(useful_count);
@@ -143,7 +180,8 @@ impl Outbound {
         self.required_parity = (self.required_parity - parity_count as f64).max(0.0) + self.parity_scale * added_parity;
         self.optional_parity = (self.optional_parity - parity_count as f64).max(0.0);
         if source_count > 0 {
-            let copy_count = if self.id.direction == Direction::Up { UP_OPTIONAL_COPIES } else { DOWN_OPTIONAL_COPIES };
+            let copy_count =
+                if self.id.direction == Direction::Down { DOWN_OPTIONAL_COPIES } else { UP_OPTIONAL_COPIES };
             self.optional_parity += copy_count * (source_count + DECODING_MARGIN) as f64;
         }
     }

@@ -6,6 +6,7 @@ use super::schedule::{Layout, Schedule, round_up_to_unit};
 use super::slot_order::{choose_order, choose_relayed_order};
 use super::tuning::*;
 use crate::time::Instant;
+use crate::wire::net_frame::MAX_EXTRA_BURSTS;
 
 /// What the coordinator has to send in its next burst.
 #[derive(Clone, Copy, Debug, Default)]
@@ -15,12 +16,16 @@ pub struct BurstDemand {
     /// Including the repair symbols that protect them.
     pub live_symbols: usize,
     pub catch_up_symbols: usize,
+    /// The live symbols that arrive in a second.
+    pub rate: f64,
 }
 
 #[derive(Default)]
 pub struct Planner {
     /// The number of cycles of this term that have started.
     pub cycle_count: u32,
+    /// Set once messages arrive more often than beacons are sent, and cleared when the net becomes idle.
+    pub has_traffic: bool,
     /// The seed of the order of the slots, and the bit sets of heard stations for which it was chosen.
     order: u8,
     heard_stations: Vec<u32>,
@@ -48,7 +53,9 @@ impl Planner {
             }
         }
         let burst_s = divide_cycle(medium, &mut classes, demand, neighbors.get_feeding_stations(now, medium));
+        let (burst_s, extra_burst_count, extra_burst_s) = add_bursts(medium, &classes, neighbors.own, demand, burst_s);
         let is_idle = demand.live_symbols + demand.catch_up_symbols == 0
+            && extra_burst_count == 0
             && self.cycle_count > STARTUP_CYCLES
             && classes.iter().all(|&class| class == 0);
         // Only a slot with a demand waits for a relayed plan, which would otherwise arrive after much of the slot.
@@ -65,7 +72,9 @@ impl Planner {
         }
         // Two coordinators that are hidden from each other must not collide in every cycle.
         let burst_s = burst_s + round_up_to_unit(if is_idle { (neighbors.own % 8) as f64 / 8.0 } else { 0.0 });
-        let layout = Layout { burst_s, classes, order: self.order, hidden_stations, overlaps: 0 };
+        let layout = Layout { burst_s, classes, order: self.order, hidden_stations, extra_burst_count, extra_burst_s };
+        self.has_traffic =
+            !is_idle && (self.has_traffic || demand.rate * medium.get_beacon_interval_s() >= MIN_BURST_SYMBOLS);
         Schedule::new(medium, neighbors.own, start_s, layout, is_idle)
     }
 
@@ -76,6 +85,33 @@ impl Planner {
             self.heard_stations = heard_stations;
         }
     }
+}
+
+/// Returns the length of the first burst, which would be `burst_s` alone, and the number and the length of further ones. A message
+/// then waits only for a part of the slots. Each burst costs a preamble and parity, so it has to be worth a few messages.
+fn add_bursts(medium: &Medium, classes: &[u8], own: usize, demand: BurstDemand, burst_s: f64) -> (f64, u8, f64) {
+    let others = classes.iter().enumerate().filter(|&(station, _)| station != own);
+    let slots_s: f64 = others.map(|(_, &class)| medium.get_slot_s(class)).sum();
+    let symbol_count = demand.rate * (slots_s + burst_s);
+    let group_count = (slots_s / MIN_GROUP_S)
+        .min(symbol_count / MIN_BURST_SYMBOLS)
+        .min((classes.len() - 1) as f64 / MIN_GROUP_SLOTS)
+        .min(f64::from(MAX_EXTRA_BURSTS + 1))
+        .floor();
+    // A burst that is cut short has yielded to a relay, or is as long as all may be together.
+    let is_limited = burst_s < choose_burst_s(medium, demand) || burst_s >= get_max_burst_s(medium);
+    if group_count < 2.0 || is_limited || medium.config.budget.is_some() {
+        return (burst_s, 0, 0.0);
+    }
+    // The traffic that arrives during a group of slots and during the burst itself.
+    let load = (EXTRA_BURST_FACTOR * demand.rate * medium.get_symbol_s()).min(MAX_BURST_LOAD);
+    let fixed_s = medium.estimate_transmission_s(EXTRA_BURST_SYMBOLS);
+    let live_s = (fixed_s + load * slots_s / group_count) / (1.0 - load);
+    // The bursts share the catch-up.
+    let first_s = choose_burst_s(medium, BurstDemand { catch_up_symbols: 0, ..demand }).min(burst_s);
+    let catch_up_s = (burst_s - first_s) / group_count;
+    let extra_s = (live_s + catch_up_s).min(get_max_burst_s(medium) / (group_count - 1.0));
+    (round_up_to_unit(first_s + catch_up_s), group_count as u8 - 1, round_up_to_unit(extra_s))
 }
 
 /// The first slot starts only when its station can have received the plan. A burst without data is as long as a slot, since the

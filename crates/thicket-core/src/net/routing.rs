@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 
 use rand::Rng;
 
+use super::neighbors::Neighbor;
+use super::sessions::ParentSession;
 use super::station::NetStation;
 use super::tuning::*;
 use super::{NetEvent, REVIEW_INTERVAL_S};
@@ -26,9 +28,14 @@ pub struct Parent {
 struct Preference {
     /// The end of the penalty for a failed join, so that failed candidates are tried in turn.
     penalty_end: Reverse<Option<Instant>>,
+    backbone: Backbone,
+    /// The station has not left this one unanswered.
+    is_trusted: bool,
     /// Of the path that this server would have.
     rank: PathRank,
     bps: u64,
+    /// The station is the parent or the coordinator, or has been heard so recently that it is probably still running.
+    is_recent: bool,
     is_coordinator: bool,
     /// Hidden stations share a relay if they can, since each relay transmits all traffic again.
     is_feeding: bool,
@@ -46,6 +53,23 @@ pub struct Router {
     /// The last path that was lost. Until the time, no neighbor's equal or longer one is believed, since it may depend on it.
     lost_path: Option<(Path, Instant)>,
     failed_joins: BTreeMap<Parent, Penalty>,
+    suspicions: BTreeMap<Parent, Suspicion>,
+}
+
+/// A parent has left several turns unanswered. Unlike a [`Penalty`], that ends no session unless another station offers a path.
+struct Suspicion {
+    since: Instant,
+    repetition_count: i32,
+    /// The parent was silent, so any frame of it ends the suspicion.
+    was_silent: bool,
+}
+
+impl Suspicion {
+    fn is_active(&self, now: Instant, neighbor: &Neighbor) -> bool {
+        let has_recovered = (if self.was_silent { neighbor.heard_at } else { neighbor.replied_at }) > self.since;
+        let penalty_s = if has_recovered { MIN_SUSPECT_PENALTY_S } else { SUSPECT_PENALTY_S };
+        now.get_seconds_since(self.since) < penalty_s * 4f64.powi(self.repetition_count)
+    }
 }
 
 /// A station that has not answered may be unable to hear this one, so the others are preferred for a while.
@@ -59,7 +83,14 @@ struct Penalty {
 
 impl Router {
     pub fn new(has_links: bool) -> Self {
-        Self { has_links, route: None, better_since: Instant::NEVER, lost_path: None, failed_joins: BTreeMap::new() }
+        Self {
+            has_links,
+            route: None,
+            better_since: Instant::NEVER,
+            lost_path: None,
+            failed_joins: BTreeMap::new(),
+            suspicions: BTreeMap::new(),
+        }
     }
 
     /// `local_path` is the path that this server has without a parent of its own. A parent that `is_in_subtree` would close a loop.
@@ -72,6 +103,7 @@ impl Router {
         events: &mut Vec<NetEvent>,
     ) {
         self.record_failed_joins(now, stations, rng, events);
+        self.record_suspicion(now, stations);
         let mut candidates = self.list_candidates(now, stations, local_path);
         candidates
             .retain(|(_, parent)| !is_in_subtree(stations[parent.net.0].medium.config.stations[parent.station].server));
@@ -137,6 +169,7 @@ impl Router {
         better: Option<Candidate>,
     ) -> f64 {
         match (current, better) {
+            (Some((current, _)), Some((better, _))) if better.is_trusted && !current.is_trusted => 0.0,
             // The parent's net has a new coordinator, which only happens when nobody hears the old one.
             (Some((_, parent)), Some((better, _)))
                 if better.is_coordinator && is_silent(now, stations, parent, 0.8) =>
@@ -158,12 +191,36 @@ impl Router {
             }
             (Some(_), _) => PARENT_CHANGE_DELAY_S,
             (None, _) if self.has_links && self.route.is_none() => LINKED_ATTACH_DELAY_S,
+            // The station that passes the plans on is a relay already.
+            (None, Some((better, parent)))
+                if better.is_feeding && stations[parent.net.0].election.get_relay() == Some(parent.station) =>
+            {
+                0.0
+            }
             // A station that has just started may hear others before the coordinator, and each of them would be a relay.
             (None, Some((better, parent))) if !better.is_coordinator && !has_listened(now, &stations[parent.net.0]) => {
                 f64::INFINITY
             }
             (None, _) => 0.0,
         }
+    }
+
+    /// A silent coordinator is not suspected. It is either in a fade, or the others are about to replace it.
+    fn record_suspicion(&mut self, now: Instant, stations: &[NetStation]) {
+        let Some((parent, _)) = self.route else { return };
+        let station = &stations[parent.net.0];
+        let is_suspect =
+            |(session, _): &(&ParentSession, _)| session.parent == parent.station && session.is_suspect(now);
+        let Some((_, neighbor)) = station.find_prompt_parent().filter(is_suspect) else { return };
+        let was_silent = now.get_seconds_since(neighbor.heard_at) > station.election.get_cycle_s() + REVIEW_INTERVAL_S;
+        let previous = self.suspicions.get(&parent);
+        if was_silent && neighbor.report.is_none() || previous.is_some_and(|previous| previous.is_active(now, neighbor))
+        {
+            return;
+        }
+        let repeated = previous.filter(|previous| now.get_seconds_since(previous.since) < SUSPECT_PENALTY_S);
+        let repetition_count = repeated.map_or(0, |previous| (previous.repetition_count + 1).min(3));
+        self.suspicions.insert(parent, Suspicion { since: now, repetition_count, was_silent });
     }
 
     fn record_failed_joins(
@@ -232,8 +289,24 @@ impl Router {
                     Reverse(self.get_penalty(now, parent).filter(|_| !is_joined).map(|penalty| penalty.until));
                 let (bps, is_coordinator) = (station.medium.config.bps as u64, other == term.coordinator);
                 let (is_feeding, heard_count) = (neighbor.is_feeding, neighbor.count_heard());
-                let build_preference =
-                    |rank| Preference { penalty_end, rank, bps, is_coordinator, is_feeding, heard_count };
+                let session = station.parent.as_ref().filter(|session| session.parent == other);
+                let is_trusted = session.is_some_and(|session| session.is_joined() && !session.is_suspect(now))
+                    || self.suspicions.get(&parent).is_none_or(|suspicion| !suspicion.is_active(now, neighbor));
+                let is_recent = is_coordinator
+                    || session.is_some()
+                    || now.get_seconds_since(neighbor.heard_at)
+                        < REPORT_INTERVAL_S + 2.0 * station.election.get_cycle_s();
+                let build_preference = |rank: PathRank| Preference {
+                    penalty_end,
+                    backbone: rank.0,
+                    is_trusted,
+                    rank,
+                    bps,
+                    is_recent,
+                    is_coordinator,
+                    is_feeding,
+                    heard_count,
+                };
                 candidates.extend(path.map(|rank| (build_preference(rank), parent)));
             }
         }

@@ -1,10 +1,9 @@
 //! Turns a plan into the times at which each station may transmit.
 //!
-//! A *cycle* is the coordinator's *burst*, then one *slot* for each other station.
+//! A *cycle* is the coordinator's *burst*, then one *slot* for each other station. Under load, further bursts divide the slots into groups.
 
 use super::medium::Medium;
 use super::slot_order::list_slot_owners;
-use super::tuning::*;
 use crate::wire::net_frame::{Plan, PlanRelay, Successor};
 
 /// The unit of the times in a plan.
@@ -14,15 +13,16 @@ pub fn round_up_to_unit(time_s: f64) -> f64 {
     (time_s * UNITS_PER_S).ceil() / UNITS_PER_S
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Layout {
     /// A multiple of the plan's unit.
     pub burst_s: f64,
     pub classes: Vec<u8>,
     pub order: u8,
     pub hidden_stations: u32,
-    /// The bit set of the slots that start early. Stations can then collide in every cycle, so only an older coordinator sets any.
-    pub overlaps: u32,
+    /// The number of the further bursts, and the length of each in the plan's unit.
+    pub extra_burst_count: u8,
+    pub extra_burst_s: f64,
 }
 
 #[derive(Clone, Debug)]
@@ -33,42 +33,53 @@ pub struct Schedule {
     pub is_repeating: bool,
     pub successor: Option<Successor>,
     pub cycle_s: f64,
-    /// Each station's turn, from the start of the cycle.
-    turns: Vec<Turn>,
+    /// The turns in order, from the start of the cycle, each with its station.
+    turns: Vec<(usize, Turn)>,
 }
 
 impl Schedule {
     pub fn new(medium: &Medium, coordinator: usize, start_s: f64, layout: Layout, is_repeating: bool) -> Self {
-        // The longer a cycle is, the more of its slots are used, and the delays of successive slots add up.
-        let risk = layout.burst_s * (layout.classes.len() - 1) as f64 / OVERLAP_LIMIT_S;
-        let overlap_s = OVERLAP_SHARE * medium.get_slot_s(0) * (1.0 - risk).max(0.0);
-        let mut end_s = layout.burst_s;
-        let mut turns =
-            vec![Turn { cycle_start_s: 0.0, start_s: 0.0, end_s, exclusive_end_s: end_s }; layout.classes.len()];
-        let mut previous = coordinator;
-        for station in list_slot_owners(layout.classes.len(), coordinator, layout.order, layout.hidden_stations) {
+        let (mut turns, mut end_s) = (Vec::new(), 0.0);
+        let mut add_turn = |station, delay_s: f64, duration_s: f64| {
+            let start_s = end_s + delay_s;
+            end_s = start_s + duration_s;
+            turns.push((station, Turn { cycle_start_s: 0.0, start_s, end_s }));
+        };
+        add_turn(coordinator, 0.0, layout.burst_s);
+        let owners = list_slot_owners(layout.classes.len(), coordinator, layout.order, layout.hidden_stations);
+        let get_group = |index: usize| index * (usize::from(layout.extra_burst_count) + 1) / owners.len();
+        for (index, &station) in owners.iter().enumerate() {
+            if get_group(index) > get_group(index.saturating_sub(1)) {
+                add_turn(coordinator, 0.0, layout.extra_burst_s);
+            }
             // The plan that the previous station relays has to arrive first.
             let awaits_plan = layout.hidden_stations >> station & 1 == 1 && layout.classes[station] > 0;
-            let start_s = end_s + f64::from(awaits_plan) * medium.get_transit_s()
-                - if layout.overlaps >> station & 1 == 1 { overlap_s } else { 0.0 };
-            end_s = start_s + medium.get_slot_s(layout.classes[station]);
-            turns[previous].exclusive_end_s = start_s;
-            turns[station] = Turn { cycle_start_s: 0.0, start_s, end_s, exclusive_end_s: end_s };
-            previous = station;
+            add_turn(
+                station,
+                f64::from(awaits_plan) * medium.get_transit_s(),
+                medium.get_slot_s(layout.classes[station]),
+            );
         }
         Self { start_s, layout, is_repeating, successor: None, cycle_s: round_up_to_unit(end_s), turns }
+    }
+
+    /// Returns the mean time from one burst to the next.
+    pub fn get_burst_interval_s(&self) -> f64 {
+        self.cycle_s / f64::from(self.layout.extra_burst_count + 1)
     }
 
     /// Reads the plan of a frame that ended at `frame_time_s`.
     pub fn from_plan(medium: &Medium, coordinator: usize, plan: &Plan, frame_time_s: f64) -> Self {
         let start_s = ((frame_time_s * UNITS_PER_S).floor() - f64::from(plan.phase)) / UNITS_PER_S;
         let burst_s = f64::from(plan.burst_length) / UNITS_PER_S;
+        let (extra_burst_count, extra_burst_length) = plan.extra_bursts.unwrap_or_default();
         let layout = Layout {
             burst_s,
             classes: plan.classes.clone(),
             order: plan.order,
             hidden_stations: plan.hidden_stations,
-            overlaps: plan.overlaps,
+            extra_burst_count,
+            extra_burst_s: f64::from(extra_burst_length) / UNITS_PER_S,
         };
         Self { successor: plan.successor, ..Self::new(medium, coordinator, start_s, layout, plan.is_repeating) }
     }
@@ -84,17 +95,21 @@ impl Schedule {
             classes: self.layout.classes.clone(),
             order: self.layout.order,
             hidden_stations: self.layout.hidden_stations,
-            overlaps: self.layout.overlaps,
+            extra_bursts: (self.layout.extra_burst_count > 0)
+                .then_some((self.layout.extra_burst_count, (self.layout.extra_burst_s * UNITS_PER_S) as u32)),
+            is_starting: false,
         }
     }
 
     /// Returns the first turn of `station` that ends after `time_s`, as if the plan repeated.
     pub fn find_turn(&self, station: usize, time_s: f64) -> Turn {
-        let Turn { start_s, end_s, exclusive_end_s, .. } = self.turns[station];
-        let cycle_index = (((time_s - self.start_s - end_s) / self.cycle_s).floor() + 1.0).max(0.0);
-        let cycle_start_s = self.start_s + cycle_index * self.cycle_s;
-        let [start_s, end_s, exclusive_end_s] = [start_s, end_s, exclusive_end_s].map(|time_s| cycle_start_s + time_s);
-        Turn { cycle_start_s, start_s, end_s, exclusive_end_s }
+        let find_next = |&(_, Turn { start_s, end_s, .. }): &(usize, Turn)| {
+            let cycle_index = (((time_s - self.start_s - end_s) / self.cycle_s).floor() + 1.0).max(0.0);
+            let cycle_start_s = self.start_s + cycle_index * self.cycle_s;
+            Turn { cycle_start_s, start_s: cycle_start_s + start_s, end_s: cycle_start_s + end_s }
+        };
+        let turns = self.turns.iter().filter(|(owner, _)| *owner == station).map(find_next);
+        turns.min_by(|a, b| a.start_s.total_cmp(&b.start_s)).expect("each station has a turn")
     }
 }
 
@@ -104,6 +119,4 @@ pub struct Turn {
     pub cycle_start_s: f64,
     pub start_s: f64,
     pub end_s: f64,
-    /// When the next turn starts. Only data is worth delaying that.
-    pub exclusive_end_s: f64,
 }

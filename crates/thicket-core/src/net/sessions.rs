@@ -5,8 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use super::catch_up::{CatchUpReceiver, CatchUpSender};
 use super::medium::Medium;
 use super::outbound::Outbound;
+use super::peers::PeerRepair;
 use super::stream::StreamReceiver;
 use super::tuning::*;
 use super::{NetEvent, StreamId, StreamSource};
@@ -14,6 +16,8 @@ use crate::message::NetId;
 use crate::time::Instant;
 use crate::wire::net_frame::{Acknowledgement, Direction, MAX_WINDOW_SYMBOLS, NetFrame, Reply, Segment, SessionState};
 
+/// A child is told that it is not heard when this many of its reports have been due.
+const UNHEARD_REPORT_COUNT: u32 = 3;
 const MAX_EARLY_SEGMENTS: usize = 64;
 
 /// A child's end.
@@ -30,6 +34,12 @@ pub struct ParentSession {
     /// When the parent last answered this station, and in how many turns this one has transmitted since.
     answered_at: Instant,
     pub unanswered_count: u32,
+    /// How many of those turns have asked for an answer, and when the first of them did. One whose data a sibling has forwarded
+    /// counts half.
+    asked_count: f64,
+    asked_at: Instant,
+    pub peers: PeerRepair,
+    pub catch_up: CatchUpReceiver,
     /// When the first data was sent that the parent has not answered, or never.
     pub waiting_since: Instant,
     reported: Option<(Instant, Acknowledgement)>,
@@ -48,6 +58,10 @@ impl ParentSession {
             early_segments: VecDeque::new(),
             answered_at: now,
             unanswered_count: 0,
+            asked_count: 0.0,
+            asked_at: now,
+            peers: PeerRepair::default(),
+            catch_up: CatchUpReceiver::default(),
             waiting_since: Instant::NEVER,
             reported: None,
         }
@@ -64,12 +78,72 @@ impl ParentSession {
 
     /// Returns whether the parent seems unable to hear this station, which may still hear it.
     pub fn has_failed(&self, now: Instant) -> bool {
-        let is_answer_due = self.outbound.sender.count_unacknowledged() > 0
-            || now.get_seconds_since(self.answered_at) > CHILD_TIMEOUT_COUNT * REPLY_INTERVAL_S;
+        let is_overdue = now.get_seconds_since(self.answered_at) > CHILD_TIMEOUT_COUNT * REPLY_INTERVAL_S;
         match self.is_joined() {
-            true => is_answer_due && self.unanswered_count > MAX_UNANSWERED_TURNS,
+            true => (if is_overdue { self.unanswered_count } else { self.asked_count as u32 }) > MAX_UNANSWERED_TURNS,
             false => self.unanswered_count > MAX_JOIN_ATTEMPTS,
         }
+    }
+
+    /// Returns whether so many answers are missing that another parent would probably be better.
+    pub fn is_suspect(&self, now: Instant) -> bool {
+        self.asked_count > SUSPECT_TURN_COUNT && now.get_seconds_since(self.asked_at) >= MIN_SUSPECT_S
+    }
+
+    /// Returns whether to ask a parent for an answer that is overdue from `overdue_at` on, or that has left the last turn unanswered.
+    pub fn is_probe_due(&self, now: Instant, overdue_at: Instant) -> bool {
+        self.is_joined() && !self.is_suspect(now) && (self.asked_count > 0.0 || now >= overdue_at)
+    }
+
+    /// Call it for the first frame of each turn. The parent answers one that joins or has a segment for it.
+    pub fn record_turn(&mut self, now: Instant, frame: &NetFrame) {
+        self.unanswered_count += 1;
+        if !self.is_joined() || matches!(frame.segment, Some((Direction::Up, _))) || self.asked_count > 0.0 {
+            self.asked_at = if self.asked_count == 0.0 { now } else { self.asked_at };
+            self.asked_count += 1.0;
+        }
+    }
+
+    pub fn start_turn(&mut self, sibling_count: u32) {
+        self.inbound.iter().for_each(|inbound| self.peers.start_turn(inbound, sibling_count));
+    }
+
+    /// Adds at most `symbol_count` symbols for the siblings to `frame`.
+    pub fn add_peer_repair(&mut self, now: Instant, frame: &mut NetFrame, symbol_count: usize, is_sent_anyway: bool) {
+        self.inbound
+            .iter()
+            .for_each(|inbound| self.peers.fill_frame(now, inbound, frame, symbol_count, is_sent_anyway));
+    }
+
+    pub fn fill_peer_parity(&self, frame: &mut NetFrame) {
+        if let Some((inbound, parity)) = self.inbound.as_ref().zip(frame.peer_parity.as_mut()) {
+            inbound.fill_repairs(parity, frame.time);
+        }
+    }
+
+    /// Uses the `acknowledgement` in a sibling's `frame`, which shows how far the parent's stream has come, and its parity.
+    pub fn handle_sibling_state(
+        &mut self,
+        frame: &NetFrame,
+        acknowledgement: Acknowledgement,
+        events: &mut Vec<NetEvent>,
+    ) {
+        let Some(inbound) = &mut self.inbound else { return };
+        let (window_length, repairs) =
+            frame.peer_parity.clone().map(|parity| (parity.window_length, parity.repairs)).unwrap_or_default();
+        // A sibling that has not decoded anything yet may be ahead of what the parent has sent.
+        let segment = Segment { end: acknowledgement.next, window_length, repairs, ..Segment::default() };
+        let bytes = frame.peer_parity.as_ref().and_then(|_| inbound.handle_segment(frame.time, &segment));
+        let lead = inbound.get_acknowledgement().next.wrapping_sub(acknowledgement.next);
+        if acknowledgement.deficit > 0 && (1..=MAX_WINDOW_SYMBOLS as u32).contains(&lead) {
+            self.peers.record_sibling_loss(inbound.count_decoded().saturating_sub(lead.into()));
+        }
+        self.deliver_bytes(bytes.unwrap_or_default(), events);
+    }
+
+    fn deliver_bytes(&self, bytes: Vec<u8>, events: &mut Vec<NetEvent>) {
+        let stream = StreamId { direction: Direction::Down, ..self.outbound.id };
+        events.extend((!bytes.is_empty()).then_some(NetEvent::Received { stream, station: self.parent, bytes }));
     }
 
     pub fn get_state(&self) -> SessionState {
@@ -83,6 +157,7 @@ impl ParentSession {
         };
         let unreported_count = current.next.wrapping_sub(reported.next) as usize;
         current.deficit > 0
+            || self.catch_up.get_acknowledgement().is_some()
             || unreported_count > MAX_WINDOW_SYMBOLS / 4
             || unreported_count > 0 && now.get_seconds_since(reported_at) >= REPORT_INTERVAL_S
     }
@@ -104,16 +179,26 @@ impl ParentSession {
         (now, settled_at): (Instant, Instant),
         events: &mut Vec<NetEvent>,
     ) -> bool {
+        self.inbound.iter().for_each(|inbound| self.peers.handle_replies(inbound, frame));
+        if self.is_joined() {
+            self.catch_up.handle_notices(self.outbound.id.net, own, frame, events);
+        }
         let Some(&(_, reply)) = frame.replies.iter().find(|(station, _)| *station == own) else { return true };
         let (acknowledgement, start) = match reply {
             Reply::Reject => return !self.is_joined(),
-            Reply::Acknowledge(acknowledgement) => (acknowledgement, None),
+            Reply::Acknowledge(acknowledgement) | Reply::Unheard(acknowledgement) => (acknowledgement, None),
             Reply::Accept(acknowledgement, start) => (acknowledgement, Some(start)),
         };
         if let Some(symbols) = self.outbound.sender.handle_acknowledgement(self.parent, acknowledgement, settled_at) {
+            let was_forwarded = !symbols.is_empty();
             events.push(NetEvent::Acknowledged { stream: self.outbound.id, station: self.parent, symbols });
-            if self.is_joined() || start.is_some() {
+            if matches!(reply, Reply::Unheard(_)) {
+                self.waiting_since = Instant::NEVER;
+                self.asked_at = if self.asked_count == 0.0 { now } else { self.asked_at };
+                self.asked_count = (self.asked_count - 0.5 * f64::from(was_forwarded)).max(0.5);
+            } else if self.is_joined() || start.is_some() {
                 (self.answered_at, self.unanswered_count, self.waiting_since) = (now, 0, Instant::NEVER);
+                self.asked_count = 0.0;
             }
             match start {
                 Some(start) if self.inbound.is_none() => {
@@ -132,6 +217,7 @@ impl ParentSession {
 
     /// Returns `false` if `frame` shows that the parent has started another stream.
     pub fn handle_segment(&mut self, frame: &NetFrame, events: &mut Vec<NetEvent>) -> bool {
+        self.catch_up.handle_segment(self.outbound.id.net, frame, events);
         let Some((Direction::Down, segment)) = &frame.segment else { return true };
         let Some(inbound) = &mut self.inbound else {
             self.early_segments.drain(..self.early_segments.len().saturating_sub(MAX_EARLY_SEGMENTS));
@@ -143,8 +229,7 @@ impl ParentSession {
         for (time, segment) in std::mem::take(&mut self.early_segments) {
             bytes.extend(inbound.handle_segment(time, &segment).unwrap_or_default());
         }
-        let stream = StreamId { direction: Direction::Down, ..self.outbound.id };
-        events.extend((!bytes.is_empty()).then_some(NetEvent::Received { stream, station: self.parent, bytes }));
+        self.deliver_bytes(bytes, events);
         true
     }
 }
@@ -155,6 +240,8 @@ struct Child {
     /// Where the child enters the shared stream; `None` until the parent's next frame.
     entry: Option<u32>,
     has_confirmed: bool,
+    /// Since its last frame, it has missed two reports or a sibling has forwarded its data.
+    is_unheard: bool,
     /// In how many more frames the child is answered.
     reply_count: u8,
     replied_at: Instant,
@@ -181,13 +268,20 @@ pub struct ChildSessions {
     net: NetId,
     /// Exists while there are children.
     pub outbound: Option<Outbound>,
+    pub catch_up: CatchUpSender,
     children: BTreeMap<usize, Child>,
     rejected: BTreeSet<usize>,
 }
 
 impl ChildSessions {
     pub fn new(net: NetId) -> Self {
-        Self { net, outbound: None, children: BTreeMap::new(), rejected: BTreeSet::new() }
+        Self {
+            net,
+            outbound: None,
+            catch_up: CatchUpSender::default(),
+            children: BTreeMap::new(),
+            rejected: BTreeSet::new(),
+        }
     }
 
     pub fn list_children(&self) -> impl Iterator<Item = usize> {
@@ -216,6 +310,7 @@ impl ChildSessions {
             events.push(NetEvent::ChildLeft { net: self.net, station, is_absent });
             self.outbound.iter_mut().for_each(|outbound| outbound.sender.remove_receiver(station));
             self.outbound.take_if(|_| self.children.is_empty());
+            self.catch_up.remove_member(station);
         }
     }
 
@@ -241,6 +336,7 @@ impl ChildSessions {
                 inbound,
                 entry: None,
                 has_confirmed: false,
+                is_unheard: false,
                 reply_count: 0,
                 replied_at: now,
                 heard_at: now,
@@ -254,7 +350,7 @@ impl ChildSessions {
             self.rejected.insert(station);
             return;
         };
-        (child.heard_at, child.missed_reports) = (now, MissedReports::default());
+        (child.heard_at, child.is_unheard, child.missed_reports) = (now, false, MissedReports::default());
         match state {
             SessionState::Joining(_) => child.reply_count = REPLY_REPEAT_COUNT,
             SessionState::Joined(acknowledgement) => {
@@ -274,14 +370,35 @@ impl ChildSessions {
         self.children.entry(station).and_modify(|child| child.budget_interval_s = interval_s.into());
     }
 
-    pub fn handle_segment(&mut self, frame: &NetFrame, events: &mut Vec<NetEvent>) {
-        if let (Some(child), Some((Direction::Up, segment))) = (self.children.get_mut(&frame.sender), &frame.segment)
-            && let Some(bytes) = child.inbound.handle_segment(frame.time, segment)
+    /// Handles a `segment` of the stream from `station`, in a frame with timestamp `time`.
+    pub fn handle_segment(&mut self, station: usize, time: u16, segment: &Segment, events: &mut Vec<NetEvent>) {
+        if let Some(child) = self.children.get_mut(&station)
+            && let Some(bytes) = child.inbound.handle_segment(time, segment)
         {
             child.reply_count = REPLY_REPEAT_COUNT;
             let stream = StreamId { net: self.net, direction: Direction::Up };
-            events.extend((!bytes.is_empty()).then_some(NetEvent::Received { stream, station: frame.sender, bytes }));
+            events.extend((!bytes.is_empty()).then_some(NetEvent::Received { stream, station, bytes }));
         }
+    }
+
+    /// The same for a segment that a sibling has forwarded. Usually it has arrived already.
+    pub fn handle_forwarded_segment(&mut self, station: usize, segment: &Segment, events: &mut Vec<NetEvent>) {
+        let Some(child) = self.children.get_mut(&station) else { return };
+        if segment
+            .end
+            .wrapping_sub(segment.source_offset)
+            .wrapping_sub(child.inbound.get_acknowledgement().next)
+            .cast_signed()
+            > 0
+        {
+            child.is_unheard = true;
+            self.handle_segment(station, 0, &Segment { repairs: Vec::new(), ..segment.clone() }, events);
+        }
+    }
+
+    /// Tells `station`, which is no child, that this one hears it.
+    pub fn answer_station(&mut self, station: usize) {
+        self.rejected.extend((!self.children.contains_key(&station)).then_some(station));
     }
 
     /// Gives the new children a position from which they can decode the shared stream.
@@ -315,7 +432,12 @@ impl ChildSessions {
             let acknowledgement = child.inbound.get_acknowledgement();
             // A child that is accepted again reports in its next turn.
             let entry = child.entry.filter(|_| !child.has_confirmed || child.missed_reports.poll_count > 0);
-            (station, entry.map_or(Reply::Acknowledge(acknowledgement), |entry| Reply::Accept(acknowledgement, entry)))
+            let reply = match entry {
+                Some(entry) => Reply::Accept(acknowledgement, entry),
+                None if child.is_unheard => Reply::Unheard(acknowledgement),
+                None => Reply::Acknowledge(acknowledgement),
+            };
+            (station, reply)
         };
         let rejections = self.rejected.iter().map(|&station| (station, Reply::Reject));
         rejections.chain(waiting.into_iter().map(build_reply)).take(limit).collect()
@@ -351,6 +473,9 @@ impl ChildSessions {
                     outstanding_symbols: outstanding,
                     ..*missed
                 };
+                if missed.count == UNHEARD_REPORT_COUNT {
+                    (child.is_unheard, child.reply_count) = (true, child.reply_count.max(REPLY_REPEAT_COUNT - 1));
+                }
             }
             // On an idle net, eight heartbeats can take hours.
             let silence_s = now.get_seconds_since(child.heard_at);

@@ -95,10 +95,6 @@ pub const MAX_JOIN_ATTEMPTS: u32 = 8;
 pub const MAX_UNANSWERED_TURNS: u32 = 20;
 pub const FAILED_JOIN_PENALTY_S: f64 = 900.0;
 
-/// The share of an empty slot by which the next one may start early. It falls to 0 as the burst's length times the number
-/// of slots grows to the time below.
-pub const OVERLAP_SHARE: f64 = 0.55;
-pub const OVERLAP_LIMIT_S: f64 = 550.0;
 /// A parent drops a child that has missed this many of its reports or heartbeats. Joining again costs minutes.
 pub const CHILD_TIMEOUT_COUNT: f64 = 8.0;
 /// A parent asks a child for a report once its heartbeat is late by one more interval, or by this time if that is less.
@@ -123,11 +119,15 @@ pub const CARRIED_PARITY_SHARE: f64 = 1.0;
 /// A burst is planned for the data that arrives during this share of the previous one.
 pub const BURST_HORIZON: f64 = 0.8;
 /// A slot is requested for the data that arrives in this many cycles.
-pub const SLOT_HORIZON_CYCLES: f64 = 1.5;
+pub const SLOT_HORIZON_CYCLES: f64 = 1.2;
+/// That of a child also holds this many standard deviations of that data.
+pub const SLOT_DEVIATIONS: f64 = 2.0;
 /// The share that a receiver is assumed to get of the repair symbols that were on their way when it reported.
 pub const IN_FLIGHT_SHARE: f64 = 0.5;
+/// A repair has this multiple of the reported lack, since some of its own frames are lost too.
+pub const REPAIR_FACTOR: f64 = 1.2;
 /// A repair is longer by this many symbols or half a frame, whichever is less, and by twice that if it follows one that has failed.
-pub const REPAIR_RESERVE_SYMBOLS: usize = 12;
+pub const REPAIR_RESERVE_SYMBOLS: usize = 8;
 /// After the first two frames of a turn, one in this many has the plan.
 pub const PLAN_FRAME_INTERVAL: usize = 3;
 /// An idle relay sends at this multiple of the coordinator's interval.
@@ -136,3 +136,40 @@ pub const RELAY_INTERVAL_COUNT: f64 = 3.0;
 pub const STREAM_START_CYCLES: f64 = 2.2;
 /// A station that hears more stations than the coordinator replaces it after this many cycles of its term.
 pub const COVERAGE_CYCLES: f64 = 4.0;
+
+/// A further burst follows a group of at least this many slots and seconds, if it would carry this many symbols.
+pub const MIN_GROUP_SLOTS: f64 = 2.0;
+pub const MIN_GROUP_S: f64 = 4.5;
+pub const MIN_BURST_SYMBOLS: f64 = 8.0;
+/// It is sized for this multiple of the mean traffic and this many symbols more, but for at most this share of the time.
+pub const EXTRA_BURST_FACTOR: f64 = 1.5;
+pub const EXTRA_BURST_SYMBOLS: usize = 15;
+pub const MAX_BURST_LOAD: f64 = 0.7;
+/// A station stops waiting for the plans of a busy net after this many intervals between bursts, but not before the time below.
+pub const ORPHAN_BURST_COUNT: f64 = 3.0;
+pub const MIN_BUSY_ORPHAN_TIMEOUT_S: f64 = 60.0;
+/// On a busy net, one in this many slots repeats the plan for the stations that have missed it.
+pub const PEER_PLAN_INTERVAL: usize = 3;
+
+/// A child's parity covers what it has decoded since this many turns.
+pub const PEER_WINDOW_TURNS: usize = 3;
+/// The children together send up to this multiple of the parent's new symbols, unless one reports a loss.
+pub const PEER_PARITY_COPIES: f64 = 3.0;
+/// The share of its siblings' parity that a child is assumed to receive.
+pub const PEER_PARITY_YIELD: f64 = 0.7;
+/// A sibling's frame is forwarded within this share of a cycle, after which that sibling repeats it.
+pub const FORWARD_CYCLES: f64 = 0.8;
+
+/// A parent that leaves more than this many turns unanswered, for at least this long, is replaced if another station offers a path.
+pub const SUSPECT_TURN_COUNT: f64 = 5.0;
+pub const MIN_SUSPECT_S: f64 = 60.0;
+/// It is then avoided for the first time, or for the second if it shows that it hears the station. Each repetition multiplies both by 4.
+pub const SUSPECT_PENALTY_S: f64 = 3600.0;
+pub const MIN_SUSPECT_PENALTY_S: f64 = 60.0;
+/// The parent sends only the share below of its parity in advance once its children's reaches this share of its data.
+pub const SUFFICIENT_PEER_PARITY: f64 = 0.3;
+pub const MIN_OWN_PARITY: f64 = 0.1;
+
+/// The catch-up stream has this share of parity in advance, and at least one in this many frames of a turn.
+pub const CATCH_UP_PARITY_SHARE: f64 = 0.1;
+pub const CATCH_UP_FRAME_INTERVAL: usize = 5;

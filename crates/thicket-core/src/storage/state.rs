@@ -65,6 +65,12 @@ pub(crate) enum StateKey {
     ReplacedLogs,
     /// Like `HeldCopies`, for entries that are not kept in memory. The last field is their highest revision.
     DormantCopies(ServerId, LogId, u64),
+    /// The clock of a frontier on the net with this index. The flag is set for the stream that this station sends.
+    NetClock(usize, bool),
+    /// The position of a log in that frontier.
+    NetPosition(usize, bool, LogId),
+    /// The last term of the net with this index.
+    NetTerm(usize),
 }
 
 impl StateKey {

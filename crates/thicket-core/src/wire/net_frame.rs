@@ -10,7 +10,8 @@ use crate::message::ServerId;
 pub const SYMBOL_BITS: usize = 32;
 /// The most symbols that a stream may have unacknowledged.
 pub const MAX_WINDOW_SYMBOLS: usize = 8191;
-pub const MAX_DEMAND_CLASS: u8 = 14;
+pub const MAX_DEMAND_CLASS: u8 = 22;
+pub const MAX_EXTRA_BURSTS: u8 = 4;
 pub const MAX_PATH_DEPTH: u8 = 15;
 const MAX_LIST_LENGTH: usize = 64;
 
@@ -79,6 +80,10 @@ pub struct Plan {
     /// The time from the start of the cycle to the frame's timestamp.
     pub phase: u32,
     pub burst_length: u32,
+    /// The number and the length of the coordinator's further bursts, which divide the slots into equal groups.
+    pub extra_bursts: Option<(u8, u32)>,
+    /// The coordinator has just started, so its clock may differ from that of its earlier plans.
+    pub is_starting: bool,
     /// The later cycles are the same until another plan is heard.
     pub is_repeating: bool,
     pub successor: Option<Successor>,
@@ -88,8 +93,6 @@ pub struct Plan {
     pub order: u8,
     /// The stations that the coordinator does not hear. Their slots are the last, so that others can pass the plan on.
     pub hidden_stations: u32,
-    /// The stations whose slot starts before the previous one has ended.
-    pub overlaps: u32,
 }
 
 /// The station that starts the next term, among equally connected ones.
@@ -148,6 +151,8 @@ pub enum Reply {
     Accept(Acknowledgement, u32),
     /// The parent has no session with the child.
     Reject,
+    /// An acknowledgement for a child that the parent has not heard lately, or only through a sibling.
+    Unheard(Acknowledgement),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -156,6 +161,8 @@ pub enum Direction {
     Up,
     /// From a parent to all its children.
     Down,
+    /// From a parent to those of its children that have a long catch-up.
+    CatchUp,
 }
 
 /// A part of a stream.
@@ -171,6 +178,13 @@ pub struct Segment {
     pub repairs: Vec<u32>,
 }
 
+/// A child's repair symbols for the stream of its parent. Each combines symbols among the last `window_length` that it has decoded.
+#[derive(Clone, PartialEq, Eq)]
+pub struct PeerParity {
+    pub window_length: u32,
+    pub repairs: Vec<u32>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NetFrame {
     pub sender: usize,
@@ -179,12 +193,21 @@ pub struct NetFrame {
     pub path: Path,
     /// The sender is the parent of a station that needs messages.
     pub is_feeding: bool,
+    /// The sender has a budget, which may delay its answers.
+    pub has_budget: bool,
     pub plan: Option<Plan>,
     pub report: Option<Report>,
     /// The sender's parent on this net.
     pub session: Option<(usize, SessionState)>,
     pub replies: Vec<(usize, Reply)>,
+    /// Each child that enters the sender's catch-up stream, with the position, or that has left it.
+    pub catch_up_notices: Vec<(usize, Option<u32>)>,
     pub segment: Option<(Direction, Segment)>,
+    /// The state of the sender's end of its parent's catch-up stream.
+    pub catch_up_acknowledgement: Option<Acknowledgement>,
+    /// Source symbols that another child of the sender's parent has sent to that parent.
+    pub forwarded: Option<(usize, Segment)>,
+    pub peer_parity: Option<PeerParity>,
     /// From a station that asks to join: how long its budget may keep it silent, if that exceeds a heartbeat.
     pub budget_interval_s: Option<u32>,
 }
@@ -243,6 +266,11 @@ impl Plan {
         });
         writer.write_golomb(self.phase, 6);
         writer.write_golomb(self.burst_length, 7);
+        write_option(self.extra_bursts, writer, |(count, length), writer| {
+            writer.write_bounded((count - 1).into(), MAX_EXTRA_BURSTS.into());
+            writer.write_golomb(length, 5);
+        });
+        writer.write_flag(self.is_starting);
         writer.write_flag(self.is_repeating);
         write_option(self.successor, writer, |successor, writer| {
             writer.write_bounded(successor.station as u32, self.classes.len() as u32);
@@ -250,11 +278,9 @@ impl Plan {
         });
         self.classes.iter().for_each(|&class| writer.write_golomb(class.into(), 0));
         write_option(Some(self.order).filter(|&order| order != 0), writer, |order, writer| writer.write_bits(order, 8));
-        for stations in [self.hidden_stations, self.overlaps] {
-            write_option(Some(stations).filter(|&stations| stations != 0), writer, |stations, writer| {
-                writer.write_bits(stations, self.classes.len() as u32)
-            });
-        }
+        write_option(Some(self.hidden_stations).filter(|&stations| stations != 0), writer, |stations, writer| {
+            writer.write_bits(stations, self.classes.len() as u32)
+        });
     }
 
     fn decode(reader: &mut BitReader, station_count: u32) -> DecodeResult<Self> {
@@ -271,12 +297,15 @@ impl Plan {
             relay,
             phase,
             burst_length,
+            extra_bursts: read_option(reader, |reader| {
+                Ok((reader.read_bounded(MAX_EXTRA_BURSTS.into())? as u8 + 1, reader.read_golomb(5)?))
+            })?,
+            is_starting: reader.read_flag()?,
             is_repeating: reader.read_flag()?,
             successor: read_option(reader, read_successor)?,
             classes: (0..station_count).map(|_| read_class(reader)).collect::<DecodeResult<_>>()?,
             order: read_option(reader, |reader| reader.read_bits(8))?.unwrap_or(0) as u8,
             hidden_stations: read_option(reader, |reader| reader.read_bits(station_count))?.unwrap_or(0),
-            overlaps: read_option(reader, |reader| reader.read_bits(station_count))?.unwrap_or(0),
         })
     }
 }
@@ -319,14 +348,19 @@ impl Reply {
                 writer.write_bits(start, 32);
             }
             Self::Reject => writer.write_unary(2),
+            Self::Unheard(acknowledgement) => {
+                writer.write_unary(3);
+                acknowledgement.encode(writer);
+            }
         }
     }
 
     fn decode(reader: &mut BitReader) -> DecodeResult<Self> {
-        Ok(match reader.read_unary(3)? {
+        Ok(match reader.read_unary(4)? {
             0 => Self::Acknowledge(Acknowledgement::decode(reader)?),
             1 => Self::Accept(Acknowledgement::decode(reader)?, reader.read_bits(32)?),
-            _ => Self::Reject,
+            2 => Self::Reject,
+            _ => Self::Unheard(Acknowledgement::decode(reader)?),
         })
     }
 }
@@ -341,6 +375,29 @@ impl fmt::Debug for Segment {
             "end={end} source={source_count} offset={source_offset} repairs={repair_count}/{window_length}"
         )
     }
+}
+
+impl fmt::Debug for PeerParity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "repairs={}/{}", self.repairs.len(), self.window_length)
+    }
+}
+
+impl PeerParity {
+    fn encode(&self, writer: &mut BitWriter) {
+        writer.write_golomb(self.repairs.len() as u32, 4);
+        writer.write_golomb(self.window_length, 8);
+        self.repairs.iter().for_each(|&symbol| writer.write_bits(symbol, 32));
+    }
+
+    fn decode(reader: &mut BitReader) -> DecodeResult<Self> {
+        let (repair_count, window_length) = (read_symbol_count(reader, 4)?, read_symbol_count(reader, 8)?);
+        Ok(Self { window_length, repairs: read_symbols(reader, repair_count)? })
+    }
+}
+
+fn read_symbols(reader: &mut BitReader, count: u32) -> DecodeResult<Vec<u32>> {
+    (0..count).map(|_| reader.read_bits(32)).collect()
 }
 
 impl Segment {
@@ -376,13 +433,12 @@ impl Segment {
         let source_offset = read_option(reader, |reader| read_symbol_count(reader, 6))?.unwrap_or(0);
         let counts = read_option(reader, |reader| Ok((read_symbol_count(reader, 4)?, read_symbol_count(reader, 8)?)))?;
         let (repair_count, window_length) = counts.unwrap_or_default();
-        let mut read_symbols = |count| (0..count).map(|_| reader.read_bits(32)).collect::<DecodeResult<Vec<_>>>();
         Ok(Self {
             end,
             source_offset,
-            source: read_symbols(source_count)?,
+            source: read_symbols(reader, source_count)?,
             window_length,
-            repairs: read_symbols(repair_count)?,
+            repairs: read_symbols(reader, repair_count)?,
         })
     }
 }
@@ -394,6 +450,7 @@ impl NetFrame {
         writer.write_bits(self.time, 16);
         self.path.encode(&mut writer);
         writer.write_flag(self.is_feeding);
+        writer.write_flag(self.has_budget);
         write_option(self.plan.as_ref(), &mut writer, Plan::encode);
         write_option(self.report.as_ref(), &mut writer, |report, writer| report.encode(writer, station_count));
         write_option(self.session, &mut writer, |(parent, state), writer| {
@@ -409,17 +466,29 @@ impl NetFrame {
             writer.write_bounded(child as u32, station_count);
             reply.encode(&mut writer);
         }
+        writer.write_golomb(self.catch_up_notices.len() as u32, 0);
+        for &(child, entry) in &self.catch_up_notices {
+            writer.write_bounded(child as u32, station_count);
+            write_option(entry, &mut writer, |entry, writer| writer.write_bits(entry, 32));
+        }
         write_option(self.segment.as_ref(), &mut writer, |(direction, segment), writer| {
-            writer.write_flag(*direction == Direction::Up);
+            writer.write_bounded(*direction as u32, 3);
             segment.encode(writer);
         });
-        if self.budget_interval_s.is_some() {
+        if matches!(self.session, Some((_, SessionState::Joined(_)))) {
+            write_option(self.catch_up_acknowledgement, &mut writer, Acknowledgement::encode);
+            write_option(self.forwarded.as_ref(), &mut writer, |(station, segment), writer| {
+                writer.write_bounded(*station as u32, station_count);
+                segment.encode(writer);
+            });
+            write_option(self.peer_parity.as_ref(), &mut writer, PeerParity::encode);
+        } else if self.session.is_some() {
             write_option(self.budget_interval_s, &mut writer, |interval_s, writer| writer.write_golomb(interval_s, 8));
         }
         writer
     }
 
-    /// Ignores the bits after the frame, which later versions may use.
+    /// Ignores the padding after the frame.
     pub fn decode(reader: &mut BitReader, station_count: usize) -> DecodeResult<Self> {
         let station_count = station_count as u32;
         let read_station = |reader: &mut BitReader| Ok(reader.read_bounded(station_count)? as usize);
@@ -427,20 +496,37 @@ impl NetFrame {
             true => Ok(SessionState::Joining(reader.read_bits(32)?)),
             false => Ok(SessionState::Joined(Acknowledgement::decode(reader)?)),
         };
-        let read_direction =
-            |reader: &mut BitReader| Ok(if reader.read_flag()? { Direction::Up } else { Direction::Down });
-        Ok(Self {
+        let read_direction = |reader: &mut BitReader| {
+            Ok([Direction::Up, Direction::Down, Direction::CatchUp][reader.read_bounded(3)? as usize])
+        };
+        let mut frame = Self {
             sender: read_station(reader)?,
             time: reader.read_bits(16)? as u16,
             path: Path::decode(reader)?,
             is_feeding: reader.read_flag()?,
+            has_budget: reader.read_flag()?,
             plan: read_option(reader, |reader| Plan::decode(reader, station_count))?,
             report: read_option(reader, |reader| Report::decode(reader, station_count))?,
             session: read_option(reader, |reader| Ok((read_station(reader)?, read_state(reader)?)))?,
             replies: read_list(reader, |reader| Ok((read_station(reader)?, Reply::decode(reader)?)))?,
+            catch_up_notices: read_list(reader, |reader| {
+                Ok((read_station(reader)?, read_option(reader, |reader| reader.read_bits(32))?))
+            })?,
             segment: read_option(reader, |reader| Ok((read_direction(reader)?, Segment::decode(reader)?)))?,
-            // A frame without the later fields ends here, or is padded with zeros.
-            budget_interval_s: read_option(reader, |reader| reader.read_golomb(8)).unwrap_or_default(),
-        })
+            catch_up_acknowledgement: None,
+            forwarded: None,
+            peer_parity: None,
+            budget_interval_s: None,
+        };
+        match frame.session {
+            Some((_, SessionState::Joined(_))) => {
+                frame.catch_up_acknowledgement = read_option(reader, Acknowledgement::decode)?;
+                frame.forwarded = read_option(reader, |reader| Ok((read_station(reader)?, Segment::decode(reader)?)))?;
+                frame.peer_parity = read_option(reader, PeerParity::decode)?;
+            }
+            Some(_) => frame.budget_interval_s = read_option(reader, |reader| reader.read_golomb(8))?,
+            None => {}
+        }
+        Ok(frame)
     }
 }

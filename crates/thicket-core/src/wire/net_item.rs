@@ -16,6 +16,8 @@ use crate::range_set::RangeSet;
 pub const MAX_PART_BITS: usize = 1 << 14;
 const MAX_TOGGLED_ROOMS: usize = 1 << 12;
 const STATION_BITS: u32 = MAX_NET_STATIONS.ilog2();
+/// The Exp-Golomb order of a frontier's clock.
+const CLOCK_ORDER: u32 = 14;
 const TYPE_COUNT: usize = 3;
 const TYPE_FIELD: Field = Field::ItemType { follows_catch_up: false };
 
@@ -33,7 +35,8 @@ pub enum LogReference {
 pub struct Answer {
     /// Live answers are for all children, and the others for the current [`NetItem::Audience`].
     pub is_live: bool,
-    /// The index of the log's [`NetItem::Name`]. `None` continues the previous answer that was not live.
+    /// The index of the log's [`NetItem::Name`]. `None` continues the last answer that was requested or overtaken, and is
+    /// live if that was.
     pub log: Option<u32>,
     /// `None` stands for the end of the log's highest live answer, or for the end of the answer that this one continues.
     pub start: Option<u32>,
@@ -94,6 +97,27 @@ pub enum NetItem {
         log: u32,
         sequences: RangeSet,
     },
+    /// States the position of a log in the sender's frontier. A child gives the distance from the previous position's stamp.
+    Position {
+        log: LogId,
+        descriptor: LogDescriptor,
+        end: u32,
+        is_closed: bool,
+        stamp_distance: u32,
+    },
+    /// From a child: the clock of its frontier. From a parent: asks `station` for the positions that have changed since `clock`.
+    Resume {
+        station: Option<usize>,
+        clock: u32,
+    },
+    /// From a parent: the bit set `stations` has been sent all positions that it seems to lack. From a child: the end of its positions.
+    Checkpoint {
+        stations: u32,
+        clock: u32,
+        digest: u64,
+    },
+    /// Says whether the following live answers are backlog.
+    Backlog(bool),
     /// A receiver skips a `kind` that it does not know.
     Optional {
         kind: u32,
@@ -129,6 +153,15 @@ fn write_log(log: LogId, descriptor: LogDescriptor, writer: &mut Writer<impl Bit
 
 fn read_log(reader: &mut Reader<impl BitSource>) -> DecodeResult<(LogId, LogDescriptor)> {
     Ok((LogId { origin: read_server(reader)?, incarnation: reader.read_bits(32)? }, LogDescriptor::decode(reader)?))
+}
+
+fn write_addressee(station: Option<usize>, writer: &mut Writer<impl BitSink>) {
+    writer.write_flag(station.is_some());
+    station.into_iter().for_each(|station| writer.write_bits(station as u32, STATION_BITS));
+}
+
+fn read_addressee(reader: &mut Reader<impl BitSource>) -> DecodeResult<Option<usize>> {
+    reader.read_flag()?.then(|| Ok(reader.read_bits(STATION_BITS)? as usize)).transpose()
 }
 
 fn write_part(bits: &Payload, writer: &mut Writer<impl BitSink>) {
@@ -206,8 +239,7 @@ impl NetItem {
             }
             Self::Want { station, log, sequences } => {
                 write_extended_type(2, writer);
-                writer.write_flag(station.is_some());
-                station.iter().for_each(|&station| writer.write_bits(station as u32, STATION_BITS));
+                write_addressee(*station, writer);
                 log.encode(writer);
                 write_ranges(sequences, writer);
             }
@@ -252,6 +284,28 @@ impl NetItem {
                 writer.write_bounded(*log, log_count);
                 write_ranges(sequences, writer);
             }
+            &Self::Position { log, descriptor, end, is_closed, stamp_distance } => {
+                write_extended_type(20, writer);
+                write_log(log, descriptor, writer);
+                writer.write_golomb(end, 3);
+                writer.write_flag(is_closed);
+                writer.write_golomb(stamp_distance, 0);
+            }
+            &Self::Resume { station, clock } => {
+                write_extended_type(21, writer);
+                write_addressee(station, writer);
+                writer.write_golomb(clock, CLOCK_ORDER);
+            }
+            &Self::Checkpoint { stations, clock, digest } => {
+                write_extended_type(22, writer);
+                writer.write_golomb(stations, 6);
+                writer.write_golomb(clock, CLOCK_ORDER);
+                [digest >> 32, digest].into_iter().for_each(|half| writer.write_bits(half as u32, 32));
+            }
+            &Self::Backlog(is_backlog) => {
+                write_extended_type(23, writer);
+                writer.write_flag(is_backlog);
+            }
             Self::Optional { kind, bits } => {
                 write_extended_type(11 + kind, writer);
                 write_part(bits, writer);
@@ -283,7 +337,7 @@ impl NetItem {
                 Self::Name { log, descriptor, end: read_sequence(reader, 3, 0)?, is_live: reader.read_flag()? }
             }
             2 => Self::Want {
-                station: reader.read_flag()?.then(|| read_station(reader)).transpose()?,
+                station: read_addressee(reader)?,
                 log: LogReference::decode(reader)?,
                 sequences: read_ranges(reader)?,
             },
@@ -304,6 +358,23 @@ impl NetItem {
             8 => Self::Subscribed { station: read_station(reader)?, count: reader.read_golomb(1)? },
             9 => Self::Query { log: LogReference::decode(reader)?, sequences: read_ranges(reader)? },
             10 => Self::Unavailable { log: reader.read_bounded(log_count)?, sequences: read_ranges(reader)? },
+            20 => {
+                let ((log, descriptor), end) = (read_log(reader)?, read_sequence(reader, 3, 0)?);
+                Self::Position {
+                    log,
+                    descriptor,
+                    end,
+                    is_closed: reader.read_flag()?,
+                    stamp_distance: reader.read_golomb(0)?,
+                }
+            }
+            21 => Self::Resume { station: read_addressee(reader)?, clock: reader.read_golomb(CLOCK_ORDER)? },
+            22 => Self::Checkpoint {
+                stations: reader.read_golomb(6)?,
+                clock: reader.read_golomb(CLOCK_ORDER)?,
+                digest: u64::from(reader.read_bits(32)?) << 32 | u64::from(reader.read_bits(32)?),
+            },
+            23 => Self::Backlog(reader.read_flag()?),
             code => Self::Optional { kind: code - 11, bits: read_part(reader)? },
         })
     }

@@ -6,6 +6,7 @@ mod gaps;
 mod operations;
 mod overload;
 mod replication;
+mod resumption;
 mod retirement;
 mod second_copies;
 mod status;

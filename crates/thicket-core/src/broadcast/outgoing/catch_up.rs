@@ -1,16 +1,13 @@
-//! Writes what waits behind live messages: requests, the parts of long messages, announcements and requested answers.
+//! Writes what waits behind live messages: requests, the parts of long messages, names, the backlog and requested answers.
 
-use std::ops::Range;
-
-use super::{FindRooms, Outgoing, Transfer};
-use crate::broadcast::answers::find_requested_answer;
+use super::{FindRooms, Outgoing};
 use crate::broadcast::coding::encode_long_body;
 use crate::broadcast::tuning::PART_BITS;
-use crate::log::LogIndex;
-use crate::range_set::OPEN_END;
 use crate::replication::View;
 use crate::wire::bits::BitReader;
 use crate::wire::net_item::NetItem;
+
+const CATCH_UP_CLASS_COUNT: usize = 3;
 
 impl Outgoing {
     pub(super) fn write_catch_up(&mut self, view: &View, find_rooms: FindRooms) -> bool {
@@ -18,60 +15,26 @@ impl Outgoing {
             self.writer.write_item(&item);
             return true;
         }
-        if self.write_requested_urgent(view, find_rooms, false) || self.write_part(view) {
-            return true;
+        // Names, the backlog and requested answers take turns, so that none waits for all of another.
+        for _ in 0..CATCH_UP_CLASS_COUNT {
+            let position = self.writer.get_position();
+            let has_written = match self.catch_up_bits / PART_BITS % CATCH_UP_CLASS_COUNT {
+                0 => self.write_next_position(view) || self.announce_next_log(view),
+                1 => self.write_part(view) || self.write_backlog(view, false),
+                _ => self.write_requested(view, find_rooms),
+            };
+            if has_written {
+                self.catch_up_bits += ((self.writer.get_position() - position) as usize).min(PART_BITS);
+                return true;
+            }
+            self.catch_up_bits = (self.catch_up_bits + 1).next_multiple_of(PART_BITS);
         }
-        // A receiver requests only what is announced, so announcements go first unless the stream is busy.
-        if (self.catch_up_credit <= 0 || self.requested_logs.is_empty())
-            && let Some(log) = self.unannounced_logs.pop_front()
-        {
-            self.announce_log(view, log);
-            return true;
-        }
-        self.choose_requested_log(view).map(|log| self.write_next_answer(view, find_rooms, log)).is_some()
+        self.catch_up_bits = 0;
+        self.write_backlog(view, true)
     }
 
-    /// A receiver shows an origin's new messages only after all older ones, so one log is finished before the next. Those that
-    /// hold back a live message go first, and among them the shortest.
-    fn choose_requested_log(&self, view: &View) -> Option<LogIndex> {
-        let get_rank = |&log: &LogIndex| {
-            let request = self.requests.get(&log)?;
-            let sent_end = self.live.get(&log).map_or(0, |live| live.sent_end);
-            let is_idle = sent_end <= request.sequences.get_span().end;
-            Some((is_idle, request.sequences.count_below(view.logs[log].state.known_end)))
-        };
-        self.requested_logs.iter().copied().min_by_key(get_rank)
-    }
-
-    pub(super) fn write_next_answer(&mut self, view: &View, find_rooms: FindRooms, log: LogIndex) {
-        if !self.answer_request(view, find_rooms, log, 0..OPEN_END) {
-            self.requested_logs.remove(&log);
-        }
-    }
-
-    /// Writes the lowest requested answer within `window`. Returns `false` if this node can give none.
-    pub(super) fn answer_request(
-        &mut self,
-        view: &View,
-        find_rooms: FindRooms,
-        log: LogIndex,
-        window: Range<u32>,
-    ) -> bool {
-        let answer = self.find_requested(log).and_then(|(requested, audience)| {
-            let requested = requested.get_intersection(&window.into());
-            Some((find_requested_answer(view, log, &find_rooms(audience, log), &requested)?, audience))
-        });
-        let Some(((mut sequences, mut message), audience)) = answer else { return false };
-        if let Some(message) = message.take_if(|message| message.payload.bit_count > PART_BITS) {
-            sequences.end -= 1;
-            let is_new = self.find_new_start(log).is_some_and(|start| start <= sequences.end);
-            self.remove_requested(log, sequences.end..sequences.end + 1);
-            self.add_transfer(Transfer::new(log, message, false, is_new));
-        }
-        if !sequences.is_empty() {
-            self.write_answer(view, log, sequences, message.as_deref(), Some(audience));
-        }
-        true
+    fn announce_next_log(&mut self, view: &View) -> bool {
+        self.unannounced_logs.pop_front().map(|log| self.announce_log(view, log)).is_some()
     }
 
     /// Call it when nothing else waits. Returns whether a transfer remains.
@@ -93,6 +56,9 @@ impl Outgoing {
         let bits = reader.read_payload(body.bit_count.min(PART_BITS)).unwrap_or_default();
         transfer.rest = reader.read_payload(reader.get_remaining_bits()).ok().filter(|rest| rest.bit_count > 0);
         self.writer.write_item(&NetItem::Part { first, is_last: transfer.rest.is_none(), bits });
+        if transfer.rest.is_none() && self.is_shared {
+            self.frontier.record_answer(view.logs[log].id, sequence + 1);
+        }
         if transfer.rest.is_some() {
             self.transfers.push_front(transfer);
         } else if std::mem::take(&mut transfer.needs_repetition) {
@@ -102,7 +68,13 @@ impl Outgoing {
             }
             self.add_transfer(transfer);
         } else {
-            self.record_answer(view, log, sequence..sequence + 1, Some(&transfer.message), transfer.is_live);
+            self.record_answer(
+                view,
+                log,
+                sequence..sequence + 1,
+                Some(&transfer.message),
+                (!transfer.is_live).then_some(u32::MAX),
+            );
         }
         true
     }

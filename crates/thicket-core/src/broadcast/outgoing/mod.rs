@@ -1,8 +1,12 @@
 //! What waits for one outgoing stream. `writing` and `catch_up` turn it into items.
 
+mod backlog;
+mod bulk;
 mod catch_up;
 mod gaps;
+mod positions;
 mod queue;
+mod requests;
 mod urgent;
 mod writing;
 
@@ -10,14 +14,19 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use bulk::Bulk;
+use indexmap::IndexSet;
 use queue::LiveQueue;
+use requests::Request;
+use rustc_hash::FxBuildHasher;
 
 use super::answers::LiveRange;
 use super::coding::ItemWriter;
+use super::frontier::Frontier;
 use super::tuning::*;
 use crate::log::LogIndex;
-use crate::message::{Message, MessageId, Payload, Priority, TYPICAL_MESSAGE_BITS};
-use crate::net::Backlog;
+use crate::message::{LogId, Message, MessageId, Payload, Priority, ServerId, TYPICAL_MESSAGE_BITS};
+use crate::net::{Backlog, list_stations};
 use crate::range_set::RangeSet;
 use crate::replication::View;
 use crate::room_set::RoomSet;
@@ -25,19 +34,6 @@ use crate::wire::net_item::NetItem;
 
 /// Returns the rooms that the stations in a bit set need of a log.
 pub type FindRooms<'a> = &'a dyn Fn(u32, LogIndex) -> Arc<RoomSet>;
-
-/// What receivers have requested of one log.
-#[derive(Default)]
-pub struct Request {
-    pub sequences: RangeSet,
-    /// The bit set of the requesting stations.
-    pub audience: u32,
-    /// The log's length at the first scan after the last open request. Later messages are new to the receivers, and not catch-up.
-    open_start: Option<u32>,
-    /// The numbers that have been searched for urgent messages, and those that were found and are not sent yet.
-    scanned: RangeSet,
-    urgent: RangeSet,
-}
 
 pub enum Control {
     Item(NetItem),
@@ -88,6 +84,15 @@ impl Transfer {
 #[derive(Default)]
 pub struct Outgoing {
     writer: ItemWriter,
+    /// Set for a stream to children. Only that has a frontier and a backlog.
+    is_shared: bool,
+    frontier: Frontier,
+    /// The logs whose position a child lacks, and the bit set of the children that get a checkpoint after the last.
+    unnamed_logs: IndexSet<LogId, FxBuildHasher>,
+    checkpoint_stations: u32,
+    /// The origins that have a backlog, each with whether that holds back a message which has been sent.
+    backlog_origins: BTreeMap<ServerId, bool>,
+    pub bulk: Bulk,
     pub control: VecDeque<Control>,
     /// Requests and queries, which wait behind live messages.
     pub requests_to_send: VecDeque<NetItem>,
@@ -99,15 +104,19 @@ pub struct Outgoing {
     due_logs: BTreeSet<LogIndex>,
     /// The logs that may have a requested answer.
     requested_logs: BTreeSet<LogIndex>,
-    /// Those that may have requested messages to search for urgent ones, and those in which some were found.
+    /// For the main stream and the catch-up stream: the station whose requests are answered next, and the bits of its turn so far.
+    turns: [(usize, usize); 2],
+    /// The logs that may have requested messages to search for urgent ones, and those in which some were found.
     unscanned_logs: BTreeSet<LogIndex>,
     urgent_logs: BTreeSet<LogIndex>,
-    /// The logs to announce when nothing else waits.
+    /// The logs whose live range starts beyond the frontier, and is not announced yet.
     unannounced_logs: VecDeque<LogIndex>,
     /// The logs to resolve again once the queues have space.
     pub postponed_logs: BTreeSet<LogIndex>,
     /// The bits that catch-up may send ahead of live messages.
     catch_up_credit: isize,
+    /// Advances by the bits of catch-up. Each [`PART_BITS`] of it are the turn of one class.
+    catch_up_bits: usize,
     pub reported_unavailable: BTreeMap<LogIndex, RangeSet>,
     /// This server's messages that are sent again because their holder is gone, until a receiver acknowledges them.
     pub renewals: BTreeMap<LogIndex, RangeSet>,
@@ -118,22 +127,18 @@ pub struct Outgoing {
 }
 
 impl Outgoing {
-    /// Starts to send log `log` from `start` on. `is_prompt` announces that before other messages.
-    pub fn start_live(&mut self, view: &View, log: LogIndex, start: u32, is_prompt: bool) {
+    /// Starts to send log `log`, which has no live range, from `start` on.
+    pub fn start_live(&mut self, view: &View, log: LogIndex, start: u32) {
         let mut live = LiveRange::new(start);
-        if let Some(previous) = self.live.remove(&log) {
-            live.queued = previous.queued;
-            live.queued.remove(0..previous.deferred_header.is_some().into());
-        }
         if let Some(request) = self.requests.get(&log) {
             live.flush_requested(&request.sequences);
             live.flush_requested(&request.sequences.get_intersection(&(0..view.logs[log].state.known_end).into()));
         }
         self.live.insert(log, live);
         self.writer.forget_announcement(view.logs[log].id);
-        if is_prompt {
+        if !self.is_shared {
             self.due_logs.insert(log);
-        } else if start > 0 {
+        } else if start > self.frontier.get_position(view.logs[log].id).end {
             self.unannounced_logs.push_back(log);
         }
         self.schedule_request(log);
@@ -153,9 +158,9 @@ impl Outgoing {
         }
     }
 
-    /// Queues the live messages of `rooms` that log `log` has gained. A header that orders nothing waits for the first other
-    /// message, or, if `expects_messages`, for an idle stream.
-    pub fn update_live(&mut self, view: &View, log: LogIndex, rooms: &RoomSet, expects_messages: bool) {
+    /// Queues the live messages of `rooms` that log `log` has gained. For children, a header that orders nothing waits for the
+    /// first other message. The messages among `live_arrivals` have just arrived live, so they are no backlog however late they are.
+    pub fn update_live(&mut self, view: &View, log: LogIndex, rooms: &RoomSet, live_arrivals: &RangeSet) {
         let free_count = MAX_QUEUE_LENGTH.saturating_sub(self.queue.count_messages());
         let Some(live) = self.live.get_mut(&log) else { return };
         // The receiver may have been told the log's length before, and does not request the numbers below it again.
@@ -166,16 +171,31 @@ impl Outgoing {
         if messages.len() >= free_count {
             self.postponed_logs.insert(log);
         }
-        let is_plain = view.logs[log].state.predecessors.is_empty() && !view.logs[log].is_own;
+        let (origin, state) = (view.logs[log].id.origin, &view.logs[log].state);
+        let (may_wait, has_messages) = (self.is_shared && !view.logs[log].is_own, !messages.is_empty());
         for message in messages {
-            if message.id.sequence == 0 && is_plain && live.sent_end == 0 && live.flush_end == 0 {
+            let sequence = message.id.sequence;
+            let is_old = self.is_shared && !live_arrivals.contains(sequence) && backlog::is_old(view, &message);
+            if may_wait && sequence == 0 && state.predecessors.is_empty() && live.sent_end == 0 && live.flush_end == 0 {
                 live.deferred_header = Some(message);
-                self.unannounced_logs.extend(expects_messages.then_some(log));
-                continue;
+            } else if may_wait
+                && (sequence == 0 && live.sent_end == 0 || is_old && message.priority != Priority::Urgent)
+            {
+                live.queued.remove(sequence..sequence + 1);
+                live.backlog.insert(sequence..sequence + 1);
+                *self.backlog_origins.entry(origin).or_default() |= live.sent_end > sequence;
+            } else {
+                self.queue.push_message(view.now, log, message, is_old);
             }
-            self.queue.push_message(view.now, log, message);
         }
-        if live.find_due_range(view, log).is_some() {
+        if state.declared_end.is_some() && live.flush_end < state.known_end {
+            self.backlog_origins.entry(origin).or_default();
+        }
+        let is_behind = has_messages && live.unresolved.count_below(state.known_end) >= MAX_UNANNOUNCED_BACKLOG;
+        live.is_length_due |= self.is_shared
+            && (is_behind || !live.backlog.is_empty())
+            && state.known_end.saturating_sub(live.sent_end) >= MAX_UNANNOUNCED_BACKLOG;
+        if live.is_length_due || live.find_due_range(view, log).is_some() {
             self.due_logs.insert(log);
         }
     }
@@ -184,52 +204,14 @@ impl Outgoing {
         self.queue.count_messages() < MAX_QUEUE_LENGTH / 2
     }
 
-    pub fn add_request(&mut self, log: LogIndex, sequences: &RangeSet, audience: u32) {
-        let request = self.requests.entry(log).or_default();
-        request.sequences.union_with(sequences);
-        // Another station has other rooms, and may ask for messages that were sent before.
-        (request.audience, request.scanned) = (request.audience | audience, RangeSet::default());
-        request.open_start.take_if(|_| sequences.is_open());
-        self.reported_unavailable.entry(log).and_modify(|reported| reported.subtract(sequences));
-        if let Some(live) = self.live.get_mut(&log) {
-            live.flush_requested(sequences);
-            live.has_new_open_request |= sequences.is_open();
-            self.due_logs.insert(log);
-        }
-        self.schedule_request(log);
-    }
-
-    pub fn schedule_request(&mut self, log: LogIndex) {
-        if self.requests.contains_key(&log) {
-            self.requested_logs.insert(log);
-            self.unscanned_logs.insert(log);
-        }
-    }
-
     /// Keeps the stream from sending a message that its receiver has.
     pub fn exclude_message(&mut self, log: LogIndex, sequence: u32) {
-        self.remove_requested(log, sequence..sequence + 1);
+        self.remove_requested(log, u32::MAX, sequence..sequence + 1);
         self.end_renewal(log, sequence);
         if let Some(live) = self.live.get_mut(&log).filter(|live| live.unresolved.contains(sequence)) {
             live.unresolved.remove(sequence..sequence + 1);
             live.filtered.insert(sequence..sequence + 1);
         }
-    }
-
-    fn remove_requested(&mut self, log: LogIndex, sequences: Range<u32>) {
-        if let Some(request) = self.requests.get_mut(&log) {
-            request.sequences.remove(sequences);
-            if request.sequences.is_empty() {
-                self.requests.remove(&log);
-            }
-        }
-    }
-
-    /// Returns the requested numbers that no live answer will cover.
-    pub fn find_requested(&self, log: LogIndex) -> Option<(RangeSet, u32)> {
-        let request = self.requests.get(&log)?;
-        let pending = self.live.get(&log).map(LiveRange::get_pending).unwrap_or_default();
-        Some((request.sequences.get_difference(&pending), request.audience))
     }
 
     /// Returns this server's messages that end within `symbols`, which a receiver has acknowledged.
@@ -286,21 +268,38 @@ impl Outgoing {
         self.transfers.iter().filter(|transfer| transfer.is_live).map(Transfer::count_remaining_bits).sum()
     }
 
-    pub fn get_backlog(&self, view: &View) -> Backlog {
+    /// Returns about how many bits the answers for the bit set `stations` have.
+    fn count_requested_bits(&self, view: &View, stations: u32) -> usize {
         let count_requested = |&log: &LogIndex| {
             self.requests.get(&log).map_or(0, |request| {
                 // A parent's request has no audience, and is for all rooms.
                 let answer_bits = if request.audience == 0 { TYPICAL_MESSAGE_BITS } else { TYPICAL_REQUESTED_BITS };
-                answer_bits * request.sequences.count_below(view.logs[log].state.known_end) as usize
+                let requested = list_stations(request.ready_stations & stations)
+                    .filter_map(|station| request.get_sequences(station));
+                let counts = requested.map(|sequences| sequences.count_below(view.logs[log].state.known_end));
+                answer_bits * counts.max().unwrap_or(0) as usize
             })
         };
+        self.requested_logs.iter().map(count_requested).sum()
+    }
+
+    pub fn get_bulk_backlog(&self, view: &View) -> Backlog {
+        let item_count = self.bulk.subscriptions.len() + usize::from(!self.bulk.writer.is_aligned());
+        let catch_up_bits = item_count * TYPICAL_ITEM_BITS + self.count_requested_bits(view, self.bulk.stations);
+        Backlog { live_bits: 0, catch_up_bits }
+    }
+
+    pub fn get_backlog(&self, view: &View) -> Backlog {
         let item_count = self.control.len() + self.due_logs.len() + usize::from(!self.writer.is_aligned());
+        let name_count =
+            self.unannounced_logs.len() + self.unnamed_logs.len() + usize::from(self.checkpoint_stations != 0);
         Backlog {
             live_bits: self.queue.count_bits()
                 + item_count * TYPICAL_ITEM_BITS
                 + self.transfers.iter().map(Transfer::count_remaining_bits).sum::<usize>(),
-            catch_up_bits: (self.unannounced_logs.len() + self.requests_to_send.len()) * TYPICAL_ITEM_BITS
-                + self.requested_logs.iter().map(count_requested).sum::<usize>(),
+            catch_up_bits: (name_count + self.requests_to_send.len()) * TYPICAL_ITEM_BITS
+                + self.count_backlog_items(view) * TYPICAL_MESSAGE_BITS
+                + self.count_requested_bits(view, !self.bulk.stations),
         }
     }
 }

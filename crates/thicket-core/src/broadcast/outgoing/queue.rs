@@ -12,6 +12,7 @@ struct Queued {
     log: LogIndex,
     message: Arc<Message>,
     queued_at: Instant,
+    is_old: bool,
 }
 
 #[derive(Default)]
@@ -40,11 +41,12 @@ impl LiveQueue {
         oldest.map(|queued| now.get_seconds_since(queued.queued_at)).fold(0.0, f64::max)
     }
 
-    pub fn push_message(&mut self, now: Instant, log: LogIndex, message: Arc<Message>) {
+    /// An urgent message that `is_old` ranks as a normal one, so that new ones overtake it.
+    pub fn push_message(&mut self, now: Instant, log: LogIndex, message: Arc<Message>, is_old: bool) {
         self.bit_count += message.estimate_item_bits();
-        let is_urgent = message.priority == Priority::Urgent || message.kind == MessageKind::Lineage;
+        let is_urgent = message.priority == Priority::Urgent && !is_old || message.kind == MessageKind::Lineage;
         let queue = if is_urgent { &mut self.urgent } else { &mut self.normal };
-        queue.push_back(Queued { log, message, queued_at: now });
+        queue.push_back(Queued { log, message, queued_at: now, is_old });
     }
 
     pub fn remove_log(&mut self, log: LogIndex) {
@@ -54,23 +56,24 @@ impl LiveQueue {
     }
 
     /// Removes the first message of `priority`, or an earlier one of its log if only a few of those are unsent, as
-    /// `count_earlier(log, sequence)` says. It could not be shown before them, and answers in order are shorter.
+    /// `count_earlier(log, sequence)` says. It could not be shown before them, and answers in order are shorter. The flag says
+    /// that it is old.
     pub fn pop_message(
         &mut self,
         priority: Priority,
         count_earlier: impl FnOnce(LogIndex, u32) -> u32,
-    ) -> Option<(LogIndex, Arc<Message>)> {
+    ) -> Option<(LogIndex, Arc<Message>, bool)> {
         let first = if priority == Priority::Urgent { &self.urgent } else { &self.normal }.front()?;
         let (log, sequence) = (first.log, first.message.id.sequence);
         let is_promoting = (1..=MAX_PROMOTED_COUNT).contains(&count_earlier(log, sequence));
-        let Queued { log, message, .. } = match is_promoting.then(|| self.find_earliest_normal(log, sequence)).flatten()
-        {
-            Some(index) => self.normal.remove(index),
-            None if priority == Priority::Urgent => self.urgent.pop_front(),
-            None => self.normal.pop_front(),
-        }?;
+        let Queued { log, message, is_old, .. } =
+            match is_promoting.then(|| self.find_earliest_normal(log, sequence)).flatten() {
+                Some(index) => self.normal.remove(index),
+                None if priority == Priority::Urgent => self.urgent.pop_front(),
+                None => self.normal.pop_front(),
+            }?;
         self.bit_count -= message.estimate_item_bits();
-        Some((log, message))
+        Some((log, message, is_old))
     }
 
     /// Returns the index of the normal message of `log` with the lowest sequence number below `end`.

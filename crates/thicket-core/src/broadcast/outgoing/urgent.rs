@@ -46,23 +46,37 @@ impl Outgoing {
         Some(if request.sequences.count_below(start) <= MAX_CURRENT_REQUEST_BACKLOG { 0 } else { start })
     }
 
-    /// Writes one requested urgent message. With `is_new_only`, those of a backlog wait.
-    pub(super) fn write_requested_urgent(&mut self, view: &View, find_rooms: FindRooms, is_new_only: bool) -> bool {
+    /// Writes one urgent message that `station` has requested, or else a new one that any station has.
+    pub(super) fn write_requested_urgent(
+        &mut self,
+        view: &View,
+        find_rooms: FindRooms,
+        station: Option<usize>,
+    ) -> bool {
         self.urgent_logs.retain(|log| self.requests.get(log).is_some_and(|request| !request.urgent.is_empty()));
         let find_first = |&log: &LogIndex| {
-            let start = if is_new_only { self.find_new_start(log)? } else { 0 };
-            Some((log, self.requests[&log].urgent.get_intersection(&(start..OPEN_END).into()).get_first()?.start))
+            let request = &self.requests[&log];
+            let urgent = match station {
+                Some(station) => request.urgent.get_intersection(request.get_sequences(station)?),
+                None => request.urgent.get_intersection(&(self.find_new_start(log)?..OPEN_END).into()),
+            };
+            Some((log, urgent.get_first()?.start))
         };
         let Some((log, sequence)) = self.urgent_logs.iter().find_map(find_first) else { return false };
-        self.requests.entry(log).or_default().urgent.remove(sequence..sequence + 1);
-        self.answer_request(view, find_rooms, log, sequence..sequence + 1);
+        let stations = station.map_or(u32::MAX, |station| 1 << station);
+        let has_answered = self.answer_request(view, find_rooms, log, stations, sequence..sequence + 1);
+        // A station of the other stream may have requested it too.
+        let requests = self.requests.get_mut(&log).into_iter();
+        requests
+            .filter(|request| !has_answered || !request.sequences.contains(sequence))
+            .for_each(|request| request.urgent.remove(sequence..sequence + 1));
         true
     }
 
     /// Writes one answer of a log that its receivers have up to its newest messages.
     pub(super) fn write_current_request(&mut self, view: &View, find_rooms: FindRooms) -> bool {
         let current = self.requested_logs.iter().find(|&&log| self.find_new_start(log) == Some(0));
-        current.copied().map(|log| self.write_next_answer(view, find_rooms, log)).is_some()
+        current.copied().map(|log| self.write_next_answer(view, find_rooms, log, u32::MAX)).is_some()
     }
 
     /// Urgent messages go behind the transfer in progress and each other, and ahead of the rest.

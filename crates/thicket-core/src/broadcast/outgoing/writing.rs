@@ -4,6 +4,7 @@
 //! messages, and catch-up. Catch-up and long normal messages also get a share of a stream that live messages would fill.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use super::{Control, FindRooms, Outgoing, Transfer};
 use crate::broadcast::tuning::*;
@@ -15,22 +16,11 @@ use crate::wire::net_frame::SYMBOL_BITS;
 
 impl Outgoing {
     /// Ends the current symbol, and prepares the stream for a receiver that has nothing of it so far.
-    pub fn restart_stream(&mut self, view: &View) -> Payload {
+    pub fn restart_stream(&mut self) -> Payload {
         self.writer.reset_tables();
         self.reported_unavailable.clear();
         // If each entry restarted a transfer, frequent ones would keep it from ever ending.
         self.transfers.iter_mut().for_each(|transfer| transfer.needs_repetition = transfer.rest.is_some());
-        // Sending a lone header again is cheaper than answering a request for it.
-        for (&log, live) in self.live.iter_mut().filter(|(_, live)| live.sent_end == 1 && live.queued.is_empty()) {
-            live.unresolved.insert(0..1);
-            live.sent_end = 0;
-            self.postponed_logs.insert(log);
-        }
-        // The logs with the most messages are the likeliest to have one that the receiver lacks.
-        let mut logs = Vec::from_iter(self.live.iter().filter(|(_, live)| live.sent_end > 0).map(|(&log, _)| log));
-        logs.sort_by_key(|&log| std::cmp::Reverse(view.logs[log].state.known_end));
-        self.unannounced_logs.retain(|log| self.live.get(log).is_some_and(|live| live.sent_end == 0));
-        self.unannounced_logs.extend(logs);
         self.writer.take_bits()
     }
 
@@ -66,7 +56,7 @@ impl Outgoing {
         let position = self.writer.get_position();
         let is_due = |transfer: &Transfer| transfer.is_urgent && transfer.deferred_until <= position;
         self.write_queued(view, Priority::Urgent)
-            || self.write_requested_urgent(view, find_rooms, true)
+            || self.write_requested_urgent(view, find_rooms, None)
             || self.transfers.iter().any(is_due) && self.write_part(view)
     }
 
@@ -95,6 +85,9 @@ impl Outgoing {
         let Some(live) = self.live.get_mut(&log) else { return };
         if !self.writer.is_announced(view.logs[log].id) {
             self.writer.write_name(&view.logs[log], live.sent_end, true);
+            if self.is_shared {
+                self.frontier.record_name(view.logs[log].id, live.sent_end, false);
+            }
         }
         if let Some(header) = live.deferred_header.take() {
             self.write_answer(view, log, 0..1, Some(&header), None);
@@ -103,26 +96,41 @@ impl Outgoing {
 
     fn write_queued(&mut self, view: &View, priority: Priority) -> bool {
         let count_earlier = |log, sequence| self.live.get(&log).map_or(0, |live| live.queued.count_below(sequence));
-        let Some((log, message)) = self.queue.pop_message(priority, count_earlier) else { return false };
+        let Some((log, message, is_old)) = self.queue.pop_message(priority, count_earlier) else { return false };
+        self.promote_backlog(view, message.id.log.origin);
+        self.write_live_message(view, log, message, !is_old);
+        true
+    }
+
+    pub(super) fn write_live_message(&mut self, view: &View, log: LogIndex, message: Arc<Message>, is_new: bool) {
         if message.payload.bit_count > PART_BITS {
-            self.add_transfer(Transfer::new(log, message, true, true));
-            return true;
+            return self.add_transfer(Transfer::new(log, message, true, is_new));
         }
         self.announce_log(view, log);
         let sequence = message.id.sequence;
+        if message.kind != MessageKind::Lineage {
+            self.writer.set_backlog(!is_new);
+        }
         let sequences = self.live.get(&log).map_or(sequence..sequence + 1, |live| live.find_answer(sequence));
         self.write_answer(view, log, sequences, Some(&message), None);
-        true
     }
 
     fn write_due_range(&mut self, view: &View) -> bool {
         let Some(log) = self.due_logs.pop_first() else { return false };
+        let end = view.logs[log].state.known_end;
+        // An empty answer overtakes all numbers below it, so the receivers count them as missing and do not request them.
+        if self.live.get_mut(&log).is_some_and(|live| std::mem::take(&mut live.is_length_due) && live.sent_end < end) {
+            self.announce_log(view, log);
+            self.write_answer(view, log, end..end, None, None);
+        }
         let Some(live) = self.live.get(&log) else { return true };
         let range = live.find_due_range(view, log);
-        if range.is_some() || live.sent_end > 0 || live.flush_end > 0 {
+        let has_header = live.deferred_header.is_some() && live.flush_end > 0;
+        if range.is_some() || has_header || !self.is_shared && (live.sent_end > 0 || live.flush_end > 0) {
             self.announce_log(view, log);
         }
         range.into_iter().for_each(|range| self.write_answer(view, log, range, None, None));
+        self.close_position(view, log);
         true
     }
 
@@ -135,7 +143,11 @@ impl Outgoing {
         audience: Option<u32>,
     ) {
         let skipped = RangeSet::from(sequences.start..sequences.end - u32::from(message.is_some()));
-        let gaps = self.take_unreported_gaps(view, log, &skipped);
+        // A report in the main stream may arrive after an answer in the catch-up stream, and reaches more stations.
+        let gaps = match self.bulk.is_writing {
+            true => view.find_unstored(log, &view.logs[log].get_unavailable().get_intersection(&skipped)),
+            false => self.take_unreported_gaps(view, log, &skipped),
+        };
         if !gaps.is_empty() {
             self.write_gaps(view, log, &gaps);
         }
@@ -146,7 +158,7 @@ impl Outgoing {
             message,
             audience,
         );
-        self.record_answer(view, log, sequences, message, audience.is_none());
+        self.record_answer(view, log, sequences, message, audience);
     }
 
     /// A message of a striped origin is shown only after the earlier turns of the other stripes are answered.
@@ -169,12 +181,17 @@ impl Outgoing {
         log: LogIndex,
         sequences: Range<u32>,
         message: Option<&Message>,
-        is_live: bool,
+        audience: Option<u32>,
     ) {
-        self.remove_requested(log, sequences.clone());
+        let is_live = audience.is_none();
+        self.remove_requested(log, audience.map_or(u32::MAX, |audience| audience.max(1)), sequences.clone());
+        if is_live && self.is_shared {
+            self.frontier.record_answer(view.logs[log].id, sequences.end);
+        }
         if let Some(live) = self.live.get_mut(&log).filter(|_| is_live) {
             live.record_answer(sequences);
-            self.due_logs.extend(live.find_due_range(view, log).map(|_| log));
+            let is_due = live.find_due_range(view, log).is_some() || view.logs[log].is_settled();
+            self.due_logs.extend(is_due.then_some(log));
         }
         let Some(message) = message else { return };
         if is_live {

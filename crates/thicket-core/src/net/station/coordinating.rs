@@ -31,6 +31,9 @@ impl NetStation {
     }
 
     pub fn start_term(&mut self, now: Instant, rng: &mut impl Rng) {
+        if let Some(term) = self.election.resumable_term {
+            return self.resume_term(now, term);
+        }
         let own = self.neighbors.own;
         self.grants.first_station = self.election.term.map_or(0, |term| term.coordinator);
         self.election
@@ -69,7 +72,8 @@ impl NetStation {
             budget_s +=
                 8.0 * self.medium.get_wire_bytes(2 * TYPICAL_HEADER_BYTES) as f64 / self.pacer.get_sustained_bps();
         }
-        let demand = BurstDemand { delay_s: grant_s + pause_s + budget_s, live_symbols, catch_up_symbols };
+        let rate = self.list_outbound().map(|outbound| outbound.get_rate(now)).sum();
+        let demand = BurstDemand { delay_s: grant_s + pause_s + budget_s, live_symbols, catch_up_symbols, rate };
         let start_s = round_up_to_unit(start_s - 1e-3);
         let mut schedule = self.planner.plan_cycle(now, &self.medium, &self.neighbors, start_s, previous, demand);
         schedule.successor = self.election.choose_successor(now, &self.medium, &self.neighbors, schedule.cycle_s);

@@ -4,13 +4,16 @@ mod connectivity;
 mod coordinating;
 mod framing;
 mod inviting;
+mod peer_repair;
 mod receiving;
 mod reporting;
+mod resuming;
 mod roster;
 mod sending;
 
 use rand::{Rng, RngExt};
 use reporting::Announcement;
+pub use resuming::SavedTerm;
 
 use super::NetEvent;
 use super::election::Election;
@@ -20,7 +23,7 @@ use super::medium::Medium;
 use super::neighbors::{Neighbor, Neighbors};
 use super::outbound::Outbound;
 use super::planner::Planner;
-use super::schedule::Layout;
+use super::schedule::{Layout, Turn};
 use super::sessions::{ChildSessions, ParentSession};
 use super::transmitter::Transmitter;
 use super::tuning::MAX_SAVING_HEARTBEATS;
@@ -42,8 +45,9 @@ pub struct NetStation {
     pub children: ChildSessions,
     pacer: Pacer,
     transmitter: Transmitter,
-    /// The start of the cycle of the current or the last turn, in net time, and the frames sent in that turn.
-    turn_cycle_start_s: f64,
+    saved_term: Option<SavedTerm>,
+    /// The current or the last turn, and the frames sent in it.
+    turn: Turn,
     turn_frame_count: usize,
     announced: Option<Announcement>,
     announced_at: Instant,
@@ -79,7 +83,8 @@ impl NetStation {
             pacer: build_pacer(now, &medium),
             transmitter: Transmitter::new(now, medium.preamble_s),
             medium,
-            turn_cycle_start_s: f64::NEG_INFINITY,
+            saved_term: None,
+            turn: Turn { cycle_start_s: f64::NEG_INFINITY, start_s: f64::NEG_INFINITY, end_s: f64::NEG_INFINITY },
             turn_frame_count: 0,
             announced: None,
             announced_at: now,
@@ -127,7 +132,11 @@ impl NetStation {
     }
 
     fn list_outbound(&self) -> impl Iterator<Item = &Outbound> {
-        self.parent.iter().map(|session| &session.outbound).chain(&self.children.outbound)
+        self.parent
+            .iter()
+            .map(|session| &session.outbound)
+            .chain(&self.children.outbound)
+            .chain(&self.children.catch_up.outbound)
     }
 
     /// Returns whether this station shares a current schedule with another one.
@@ -143,6 +152,29 @@ impl NetStation {
     /// Makes this station send a frame in its next turn.
     pub fn request_report(&mut self) {
         self.owed_report_count = self.owed_report_count.max(1);
+    }
+
+    /// Returns the session and the parent, unless a budget may delay the frames of either end.
+    pub fn find_prompt_parent(&self) -> Option<(&ParentSession, &Neighbor)> {
+        let session = self.parent.as_ref().filter(|_| self.medium.config.budget.is_none())?;
+        Some((session, self.neighbors.get(session.parent).filter(|parent| !parent.has_budget)?))
+    }
+
+    /// Returns whether this station asks its parent for an answer, although it has no data for it.
+    fn is_probe_due(&self, now: Instant) -> bool {
+        let Some((session, parent)) = self.find_prompt_parent() else { return false };
+        // The plans show whether a coordinator is alive.
+        let relay = parent.report.as_ref().map(|_| parent);
+        let interval_s = self.medium.get_nominal_relay_interval_s() + 1.5 * self.election.get_cycle_s();
+        session.is_probe_due(now, relay.map_or(Instant::NEVER, |relay| relay.heard_at.add_seconds(interval_s)))
+    }
+
+    /// Ends the session of a child that another child has named as its own, unless it has been heard meanwhile.
+    pub fn remove_moved_child(&mut self, now: Instant, station: usize, events: &mut Vec<NetEvent>) {
+        let heard_at = self.neighbors.get(station).map_or(Instant::default(), |neighbor| neighbor.heard_at);
+        if now.get_seconds_since(heard_at) > 2.0 * self.election.get_cycle_s() {
+            self.children.remove_child(station, events);
+        }
     }
 
     pub fn review_children(&mut self, now: Instant, events: &mut Vec<NetEvent>) {

@@ -12,7 +12,7 @@ use crate::net::outbound::Outbound;
 use crate::net::tuning::PATH_ANSWER_INTERVALS;
 use crate::time::Instant;
 use crate::wire::bits::BitReader;
-use crate::wire::net_frame::{NetFrame, Path};
+use crate::wire::net_frame::{Direction, NetFrame, Path};
 
 impl NetStation {
     /// Returns whether `datagram` was another station's authentic frame. `own_path` is the path that this server advertises.
@@ -34,11 +34,13 @@ impl NetStation {
             Opened::RedundantKeyRequest => return false,
             Opened::Grants(term) => {
                 term.into_iter().for_each(|term| self.election.handle_grant(now, &self.medium, term));
+                self.election.resumable_term.take_if(|resumable| term.is_some_and(|term| term != *resumable));
                 self.election.record_activity(now);
                 return false;
             }
             Opened::Unreadable => {
                 self.counters.unreadable_frames += 1;
+                self.election.resumable_term = None;
                 self.election.record_activity(now);
                 let has_peers = self.has_peers(now);
                 self.grants.handle_unreadable(now, &self.medium, has_peers, rng);
@@ -59,7 +61,17 @@ impl NetStation {
         self.counters.received_frames += 1;
         let was_orphan = self.neighbors.get(frame.sender).is_some_and(Neighbor::is_orphan);
         let is_first = self.neighbors.get(frame.sender).is_none();
+        let was_feeding = self.neighbors.get(frame.sender).is_some_and(|neighbor| neighbor.is_feeding);
         let is_newest = self.neighbors.record_frame(now, &self.medium, term, &frame);
+        if self.election.term.is_none() {
+            self.handle_early_frame(now, term, frame.report.as_ref().is_some_and(|report| report.is_orphan));
+        }
+        // A parent that no longer feeds anybody has restarted, and would reject this station's next frame.
+        let is_parent =
+            self.parent.as_ref().is_some_and(|session| session.parent == frame.sender && session.is_joined());
+        if is_newest && is_parent && was_feeding && !frame.is_feeding {
+            self.restart_session(now, Some(frame.sender), rng, events);
+        }
         // Stations that only this one hears destroy each other's requests, so more of them may be waiting.
         if is_first && frame.report.as_ref().is_some_and(|report| report.source == Some(self.neighbors.own)) {
             self.search_stations(now);
@@ -69,6 +81,9 @@ impl NetStation {
             self.forget_excluded_stations(events);
             if self.is_path_answer_due(now, own_path, frame.sender) {
                 self.request_report();
+                if frame.session.is_some_and(|(parent, _)| parent != self.neighbors.own) {
+                    self.children.answer_station(frame.sender);
+                }
             }
         } else {
             self.election.handle_overtaken_frame(now, &self.medium, term, &frame);
@@ -89,7 +104,10 @@ impl NetStation {
 
     pub fn handle_access(&mut self, now: Instant, term: Term, frame: &NetFrame, has_plans: bool, was_orphan: bool) {
         let previous_term = self.election.term;
-        let mut is_inferior = previous_term != Some(term) && self.election.is_coordinator();
+        // Two terms may meet only at stations that send no plans.
+        let mut is_inferior = previous_term.is_some_and(|current| {
+            current != term && (self.election.is_coordinator() || current.get_rank() > term.get_rank())
+        });
         if let Some(plan) = &frame.plan {
             let is_newer = previous_term.is_some_and(|current| self.keys.is_newer(term, current));
             is_inferior = !self.election.handle_plan(now, &self.medium, (term, is_newer), frame, plan);
@@ -153,16 +171,28 @@ impl NetStation {
                 self.restart_session(now, Some(frame.sender), rng, events);
             }
         }
+        self.handle_sibling_frame(now, frame, events);
         match frame.session.filter(|(parent, _)| *parent == own) {
             Some((_, state)) => {
                 if is_newest {
                     let create_stream = |id| Outbound::new(now, &self.medium, id, rng.random());
                     self.children.handle_state((now, settled_at), frame.sender, state, create_stream, events);
+                    if let Some(acknowledgement) = frame.catch_up_acknowledgement {
+                        self.children.catch_up.handle_acknowledgement(
+                            frame.sender,
+                            acknowledgement,
+                            settled_at,
+                            events,
+                        );
+                    }
                     if let Some(interval_s) = frame.budget_interval_s {
                         self.children.set_budget_interval(frame.sender, interval_s);
                     }
                 }
-                self.children.handle_segment(frame, events);
+                if let Some((Direction::Up, segment)) = &frame.segment {
+                    self.children.handle_segment(frame.sender, frame.time, segment, events);
+                }
+                self.handle_peer_repair(now, frame, events);
             }
             None if is_newest => self.children.remove_child(frame.sender, events),
             None => {}

@@ -40,18 +40,25 @@ impl NetStation {
         let catch_up_count = catch_up_count.min(medium.estimate_symbol_count(MAX_CATCH_UP_S));
         let is_active = live_count + catch_up_count > 0 || self.children.has_new_replies();
         let plan_count = RELAYED_PLAN_SYMBOLS * usize::from(self.neighbors.needs_plans(now, medium));
-        let header_count = (2 * self.children.list_children().count() + plan_count) * usize::from(is_active);
+        // An acknowledgement takes up to two symbols, and an acceptance twice that.
+        let reply_count =
+            4 * self.children.list_children().count() - 2 * self.children.list_confirmed_children().count();
+        let header_count = (reply_count + plan_count) * usize::from(is_active);
         let offers = self.grants.find_due_offers(now)
             & !(self.grants.owed_stations | self.election.get_excluded_stations(medium));
-        let offer_count = offers.count_ones() as usize * GRANT_BYTES * 8 / SYMBOL_BITS;
-        let symbol_count = (live_count + catch_up_count + header_count + self.count_grant_symbols() + offer_count)
-            .saturating_sub(sent_count);
+        // Several offers have to fit beside the frame that fills a slot without demand.
+        let offer_count = offers.count_ones() as usize * GRANT_BYTES * 8 / SYMBOL_BITS
+            + medium.count_slot_symbols(0) * usize::from(offers.count_ones() > 1);
+        // Each further frame repeats the report and the plan.
+        let data_count = live_count + catch_up_count + header_count;
+        let data_count = data_count + data_count * plan_count / medium.count_frame_symbols();
+        let symbol_count = (data_count + self.count_grant_symbols() + offer_count).saturating_sub(sent_count);
         Report {
             is_orphan: self.election.is_orphan(now, medium),
             source: self.election.get_relay(),
             demand_class: medium.find_demand_class(symbol_count),
             heard_stations: self.neighbors.get_heard_stations(now, medium),
-            relayed_demands: self.neighbors.list_relayed_demands(now, medium),
+            relayed_demands: self.neighbors.list_relayed_demands(now, medium, 2.0 * cycle_s),
         }
     }
 
@@ -77,7 +84,19 @@ impl NetStation {
                 !schedule.is_repeating || self.relayed_layout.as_ref() != Some(&schedule.layout)
             });
         let is_owed = self.owed_plan_count > 0 || is_changed && !self.election.is_coordinator();
-        (has_plan, has_plan && self.turn_frame_count == 0 && (is_beacon_due || is_owed))
+        (has_plan || self.repeats_plan(now), has_plan && self.turn_frame_count == 0 && (is_beacon_due || is_owed))
+    }
+
+    /// Returns whether a frame that is sent anyway carries the plan, for stations that have missed it or whose relay is silent.
+    fn repeats_plan(&self, now: Instant) -> bool {
+        let is_busy = self.election.schedule.as_ref().is_some_and(|schedule| !schedule.is_repeating);
+        is_busy
+            && self.turn_frame_count == 0
+            && self.medium.config.budget.is_none()
+            && self.election.get_relay().is_none()
+            && self.election.has_plans(now, &self.medium)
+            && self.medium.count_stations() > 2 * PEER_PLAN_INTERVAL
+            && self.neighbors.own.is_multiple_of(PEER_PLAN_INTERVAL)
     }
 
     /// Returns whether a frame without symbols is worth sending.
@@ -110,7 +129,7 @@ impl NetStation {
         if self.turn_frame_count == 0 {
             self.owed_report_count = self.owed_report_count.saturating_sub(1);
             self.owed_plan_count = self.owed_plan_count.saturating_sub(1);
-            self.parent.iter_mut().for_each(|session| session.unanswered_count += 1);
+            self.parent.iter_mut().for_each(|session| session.record_turn(now, frame));
         }
         self.turn_frame_count += 1;
         if self.announced.as_ref().is_none_or(|announced| announced.path != announcement.path) {
@@ -123,6 +142,8 @@ impl NetStation {
         }
         self.children.record_replies(now, &frame.replies);
         self.parent.iter_mut().for_each(|session| session.record_report(now));
+        self.counters.repair_symbols += frame.peer_parity.as_ref().map_or(0, |parity| parity.repairs.len() as u64);
+        self.counters.repair_symbols += frame.forwarded.as_ref().map_or(0, |(_, segment)| segment.source.len() as u64);
         if let Some((_, segment)) = &frame.segment {
             self.counters.source_symbols += segment.source.len() as u64;
             self.counters.repair_symbols += segment.repairs.len() as u64;

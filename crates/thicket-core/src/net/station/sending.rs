@@ -1,13 +1,14 @@
 //! Decides when this station transmits, and whether that is a key request, grants or a frame. Each is built just before the
 //! modem needs it.
 
-use rand::Rng;
+use rand::{Rng, RngExt};
 
 use super::NetStation;
 use super::framing::FrameLimits;
 use crate::net::StreamSource;
-use crate::net::grants::find_next_station;
+use crate::net::find_next_station;
 use crate::net::keys::{GRANT_BYTES, MIN_DATAGRAM_BYTES, Term};
+use crate::net::outbound::Outbound;
 use crate::net::schedule::Turn;
 use crate::net::tuning::*;
 use crate::time::Instant;
@@ -35,7 +36,7 @@ impl NetStation {
             return None;
         }
         self.update_schedule(now, source, rng);
-        let datagram = self.build_datagram(now, path, source)?;
+        let datagram = self.build_datagram(now, path, source, rng)?;
         self.transmitter.record_offer(now, self.medium.get_airtime_s(datagram.len()));
         self.pacer.record_offer(now, self.medium.get_wire_bytes(datagram.len()), 0.0);
         self.counters.sent_frames += 1;
@@ -71,14 +72,20 @@ impl NetStation {
         else {
             return false;
         };
-        let cycle_count = ((turn.cycle_start_s - self.turn_cycle_start_s) / schedule.cycle_s).round();
+        let cycle_count = ((turn.cycle_start_s - self.turn.cycle_start_s) / schedule.cycle_s).round();
         schedule.is_repeating
             && !self.election.is_orphan(now, &self.medium)
             && now.get_seconds_since(session.waiting_since.max(relay.heard_at)) > UNANSWERED_CYCLES * schedule.cycle_s
             && (1.0..UNANSWERED_TURN_INTERVAL_CYCLES).contains(&cycle_count)
     }
 
-    fn build_datagram(&mut self, now: Instant, path: Path, source: &mut dyn StreamSource) -> Option<Vec<u8>> {
+    fn build_datagram(
+        &mut self,
+        now: Instant,
+        path: Path,
+        source: &mut dyn StreamSource,
+        rng: &mut impl Rng,
+    ) -> Option<Vec<u8>> {
         let turn = self.find_current_turn(now);
         let available_bytes = self.medium.fit_datagram_bytes(self.pacer.get_available_bytes(now));
         let has_plans = self.election.has_plans(now, &self.medium);
@@ -96,7 +103,8 @@ impl NetStation {
         }
         let (turn, term) = turn.zip(self.election.term)?;
         // Clock corrections move a cycle's start only by whole units, and two turns are further apart.
-        if (turn.cycle_start_s - self.turn_cycle_start_s).abs() > 0.1 {
+        let is_later_burst = self.election.is_coordinator() && turn.start_s > self.turn.start_s;
+        if (turn.cycle_start_s - self.turn.cycle_start_s).abs() > 0.1 || is_later_burst {
             self.start_turn(now, turn, source);
         }
         let remaining_s = (turn.end_s - self.election.clock.get_time_s(self.transmitter.get_frame_start(now)))
@@ -116,6 +124,7 @@ impl NetStation {
                 return None;
             }
         }
+        self.admit_receivers(now, source, rng);
         let frame = self.build_frame(now, (turn, term), path, source, FrameLimits { turn_bytes, available_bytes })?;
         (self.grants.granted_stations, self.is_frame_owed) = (0, false);
         Some(frame)
@@ -145,10 +154,25 @@ impl NetStation {
             self.offer_key(now, self.estimate_demand(now, source, 0.0) != (0, 0));
             self.send_pending_offers(now, turn.end_s - turn.start_s);
         }
-        (self.turn_cycle_start_s, self.turn_frame_count) = (turn.cycle_start_s, 0);
+        (self.turn, self.turn_frame_count) = (turn, 0);
+        self.start_peer_turn(now);
         let capacity = self.medium.estimate_symbol_count(turn.end_s - turn.start_s - self.medium.preamble_s);
         let outbound = self.parent.iter_mut().map(|session| &mut session.outbound).chain(&mut self.children.outbound);
-        outbound.for_each(|outbound| outbound.start_turn(&self.medium, source, capacity));
+        outbound
+            .chain(&mut self.children.catch_up.outbound)
+            .for_each(|outbound| outbound.start_turn(&self.medium, source, capacity));
+    }
+
+    /// Lets the new children enter the stream to all children, and those with a long catch-up the catch-up stream. That pays only if
+    /// there are others, and a budget cannot spare its acknowledgements.
+    fn admit_receivers(&mut self, now: Instant, source: &mut dyn StreamSource, rng: &mut impl Rng) {
+        self.children.admit_children(source);
+        let is_shared = self.children.list_children().count() > 1 && self.medium.config.budget.is_none();
+        if is_shared || self.children.catch_up.outbound.is_some() {
+            let children = self.children.list_confirmed_children().fold(0, |stations, station| stations | 1 << station);
+            let create_stream = |id| Outbound::new(now, &self.medium, id, rng.random());
+            self.children.catch_up.admit_members(self.id, children, source, create_stream);
+        }
     }
 
     fn build_grants(&mut self, term: Term, max_bytes: usize) -> Vec<u8> {

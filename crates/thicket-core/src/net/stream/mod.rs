@@ -42,3 +42,16 @@ fn draw_coefficients(time: u16, index: usize, window: &Range<u64>) -> Vec<u64> {
     };
     if window.is_empty() { Vec::new() } else { (window.start / 64..window.end.div_ceil(64)).map(draw_word).collect() }
 }
+
+/// Computes `repairs` for a frame with timestamp `time`, from the symbols in `window`.
+fn compute_repairs(repairs: &mut [u32], time: u16, window: &Range<u64>, get_symbol: impl Fn(u64) -> u32) {
+    let symbols = Vec::from_iter(window.clone().map(get_symbol));
+    for (index, repair) in repairs.iter_mut().enumerate() {
+        for (block, mut word) in (window.start / 64..).zip(draw_coefficients(time, index, window)) {
+            while word != 0 {
+                *repair ^= symbols[(64 * block + u64::from(word.trailing_zeros()) - window.start) as usize];
+                word &= word - 1;
+            }
+        }
+    }
+}

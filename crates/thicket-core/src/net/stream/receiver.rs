@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use super::{POSITION_ORIGIN, draw_coefficients, expand_position};
-use crate::wire::net_frame::{Acknowledgement, MAX_WINDOW_SYMBOLS, Segment};
+use super::{POSITION_ORIGIN, compute_repairs, draw_coefficients, expand_position};
+use crate::wire::net_frame::{Acknowledgement, MAX_WINDOW_SYMBOLS, PeerParity, Segment};
 
 /// The XOR of the symbols whose bits are set in `words` equals `value`.
 struct Equation {
@@ -48,6 +48,7 @@ enum Slot {
 }
 
 pub struct StreamReceiver {
+    start: u64,
     /// The position of the first of `slots`.
     base: u64,
     /// The first position that is not decoded.
@@ -59,11 +60,34 @@ pub struct StreamReceiver {
 impl StreamReceiver {
     pub fn new(start: u32) -> Self {
         let base = POSITION_ORIGIN + u64::from(start);
-        Self { base, next: base, slots: VecDeque::new(), missing_count: 0 }
+        Self { start: base, base, next: base, slots: VecDeque::new(), missing_count: 0 }
     }
 
     fn get_end(&self) -> u64 {
         self.base + self.slots.len() as u64
+    }
+
+    pub fn count_decoded(&self) -> u64 {
+        self.next - self.start
+    }
+
+    /// Returns how many of the last `symbol_count` decoded symbols are still kept.
+    pub fn limit_window(&self, symbol_count: u64) -> u32 {
+        symbol_count.min(self.next - self.base) as u32
+    }
+
+    /// Computes the repair symbols of `parity`, for a frame with timestamp `time`.
+    pub fn fill_repairs(&self, parity: &mut PeerParity, time: u16) {
+        let get_symbol = |position| match self.slots[(position - self.base) as usize] {
+            Slot::Known(symbol) => symbol,
+            _ => unreachable!("all symbols before `next` are known"),
+        };
+        compute_repairs(
+            &mut parity.repairs,
+            time,
+            &(self.next - u64::from(parity.window_length)..self.next),
+            get_symbol,
+        );
     }
 
     pub fn get_acknowledgement(&self) -> Acknowledgement {

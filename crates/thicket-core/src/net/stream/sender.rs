@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use super::{DECODING_MARGIN, POSITION_ORIGIN, draw_coefficients, expand_position};
+use super::{DECODING_MARGIN, POSITION_ORIGIN, compute_repairs, expand_position};
 use crate::message::Payload;
 use crate::net::tuning::*;
 use crate::time::Instant;
 use crate::wire::bits::{BitReader, BitWriter};
-use crate::wire::net_frame::{Acknowledgement, MAX_WINDOW_SYMBOLS, SYMBOL_BITS, Segment};
+use crate::wire::net_frame::{Acknowledgement, MAX_WINDOW_SYMBOLS, PeerParity, SYMBOL_BITS, Segment};
 
 /// An acknowledgement is never compared with a frame older than this many.
 const MAX_FRAME_RECORDS: usize = 256;
@@ -111,6 +111,11 @@ impl StreamSender {
         (self.get_end().min(self.base + MAX_WINDOW_SYMBOLS as u64) - self.cursor) as usize
     }
 
+    /// Returns the length of the stream, with a symbol that is not complete yet.
+    pub fn count_appended(&self) -> u64 {
+        self.get_end() - self.start + u64::from(self.partial_symbol.bit_count > 0)
+    }
+
     /// Returns how many more symbols fit in the window.
     pub fn count_free(&self) -> usize {
         MAX_WINDOW_SYMBOLS.saturating_sub(self.symbols.len())
@@ -148,8 +153,8 @@ impl StreamSender {
         let seen_end = next + u64::from(acknowledgement.span);
         let deficit = acknowledgement.deficit as usize + settled_end.saturating_sub(seen_end) as usize;
         let in_flight_count: usize = self.frames.range(settled_count..).map(|frame| frame.redundant_count).sum();
-        let lacking_count =
-            (deficit + DECODING_MARGIN).saturating_sub((IN_FLIGHT_SHARE * in_flight_count as f64) as usize);
+        let lacking_count = ((REPAIR_FACTOR * deficit as f64) as usize + DECODING_MARGIN)
+            .saturating_sub((IN_FLIGHT_SHARE * in_flight_count as f64) as usize);
         // Each failed repair holds all later messages for another cycle, so a repair has a reserve.
         let is_stalled = receiver.reported_deficit > 0 && next < receiver.reported_end;
         let reserve_count = self.reserve_count << u32::from(is_stalled);
@@ -205,12 +210,19 @@ impl StreamSender {
     /// Computes the repair symbols of the last `segment` built, for a frame with timestamp `time`.
     pub fn fill_repairs(&self, segment: &mut Segment, time: u16) {
         let window = self.sent_end - u64::from(segment.window_length)..self.sent_end;
-        for (index, repair) in segment.repairs.iter_mut().enumerate() {
-            for (block, mut word) in (window.start / 64..).zip(draw_coefficients(time, index, &window)) {
-                while word != 0 {
-                    *repair ^= self.get_symbol(64 * block + u64::from(word.trailing_zeros()));
-                    word &= word - 1;
-                }
+        compute_repairs(&mut segment.repairs, time, &window, |position| self.get_symbol(position));
+    }
+
+    /// Lowers what is owed to the receivers that `hears_sender`, by their share of `parity` that a child has sent up to position `end`.
+    pub fn record_peer_parity(&mut self, end: u32, parity: &PeerParity, hears_sender: impl Fn(usize) -> bool) {
+        let end = expand_position(end, self.sent_end);
+        for (&station, receiver) in &mut self.receivers {
+            if (receiver.start..=receiver.next).contains(&end.saturating_sub(parity.window_length.into()))
+                && end > receiver.next
+                && hears_sender(station)
+            {
+                let received_count = (PEER_PARITY_YIELD * parity.repairs.len() as f64) as usize;
+                receiver.owed_count = receiver.owed_count.saturating_sub(received_count);
             }
         }
     }

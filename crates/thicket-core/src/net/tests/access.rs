@@ -30,11 +30,16 @@ fn build_frame(sender: usize, time: u16, demand_class: u8) -> NetFrame {
         time,
         path: Path { backbone: Backbone::Majority, depth: 1, has_majority: true },
         is_feeding: false,
+        has_budget: false,
         plan: None,
         report: Some(Report { demand_class, ..Report::default() }),
         session: None,
         replies: Vec::new(),
         segment: None,
+        catch_up_notices: Vec::new(),
+        catch_up_acknowledgement: None,
+        forwarded: None,
+        peer_parity: None,
         budget_interval_s: None,
     }
 }
@@ -128,7 +133,7 @@ fn planner_limits_burst_and_slots_and_lowers_highest_demands_first() {
         record_report(&mut neighbors, now, station, 0, class);
     }
     let mut plan_layout = |live_symbols, catch_up_symbols| {
-        let demand = BurstDemand { delay_s: 0.0, live_symbols, catch_up_symbols };
+        let demand = BurstDemand { live_symbols, catch_up_symbols, ..BurstDemand::default() };
         planner.plan_cycle(now, &medium, &neighbors, 0.0, Some(&first), demand).layout
     };
     assert!((MAX_CATCH_UP_S..MAX_CATCH_UP_S + 1.0).contains(&plan_layout(0, 100_000).burst_s));
@@ -155,11 +160,12 @@ proptest! {
         classes in prop::collection::vec(0..=MAX_DEMAND_CLASS, STATION_COUNT),
         coordinator in 0..STATION_COUNT,
         order: u8,
+        extra_burst_count in 0..3u8,
         hidden_stations in 0..1u32 << STATION_COUNT,
         frame_offset_s in 0.0..5.0,
     ) {
         let (medium, start_s) = (Medium::new(&build_net_config()), 1000.125);
-        let layout = Layout { burst_s: 5.0, classes, order, hidden_stations, overlaps: 0 };
+        let layout = Layout { burst_s: 5.0, classes, order, hidden_stations, extra_burst_count, extra_burst_s: f64::from(extra_burst_count) };
         let (planned, frame_time_s) = (Schedule::new(&medium, coordinator, start_s, layout, true), start_s + frame_offset_s);
         let plan = planned.build_plan(start_s, frame_time_s, None);
         let [mut turns, expected] = [Schedule::from_plan(&medium, coordinator, &plan, frame_time_s), planned.clone()]
@@ -205,12 +211,29 @@ fn relay_with_one_symbol_asks_for_longer_slot_on_slow_net() {
 }
 
 #[test]
+fn station_invites_one_of_inferior_term_although_neither_sends_plans() {
+    let (config, now) = (build_config(1, &build_net_config()), Instant::default());
+    let mut station = NetStation::new(now, &config, NetId(0));
+    let inferior_term = station.keys.start_term([8; 16], 3, (0, 0));
+    let term = station.keys.start_term([7; 16], 0, (0, 1));
+    let layout = Layout { burst_s: 5.0, classes: vec![0; STATION_COUNT], ..Layout::default() };
+    let plan = Some(Schedule::new(&station.medium, 0, 0.0, layout, true).build_plan(0.0, 0.0, None));
+    station.handle_access(now, term, &NetFrame { plan, ..build_frame(0, 0, 0) }, false, false);
+    station.handle_access(now, inferior_term, &build_frame(2, 0, 0), true, false);
+    let mut source = ByteSource { direction: Direction::Up, bytes: Vec::new() };
+    let (path, mut rng) = (build_frame(1, 0, 0).path, ChaCha12Rng::seed_from_u64(1));
+    let mut times = (0..1000).map(|index| now.add_seconds(0.01 * f64::from(index)));
+    let datagram = times.find_map(|now| station.poll_transmit(now, path, &mut source, &mut rng));
+    assert_eq!(datagram.map(|datagram| datagram.len()), Some(GRANT_BYTES));
+}
+
+#[test]
 fn plan_follows_grant_although_rival_coordinator_is_heard_in_every_cycle() {
     let (config, mut now) = (build_config(1, &NetConfig { bps: 200.0, ..build_net_config() }), Instant::default());
     let (mut station, mut rng) = (NetStation::new(now, &config, NetId(0)), ChaCha12Rng::seed_from_u64(1));
     let rival_term = station.keys.start_term([8; 16], 2, (0, 0));
     let term = station.keys.start_term([7; 16], 0, (0, 1));
-    let layout = Layout { burst_s: 5.0, classes: vec![0; STATION_COUNT], order: 0, hidden_stations: 0, overlaps: 0 };
+    let layout = Layout { burst_s: 5.0, classes: vec![0; STATION_COUNT], ..Layout::default() };
     let schedule = Schedule::new(&station.medium, 0, 0.0, layout, true);
     let build_plan_frame =
         |sender| NetFrame { plan: Some(schedule.build_plan(0.0, 0.0, None)), ..build_frame(sender, 0, 0) };

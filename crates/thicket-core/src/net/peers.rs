@@ -1,0 +1,112 @@
+//! Lets the children of one parent repair each other's losses in their own slots.
+//!
+//! Each pair of stations fades independently, so what one child has lost most others have. They fill their slots with parity of the
+//! parent's stream, and one of them forwards each frame that a sibling has sent to the parent. Neither needs a request.
+
+use std::collections::VecDeque;
+
+use super::stream::{DECODING_MARGIN, StreamReceiver};
+use super::tuning::*;
+use crate::time::Instant;
+use crate::wire::net_frame::{NetFrame, PeerParity, Reply, Segment};
+
+const MAX_FORWARDED_SEGMENTS: usize = 4;
+/// The header of a forwarded segment takes about as much as this many symbols.
+const FORWARDING_SYMBOLS: usize = 2;
+
+#[derive(Default)]
+pub struct PeerRepair {
+    /// The source symbols of siblings that this station forwards, each with its sender and the time after which that repeats them.
+    overheard: VecDeque<(usize, Segment, Instant)>,
+    /// The number of decoded symbols at the starts of this station's last turns, the latest first.
+    decoded_counts: [u64; PEER_WINDOW_TURNS + 1],
+    /// This station's share of the parity that the children owe each other, in symbols.
+    credit: f64,
+    /// The first symbol that a sibling has reported to lack since this station's last turn, and where the last sibling has entered
+    /// the stream. It cannot use a window that starts earlier. All count from this station's entry.
+    first_lacking: Option<u64>,
+    latest_entry: u64,
+    window_start: u64,
+}
+
+impl PeerRepair {
+    /// `sibling_count` other children of the parent hear this station.
+    pub fn start_turn(&mut self, inbound: &StreamReceiver, sibling_count: u32) {
+        self.decoded_counts.rotate_right(1);
+        self.decoded_counts[0] = inbound.count_decoded();
+        let new_count = (self.decoded_counts[0] - self.decoded_counts[1]) as f64;
+        let first_lacking = self.first_lacking.take();
+        self.window_start =
+            self.decoded_counts[PEER_WINDOW_TURNS].max(self.latest_entry).min(first_lacking.unwrap_or(u64::MAX));
+        self.credit = match sibling_count {
+            0 => 0.0,
+            _ if first_lacking.is_some() => f64::INFINITY,
+            _ if new_count == 0.0 => 0.0,
+            _ => {
+                let share = PEER_PARITY_COPIES * (new_count + DECODING_MARGIN as f64) / f64::from(sibling_count);
+                self.credit.min(new_count) + share
+            }
+        };
+    }
+
+    pub fn record_sibling_loss(&mut self, first_lacking: u64) {
+        self.first_lacking = Some(first_lacking.min(self.first_lacking.unwrap_or(u64::MAX)));
+    }
+
+    pub fn record_sibling_segment(&mut self, station: usize, segment: &Segment, expires_at: Instant) {
+        self.overheard.drain(..self.overheard.len().saturating_sub(MAX_FORWARDED_SEGMENTS - 1));
+        self.overheard.push_back((
+            station,
+            Segment { window_length: 0, repairs: Vec::new(), ..segment.clone() },
+            expires_at,
+        ));
+    }
+
+    /// Forgets the segments that the parent acknowledges in `frame`, and notes where siblings enter `inbound`.
+    pub fn handle_replies(&mut self, inbound: &StreamReceiver, frame: &NetFrame) {
+        for &(station, reply) in &frame.replies {
+            if let Reply::Accept(_, entry) = reply {
+                let distance = entry.wrapping_sub(inbound.get_acknowledgement().next).cast_signed();
+                let entry = inbound.count_decoded().saturating_add_signed(distance.into());
+                self.latest_entry = self.latest_entry.max(entry);
+            }
+            if let Reply::Acknowledge(acknowledgement)
+            | Reply::Accept(acknowledgement, _)
+            | Reply::Unheard(acknowledgement) = reply
+            {
+                let is_missing = |segment: &Segment| segment.end.wrapping_sub(acknowledgement.next).cast_signed() > 0;
+                self.overheard.retain(|(other, segment, _)| *other != station || is_missing(segment));
+            }
+        }
+    }
+
+    /// Adds at most `symbol_count` symbols to `frame`. Parity alone is worth a frame only if this station owes half a frame of it,
+    /// unless the frame `is_sent_anyway`.
+    pub fn fill_frame(
+        &mut self,
+        now: Instant,
+        inbound: &StreamReceiver,
+        frame: &mut NetFrame,
+        mut symbol_count: usize,
+        is_sent_anyway: bool,
+    ) {
+        self.overheard.retain(|&(.., expires_at)| now < expires_at);
+        if symbol_count > 2 * FORWARDING_SYMBOLS
+            && let Some((station, mut segment, _)) = self.overheard.pop_front()
+        {
+            let omitted_count = segment.source.len().saturating_sub(symbol_count - FORWARDING_SYMBOLS);
+            segment.source.truncate(segment.source.len() - omitted_count);
+            segment.source_offset += omitted_count as u32;
+            symbol_count -= segment.source.len() + FORWARDING_SYMBOLS;
+            frame.forwarded = Some((station, segment));
+        }
+        let window_length = inbound.limit_window(inbound.count_decoded().saturating_sub(self.window_start));
+        // The header of the parity takes one symbol.
+        let repair_count = symbol_count.saturating_sub(1).min(window_length as usize + DECODING_MARGIN);
+        let min_credit = if is_sent_anyway || frame.forwarded.is_some() { 0.0 } else { repair_count as f64 / 2.0 };
+        if window_length > 0 && repair_count > 0 && self.credit > min_credit {
+            self.credit = if self.credit.is_finite() { (self.credit - repair_count as f64).max(0.0) } else { 0.0 };
+            frame.peer_parity = Some(PeerParity { window_length, repairs: vec![0; repair_count] });
+        }
+    }
+}
