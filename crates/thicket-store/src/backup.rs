@@ -13,7 +13,7 @@ use crate::integrity::{
 };
 use crate::reader::open_read_only;
 use crate::rows::{MESSAGE_COLUMNS, decode_message};
-use crate::{OpenError, SCHEMA_VERSION, schema};
+use crate::{OpenError, schema};
 
 /// Holds the last index page of each log and room while a table is compared with its indexes.
 const CHECK_CACHE_KIB: i32 = 8192;
@@ -43,7 +43,7 @@ pub(crate) fn copy_database(source_path: &Path, copy_path: &Path) -> Result<u64,
     let source = open_read_only(source_path).map_err(convert_error)?;
     let version = schema::check_version(&source, source_path)?;
     // A backup may be in the data directory, beside the count of a later state.
-    if version == SCHEMA_VERSION && source_path.ends_with(DATABASE_FILE_NAME) {
+    if version >= schema::FIRST_DIGEST_VERSION && source_path.ends_with(DATABASE_FILE_NAME) {
         check_change_count(&source, source_path)?;
     }
     let run_check = |connection: &Connection, compares_indexes| {
@@ -62,7 +62,7 @@ pub(crate) fn copy_database(source_path: &Path, copy_path: &Path) -> Result<u64,
 
     let copy = open_connection(copy_path, OpenFlags::SQLITE_OPEN_READ_WRITE).map_err(convert_error)?;
     run_check(&copy, false).map_err(convert_error)?;
-    if version == SCHEMA_VERSION {
+    if version >= schema::FIRST_DIGEST_VERSION {
         check_digests(&copy, |_| true).map_err(convert_error)?;
     }
     // The messages are decoded from the current schema, and dropping the transaction undoes the upgrade.

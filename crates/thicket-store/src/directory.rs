@@ -244,7 +244,7 @@ pub(crate) fn open_existing_database(data_directory: &Path) -> Result<(Connectio
     // Closing a rejected database must not copy its write-ahead log into it.
     connection.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).map_err(convert_error)?;
     let version = schema::check_version(&connection, &path)?;
-    if version == schema::SCHEMA_VERSION {
+    if version >= schema::FIRST_DIGEST_VERSION {
         check_change_count(&connection, &path)?;
     }
     Ok((connection, version))

@@ -63,3 +63,4 @@
 - [A second restore showed a withdrawn order as valid](second-restore-shows-withdrawn-text.md)
 - [A repair of the timeline erased gaps, notices and marks](timeline-repair-erases-marks.md)
 - [Withdrawn text stayed in the file after a restore or an upgrade](withdrawn-text-stays-after-restore.md)
+- [A new schema version disabled the checks of the previous one](new-schema-disables-checks-of-the-last.md)

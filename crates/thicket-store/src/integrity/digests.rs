@@ -100,6 +100,19 @@ pub fn reset_digest(connection: &Connection, table: &str) -> Result<Option<bool>
     connection.execute(&sql, (table, digest)).map(|_| has_matched)
 }
 
+/// Runs `migrate`, which may change any row. Afterwards a table matches its digest if it did before or is new.
+pub fn carry_over_digests(connection: &Connection, migrate: impl FnOnce() -> Result<()>) -> Result<()> {
+    let mut unverified_tables = Vec::new();
+    for table in list_tables(connection)? {
+        if matches_digest(connection, &table, compute_digest(connection, &table)?)? != Some(true) {
+            unverified_tables.push(table);
+        }
+    }
+    migrate()?;
+    let mut verified_tables = list_tables(connection)?.into_iter().filter(|table| !unverified_tables.contains(table));
+    verified_tables.try_for_each(|table| reset_digest(connection, &table).map(drop))
+}
+
 /// Fails if one of the tables that `is_selected` names is [outdated](is_outdated).
 pub fn check_digests(connection: &Connection, is_selected: impl Fn(&str) -> bool) -> Result<()> {
     for table in list_tables(connection)?.iter().filter(|table| is_selected(table)) {

@@ -225,7 +225,7 @@ impl Repair {
             unreadable_tables: BTreeSet::new(),
         };
         let is_rolled_back = has_damaged_log
-            || layout.version == SCHEMA_VERSION
+            || layout.version >= schema::FIRST_DIGEST_VERSION
                 && salvage.copy_tables(|table| [DIGEST_TABLE, "recovery"].contains(&table), false)?.is_empty()
                 && ChangeCount::read_recorded(&path).exceeds(ChangeCount::query(&self.target).map_err(convert_error)?);
         if is_rolled_back {

@@ -9,6 +9,8 @@ use crate::integrity::{Page, digests};
 
 /// The version of the first release.
 pub const FIRST_SCHEMA_VERSION: u32 = 2;
+/// The first version with table digests and a change count.
+pub(crate) const FIRST_DIGEST_VERSION: u32 = 4;
 
 /// The scripts of each version from [`FIRST_SCHEMA_VERSION`] on, in order. A released version never changes.
 const MIGRATIONS: [&[&str]; 4] = [
@@ -67,7 +69,7 @@ pub(crate) fn check_version(connection: &Connection, path: &Path) -> Result<u32,
 pub(crate) fn upgrade_schema(connection: &Connection, version: u32) -> rusqlite::Result<()> {
     let transaction = connection.unchecked_transaction()?;
     apply_migrations(&transaction, version)?;
-    if version < SCHEMA_VERSION {
+    if version < FIRST_DIGEST_VERSION {
         digests::list_tables(connection)?
             .iter()
             .try_for_each(|table| digests::reset_digest(connection, table).map(drop))?;
@@ -78,10 +80,12 @@ pub(crate) fn upgrade_schema(connection: &Connection, version: u32) -> rusqlite:
 
 /// Runs the scripts of the versions after `version` in the caller's transaction.
 pub(crate) fn apply_migrations(connection: &Connection, version: u32) -> rusqlite::Result<()> {
-    // Version 5 adds columns to `tokens`, which changes the digest that version 4 has stored. An outdated table stays outdated.
-    let has_current_tokens = version == 4 && digests::is_outdated(connection, "tokens") == Ok(false);
-    migrate_schema(connection, version, SCHEMA_VERSION)?;
-    if has_current_tokens { digests::reset_digest(connection, "tokens").map(drop) } else { Ok(()) }
+    let migrate = || migrate_schema(connection, version, SCHEMA_VERSION);
+    if (FIRST_DIGEST_VERSION..SCHEMA_VERSION).contains(&version) {
+        digests::carry_over_digests(connection, migrate)
+    } else {
+        migrate()
+    }
 }
 
 pub(crate) fn migrate_schema(connection: &Connection, from_version: u32, to_version: u32) -> rusqlite::Result<()> {

@@ -22,7 +22,7 @@ pub fn list_leaf_offsets(directory: &Path, name: &str) -> Vec<usize> {
     statement.query_map([name], |row| row.get::<_, u32>(0)).unwrap().map(|offset| offset.unwrap() as usize).collect()
 }
 
-fn edit_database(directory: &Path, edit: impl FnOnce(&mut [u8])) {
+pub fn edit_database(directory: &Path, edit: impl FnOnce(&mut [u8])) {
     let mut bytes = fs::read(directory.join(DATABASE_FILE_NAME)).unwrap();
     edit(&mut bytes);
     fs::write(directory.join(DATABASE_FILE_NAME), bytes).unwrap();

@@ -1,4 +1,4 @@
-//! The upgrade from the schema of the first release.
+//! The upgrade from the schemas of earlier releases.
 
 use std::fs;
 use std::path::Path;
@@ -6,8 +6,10 @@ use std::path::Path;
 use thicket_store::rusqlite::types::Value;
 use thicket_store::{
     DATABASE_FILE_NAME, FIRST_SCHEMA_VERSION, OpenError, SCHEMA_VERSION, create_backup, restore_backup,
+    write_page_checksum,
 };
 
+use super::reconciliation::{edit_database, repair_database};
 use super::*;
 
 const VERSION_2_DATABASE: &[u8] = include_bytes!("../../../thicket-server/tests/fixtures/schema-2/thicket.db");
@@ -141,4 +143,41 @@ fn restore_over_image_of_earlier_release_keeps_no_access() {
         storage.insert_message(&later_message).unwrap();
         assert_eq!(storage.read(thicket_store::recovery::has_unreported_rollback), Ok(!is_backup_later));
     }
+}
+
+/// Returns a directory with these files of a camp of 0.3.0. The first is its database.
+fn create_version_4_directory(names: &[&str]) -> tempfile::TempDir {
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("../thicket-server/tests/fixtures/release-0.3.0/hq");
+    let directory = tempfile::tempdir().unwrap();
+    fs::copy(source.join(names[0]), directory.path().join(DATABASE_FILE_NAME)).unwrap();
+    names[1..].iter().for_each(|name| _ = fs::copy(source.join(name), directory.path().join(name)).unwrap());
+    directory
+}
+
+#[test]
+fn repair_of_intact_version_4_database_finds_no_outdated_table() {
+    let directory = create_version_4_directory(&[DATABASE_FILE_NAME, "thicket.db-log", "change-count"]);
+    let report = repair_database(directory.path());
+    assert!(report.incomplete_tables.is_empty() && !report.is_rolled_back, "{report:?}");
+}
+
+#[test]
+fn outdated_table_of_version_4_is_refused_by_a_backup_and_stays_outdated_in_the_upgrade() {
+    let directory = create_version_4_directory(&["backup.db"]);
+    let connection = Connection::open(directory.path().join(DATABASE_FILE_NAME)).unwrap();
+    assert_eq!(connection.execute("DELETE FROM tokens", []), Ok(1));
+    drop(connection);
+    edit_database(directory.path(), |bytes| bytes.as_chunks_mut().0.iter_mut().for_each(write_page_checksum));
+    let error = create_backup(directory.path(), &directory.path().join("copy.db")).unwrap_err();
+    assert!(error.to_string().contains("table tokens differ"), "{error}");
+    let storage = SqliteStorage::open(directory.path()).unwrap();
+    let error = storage.get_reader_pool().read(thicket_store::repair::check_small_tables).unwrap_err();
+    assert!(error.to_string().contains("table tokens differ"), "{error}");
+}
+
+#[test]
+fn version_4_database_without_its_log_is_rolled_back() {
+    let directory = create_version_4_directory(&[DATABASE_FILE_NAME, "change-count"]);
+    assert!(matches!(SqliteStorage::open(directory.path()), Err(OpenError::Damaged { .. })));
+    assert!(repair_database(directory.path()).is_rolled_back);
 }
