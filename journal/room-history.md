@@ -62,6 +62,8 @@ The first three rows are from b3cc4e34 before its last rebase, and so precede th
 
 The module has grown, although it was meant to shrink. The decoder and conversion of earlier releases' entries take 190 lines, and spans also carry the new setting that hides earlier messages.
 
+One promise is narrower. Texts that have expired at the inviter used to come from their origins, by the same guess that sent a newcomer old texts. The window is now only what the inviter has.
+
 Each message that is shown in an invite-only room now writes its origin's position, which is one more small row in the same transaction. That was not measured.
 
 ## What remains
@@ -73,4 +75,4 @@ Each message that is shown in an invite-only room now writes its origin's positi
 4. Earlier keys still go to an invitee, so the limits bind only an unmodified server.
 5. A room that hides earlier messages relies on a clock step of 1,024. An inviter that is further behind, or has missed another boundary, sets its boundary too low. Messages that it has not received are then readable in a large
    room, or at a camp that has another member.
-6. Two cases with disk losses at both servers of a room stay open: a removal and an acknowledgement. Both are in the known issues.
+6. Two cases with disk losses at both servers of a room stay open: a lost removal, and a destroyed creation. Both have scripted tests in the known issues.

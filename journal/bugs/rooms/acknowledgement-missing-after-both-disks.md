@@ -5,9 +5,9 @@
 **How it showed.** The only two camps were wiped 262 s apart. One of them ended without the room, and without an acknowledgement
 of which the checker expected a copy.
 
-**Cause.** Not traced. The check may be wrong here, as it was in [a similar
-case](../testing/fuzzer-expects-acknowledgement-of-destroyed-room.md).
+**Cause.** The missing message is a chat message, and no acknowledgement. The two losses destroyed the room's creation, so neither camp has its description, and the creator's key had been replaced.
+It asks for the room's keys, but a server that lacks the description does not answer. A scripted test of this sequence has the same result.
 
 **Fix.** None was tried.
 
-**Test.** `known_issue_acknowledgement_is_missing_after_both_servers_of_a_room_lost_their_disks`.
+**Test.** `known_issue_creator_with_a_new_key_gets_no_room_key_if_disk_losses_destroy_the_creation`.

@@ -9,9 +9,3 @@ use crate::support::assert_recorded_scenario_passes;
 fn known_issue_origin_is_restored_before_its_record_of_a_failed_probe_has_left() {
     assert_recorded_scenario_passes(300_000_093, FuzzMode::Rooms, 0..60);
 }
-
-#[test]
-#[should_panic(expected = "lacks message")]
-fn known_issue_acknowledgement_is_missing_after_both_servers_of_a_room_lost_their_disks() {
-    assert_recorded_scenario_passes(400_305_206, FuzzMode::Rooms, 400_305_206..400_305_266);
-}

@@ -367,3 +367,22 @@ fn known_issue_removed_users_server_does_not_learn_of_the_removal_after_disk_los
         "the removed user is still a member"
     );
 }
+
+/// Only the creation has the room's description, without which a server answers no request for a key.
+#[test]
+#[should_panic(expected = "the creator lacks the text")]
+fn known_issue_creator_with_a_new_key_gets_no_room_key_if_disk_losses_destroy_the_creation() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_room("amina@0", Access::InviteOnly, &["jean@0", "jean@1"]);
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@0"))).unwrap();
+    cluster.synchronize_all();
+    cluster.send_text("jean@1", room, "report").unwrap();
+    cluster.replace_key(0, [99; 32]);
+    for index in 0..2 {
+        cluster.wipe_server(index);
+        cluster.servers[index].skipped.insert(0);
+    }
+    (0..4).for_each(|_| cluster.synchronize_all());
+    assert_eq!(cluster.list_texts(1), ["report"]);
+    assert!(cluster.list_texts(0) == ["report"], "the creator lacks the text");
+}

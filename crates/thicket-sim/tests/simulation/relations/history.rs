@@ -493,4 +493,6 @@ fn server_that_follows_only_urgent_messages_gets_corrections() {
     let skipped_text = clients.send_text(0, "report");
     clients.advance_time(120.0);
     assert_eq!([dose, correction, skipped_text].map(|id| clients.is_listed(2, id)), [true, true, false]);
+    set_urgent_only(&mut clients, false);
+    assert!(clients.is_listed(2, dose) && clients.is_listed(2, correction));
 }
