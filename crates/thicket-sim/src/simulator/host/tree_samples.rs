@@ -3,12 +3,14 @@
 use thicket_core::{Config, LinkId, Node, ServerId};
 
 use crate::simulator::Disk;
-use crate::simulator::observer::{TreeLinks, TreeSample};
+use crate::simulator::observer::{MAX_SETTLING_TIME_US, TreeLinks, TreeSample};
 
 #[derive(Default)]
 pub(super) struct TreeSampler {
     revision: u64,
     sampled_us: u64,
+    /// The last sample that had changed trees.
+    changed_us: u64,
     /// The parent and the children in each tree.
     links: Vec<Vec<LinkId>>,
 }
@@ -24,7 +26,8 @@ impl TreeSampler {
         core: &Node<Disk>,
     ) -> TreeSample {
         // A restart before the period resets the node's revision.
-        let is_first = std::mem::replace(&mut self.sampled_us, now_us) < period_start_us;
+        let previous_us = std::mem::replace(&mut self.sampled_us, now_us);
+        let is_first = previous_us < period_start_us;
         let previous_revision = std::mem::replace(&mut self.revision, core.get_tree_revision());
         let trees = if previous_revision == self.revision && !is_first { Vec::new() } else { core.list_trees() };
         self.links.resize(config.federation.get_tree_count(), Vec::new());
@@ -38,7 +41,12 @@ impl TreeSampler {
                 subtree: servers.filter(|&server| core.is_in_subtree(index, ServerId(server as u16))).collect(),
             });
         }
-        let is_pending = |links: &Vec<LinkId>| links.iter().any(|&link| core.has_pending_records(link));
+        if is_first || !changed_trees.is_empty() {
+            self.changed_us = now_us;
+        }
+        // Pending records matter only while they can extend the settling time.
+        let is_settling = previous_us <= self.changed_us + MAX_SETTLING_TIME_US;
+        let is_pending = |links: &Vec<LinkId>| is_settling && links.iter().any(|&link| core.has_pending_records(link));
         TreeSample {
             changed_trees,
             room_counts: (0..self.links.len()).map(|index| core.count_subtree_rooms(index) as u32).collect(),

@@ -17,7 +17,7 @@ pub(super) use delay_sums::{CAUSE_NAMES, DelaySum, DeliveryGroup};
 pub(super) use paths::PathObserver;
 pub(super) use records::RecordObserver;
 use thicket_core::{Event, LogId, MessageId, Placement, RoomId};
-pub(super) use tree_history::{TreeLinks, TreeSample};
+pub(super) use tree_history::{MAX_SETTLING_TIME_US, TreeLinks, TreeSample};
 
 use super::gaps::GapCopies;
 use super::{SimulationError, Simulator};

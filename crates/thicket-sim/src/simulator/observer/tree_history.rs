@@ -14,7 +14,7 @@ use crate::scenario::{MICROSECONDS_PER_SECOND, Scenario};
 /// A path counts as healthy this long after the last change of its tree at any of its nodes.
 pub(super) const SETTLING_TIME_US: u64 = 300 * MICROSECONDS_PER_SECOND;
 /// The same while control records are pending.
-const MAX_SETTLING_TIME_US: u64 = 900 * MICROSECONDS_PER_SECOND;
+pub const MAX_SETTLING_TIME_US: u64 = 900 * MICROSECONDS_PER_SECOND;
 
 /// A node after a commit.
 pub struct TreeSample {
@@ -22,7 +22,7 @@ pub struct TreeSample {
     pub changed_trees: Vec<TreeLinks>,
     /// By tree, the rooms of the node's subtree.
     pub room_counts: SmallVec<[u32; 16]>,
-    /// The bit set of the trees with a link on which control records are unacknowledged.
+    /// The bit set of the trees with a link on which control records are unacknowledged. Empty once all have settled.
     pub pending_trees: u32,
 }
 
