@@ -142,7 +142,7 @@ pricing and 3% to the caller of `get_tree`, and so overstated the last three row
 
 The request for huge pages was the only unsafe code that changed the allocator's settings, and it made the process keep
 all freed memory, which does not suit a planner that runs several simulations at once. It was deleted, at the cost that
-the table above shows.
+the table above shows. `sim run` and `plan` now [get them from glibc](parallel-simulator.md#measurements), without unsafe code.
 
 ## Coded text between runs
 
