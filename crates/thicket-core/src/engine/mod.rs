@@ -191,7 +191,7 @@ impl Engine {
         self.admission.signal.end_session(link);
         for (log, pending) in self.replicator.end_session(link, self.config.federation.redundancy) {
             self.logs.get_absent_needs(log).union_with(&pending);
-            self.logs.mark_changed(log);
+            self.logs.set_awaits_closed_answer(log, false);
         }
     }
 

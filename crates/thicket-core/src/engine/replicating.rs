@@ -45,6 +45,7 @@ impl Engine {
                     self.logs.raise_known_end(log, end);
                     self.logs.mark_changed(log);
                 }
+                Action::AwaitClosedAnswer(log, is_awaited) => self.logs.set_awaits_closed_answer(log, is_awaited),
                 Action::Cover(log, sequences, rooms) => self.logs.add_coverage(log, sequences, &rooms),
                 Action::MarkUnavailable(log, sequences) => {
                     let missing = self.logs.mark_unavailable(store, log, &sequences);

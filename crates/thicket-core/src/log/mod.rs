@@ -96,6 +96,8 @@ pub struct Log {
     pub absent_needs: RangeSet,
     /// A filtered range below this is reported however short it is; see [`Logs::age_logs`].
     pub aged_end: u32,
+    /// Set shortly after this node has requested existing sequence numbers, whose answer is then probably on its way.
+    pub awaits_closed_answer: bool,
     /// A neighbour has reported that the text below this has expired.
     remote_expired_end: u32,
     /// Whether this server is the origin.
@@ -300,6 +302,7 @@ impl Logs {
                 relayed_needs: Vec::new(),
                 absent_needs: RangeSet::default(),
                 aged_end: 0,
+                awaits_closed_answer: false,
                 remote_expired_end: 0,
                 is_own: id.origin == self.server,
                 was_announced_at_start: false,
@@ -345,6 +348,12 @@ impl Logs {
 
     pub fn set_relayed_needs(&mut self, index: LogIndex, needs: RelayedNeeds) {
         self.logs[index].relayed_needs = needs;
+    }
+
+    /// The end of the wait also marks the log as changed.
+    pub fn set_awaits_closed_answer(&mut self, index: LogIndex, is_awaited: bool) {
+        self.logs[index].awaits_closed_answer = is_awaited;
+        self.changed.extend((!is_awaited).then_some(index));
     }
 
     pub fn get_absent_needs(&mut self, index: LogIndex) -> &mut RangeSet {

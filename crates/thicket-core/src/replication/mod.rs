@@ -344,6 +344,7 @@ impl Replicator {
             peer.subscriptions.request_deferred_answers(view, &mut peer.session, &stripes);
         }
         self.peers.values_mut().for_each(|peer| peer.subscriptions.review_overdue_cancels(view, &mut peer.session));
+        self.peers.values_mut().for_each(|peer| peer.subscriptions.expire_closed_requests(view, &mut peer.session));
         self.searches.advance_searches(view, &mut self.peers)
     }
 

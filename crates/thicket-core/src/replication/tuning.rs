@@ -38,6 +38,9 @@ pub const NAME_TRAFFIC_TIMEOUT_S: f64 = 60.0;
 pub const MIN_DEFERRED_LENGTH: usize = 24;
 pub const MAX_DEFERRED_LENGTH: usize = 128;
 pub const DEFERRED_LENGTH_BPS: f64 = 20_000.0;
+/// While a node waits for the rest of a range, it states the parts that it knows only after this time. Each part would be an item on
+/// every later hop.
+pub const CLOSED_ANSWER_TIMEOUT_S: f64 = 30.0;
 /// A stripe's filtered ranges are not deferred for this many numbers after an `Extent`, which shows that the peer has a use for them.
 pub const AWAITED_STRIPE_LENGTH: u32 = 16;
 /// The most stored messages that are read to find one answer.

@@ -26,6 +26,8 @@ pub enum Action {
     Review(LogIndex),
     /// The sequence numbers below this one exist. The log is also reviewed.
     RaiseEnd(LogIndex, u32),
+    /// Sets [`Log::awaits_closed_answer`](crate::log::Log::awaits_closed_answer).
+    AwaitClosedAnswer(LogIndex, bool),
     /// The node holds every message of these rooms within the range.
     Cover(LogIndex, Range<u32>, Arc<RoomSet>),
     /// A supplier or a search has no copy of these messages.

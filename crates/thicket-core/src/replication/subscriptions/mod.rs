@@ -52,6 +52,8 @@ pub struct Subscriptions {
     blocked: VecDeque<(u64, SubscriptionKey)>,
     /// The requests that the current review will send in lists.
     open_requests: Vec<OpenRequest>,
+    /// When this node has set `awaits_closed_answer` of each log, in ascending order.
+    closed_requests: VecDeque<(Instant, LogIndex)>,
     /// The stream position of this node's last `Want`.
     pub want_position: u64,
     awaits_barrier_echo: bool,
@@ -70,6 +72,7 @@ impl Subscriptions {
             waiting_since: None,
             blocked: VecDeque::new(),
             open_requests: Vec::new(),
+            closed_requests: VecDeque::new(),
             want_position: 0,
             awaits_barrier_echo: false,
         }

@@ -6,9 +6,12 @@ use super::{Stream, SubscriptionKey, Subscriptions};
 use crate::log::LogIndex;
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::replication::session::{OpenRequest, Session, StreamTarget};
-use crate::replication::tuning::{AWAITED_STRIPE_LENGTH, CANCEL_TIMEOUT_S, MAX_LISTED_MESSAGES};
+use crate::replication::tuning::{
+    AWAITED_STRIPE_LENGTH, CANCEL_TIMEOUT_S, CLOSED_ANSWER_TIMEOUT_S, MAX_LISTED_MESSAGES,
+};
 use crate::replication::view::{Action, View};
 use crate::room_set::RoomSet;
+use crate::time::Instant;
 use crate::wire::control::LogRecord;
 
 impl Subscriptions {
@@ -50,6 +53,15 @@ impl Subscriptions {
         }
     }
 
+    /// Stops waiting for the closed requests that are older than [`CLOSED_ANSWER_TIMEOUT_S`].
+    pub fn expire_closed_requests(&mut self, view: &View, session: &mut Session) {
+        let is_expired =
+            |&mut (time, _): &mut (Instant, _)| view.now.get_seconds_since(time) >= CLOSED_ANSWER_TIMEOUT_S;
+        while let Some((_, log)) = self.closed_requests.pop_front_if(is_expired) {
+            session.add_action(Action::AwaitClosedAnswer(log, false));
+        }
+    }
+
     /// Requests `spans`, and lists the messages in them that are stored. A call of [`Self::send_open_requests`] must follow.
     pub fn request_spans(&mut self, view: &View, session: &mut Session, target: StreamTarget, spans: Vec<Range<u32>>) {
         let known_end = view.logs[target.log].state.known_end;
@@ -86,6 +98,10 @@ impl Subscriptions {
         if missing.iter().len() == 1 && missing.is_open() && !session.has_partial_messages(view.logs[log].id, &missing)
         {
             return self.open_requests.push(OpenRequest { target, start: span.start });
+        }
+        if !missing.is_open() && !view.logs[log].awaits_closed_answer {
+            self.closed_requests.push_back((view.now, log));
+            session.add_action(Action::AwaitClosedAnswer(log, true));
         }
         let index = session.open_stream(view, target);
         self.get_channel(log).subscriptions[replica].incoming = Some(Stream { index, is_unfiltered });

@@ -182,6 +182,7 @@ impl<'a, 'b> Supply<'a, 'b> {
                     let answer = Answer { message: Some(message.clone()), ..self.build_filtered_range(sequences) };
                     (answer, is_old || is_congested || remaining.end - message.id.sequence > MAX_REPAIR_BACKLOG)
                 } else if let Some(range) = RangeSet::from(window).get_difference(&unskippable).get_first()
+                    && (unskippable.is_empty() || !view.logs[key.log].awaits_closed_answer)
                     && is_filtered_range_due(view, channel, key.replica, range.start..remaining.end)
                 {
                     // A filtered range beside unknown numbers releases nothing, and may grow while it waits.
