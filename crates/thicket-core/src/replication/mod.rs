@@ -161,10 +161,7 @@ impl Replicator {
     pub fn review_logs(&mut self, view: &View, mut changed_logs: Vec<LogIndex>, changed_trees: u32) {
         self.pauses.resume_links(view, &mut self.peers);
         self.lazy.apply_changes(view, &mut self.peers);
-        for peer in self.peers.values_mut() {
-            let has_waiting_data = peer.get_waiting_time() != Instant::NEVER;
-            peer.deferred_names.release_names(view, &mut peer.session, has_waiting_data);
-        }
+        self.peers.values_mut().for_each(|peer| peer.release_names(view));
         for tree in (0..view.config.federation.tree_count).filter(|tree| changed_trees >> tree & 1 == 1) {
             changed_logs.extend(view.logs.list_tree_logs(tree).map(|(log, _)| log));
         }
@@ -207,7 +204,7 @@ impl Replicator {
                 if view.logs[log].state.declared_end.is_some() {
                     peer.subscriptions.share_extent(view, &mut peer.session, log);
                 } else {
-                    peer.deferred_names.announce_log(view, &mut peer.session, log, tree);
+                    peer.announce_log(view, log, tree);
                 }
             }
         }

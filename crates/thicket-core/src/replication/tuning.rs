@@ -28,6 +28,8 @@ pub const MAX_DEFERRED_LOG_LENGTH: u32 = 128;
 /// A link without idle airtime still sends this many waiting names after each timeout.
 pub const OVERDUE_NAME_COUNT: u64 = 8;
 pub const NAME_RELEASE_TIMEOUT_S: f64 = 30.0;
+/// Of the logs from which the child expects no message, it sends only as many as take this long.
+pub const UNEXPECTED_NAMES_S: f64 = 1.0;
 /// For this long after a live message, a thin link also has only that many names in flight.
 pub const NAME_TRAFFIC_TIMEOUT_S: f64 = 60.0;
 

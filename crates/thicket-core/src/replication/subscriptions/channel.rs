@@ -57,6 +57,8 @@ pub struct Channel {
     pub shared_extent: u32,
     /// A filtered range that starts below this is not deferred, because the peer has sent a `Flush`.
     pub flush_end: u32,
+    /// Set while the peer is not told of the log that has closed this one.
+    pub has_deferred_successor: bool,
     /// The unavailable sequence numbers that have been reported in a `Gap`, or were stored at the time.
     pub reported_gaps: RangeSet,
     /// Messages that the peer is known to hold. A request that was made before they arrived may still list them.
@@ -79,6 +81,7 @@ impl Channel {
             log,
             shared_extent: 0,
             flush_end: 0,
+            has_deferred_successor: false,
             reported_gaps: RangeSet::default(),
             peer_holds: RangeSet::default(),
             expiring_holds: RangeSet::default(),
