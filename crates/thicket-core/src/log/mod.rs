@@ -169,6 +169,8 @@ pub struct Logs {
     by_id: FxHashMap<LogId, LogIndex>,
     /// By server index.
     by_origin: Vec<SmallVec<[LogIndex; 2]>>,
+    /// The number of entries of `by_origin` that are not empty.
+    origin_count: usize,
     /// By the tree of the first replica.
     by_tree: Vec<Vec<LogIndex>>,
     /// A superset of the logs with sequence numbers that the timeline has yet to pass.
@@ -253,7 +255,7 @@ impl Logs {
 
     /// Counts the servers of which a log is known.
     pub fn count_origins(&self) -> usize {
-        self.by_origin.iter().filter(|logs| !logs.is_empty()).count()
+        self.origin_count
     }
 
     /// Returns the highest index of a server of which a log is known, plus 1.
@@ -292,6 +294,7 @@ impl Logs {
         *self.by_id.entry(id).or_insert_with(|| {
             let (index, origin_index) = (self.logs.len(), usize::from(id.origin.0));
             self.by_origin.resize_with(self.by_origin.len().max(origin_index + 1), SmallVec::new);
+            self.origin_count += usize::from(self.by_origin[origin_index].is_empty());
             self.by_origin[origin_index].push(index);
             self.by_tree[self.federation.get_log_tree(id.origin, descriptor.placement.tree_offset, 0)].push(index);
             self.logs.push(Log {

@@ -43,6 +43,7 @@ impl Logs {
             logs: Vec::new(),
             by_id: Default::default(),
             by_origin: Vec::new(),
+            origin_count: 0,
             by_tree: vec![Vec::new(); config.federation.tree_count],
             incomplete: BTreeSet::new(),
             writer: Default::default(),
