@@ -164,6 +164,19 @@ fn filtered_range_at_open_end_waits_until_peer_needs_it() {
 }
 
 #[test]
+fn part_of_a_range_waits_while_the_rest_is_requested() {
+    let mut fixture = Fixture::new(&[(0, OTHER_ROOM), (2, OTHER_ROOM)]);
+    fixture.receive_want(0..3);
+    for (is_awaited, expected) in [(true, None), (false, Some((0..1, false)))] {
+        fixture.logs.set_awaits_closed_answer(fixture.log, is_awaited);
+        assert_eq!(fixture.find_next_answer(), expected);
+    }
+    fixture.logs.set_awaits_closed_answer(fixture.log, true);
+    fixture.logs.add_coverage(fixture.log, 1..2, RoomSet::get_universal());
+    assert_eq!(fixture.find_next_answer(), Some((0..3, false)));
+}
+
+#[test]
 fn lost_filtered_range_has_its_log_reviewed() {
     let mut fixture = Fixture::new(&[]);
     let log = fixture.log;

@@ -150,6 +150,20 @@ fn restarted_leaf_receives_only_the_names_that_it_lacks() {
 }
 
 #[test]
+fn restarts_of_strangers_do_not_delay_the_messages_of_a_busy_leaf() {
+    let mut scenario = build_federation_with_leaf();
+    scenario.workload.clear();
+    scenario.rooms[ALL_NODES_ROOM].nodes = vec![0, LEAF];
+    scenario.rooms[EVEN_NODES_ROOM].nodes = (0..LEAF).collect();
+    let send_times_s = (0..200).map(|index| START_S + 4.0 * f64::from(index));
+    send_times_s.clone().for_each(|at_s| scenario.add_message(at_s, 0, &format!("report at {at_s:016}")));
+    (15..LEAF).for_each(|node| scenario.add_node_fault(START_S + node as f64 / 2.0, Some(5.0), node, NodeFault::Kill));
+    let (_, events) = run_scenario(&scenario);
+    let get_latency_s = |at_s| events.find_shown_time_s(LEAF, &format!("report at {at_s:016}")).unwrap() - at_s;
+    assert_at_most(send_times_s.map(get_latency_s).fold(0.0, f64::max), 1.0);
+}
+
+#[test]
 fn absent_origin_without_missing_messages_is_not_searched_for() {
     let mut scenario = build_chain(5, 1200);
     scenario.add_message(START_S, 4, "last");
