@@ -121,12 +121,7 @@ impl Engine {
                 }
                 Action::Graft { link, tree, record, is_first } => {
                     if is_first {
-                        self.call_replicator(now, store, |replicator, view| {
-                            replicator
-                                .get_session_mut(link)
-                                .into_iter()
-                                .for_each(|session| session.send_name_lists(view, tree));
-                        });
+                        self.call_replicator(now, store, |replicator, view| replicator.prepare_graft(view, link, tree));
                     }
                     let position = self.links.enqueue_record(link, Record::Tree(tree, record));
                     self.forest.record_graft_position(link, tree, position);

@@ -254,6 +254,13 @@ impl Replicator {
         }
     }
 
+    /// Call it directly before this node sends the `Graft` that makes it a child of the peer on `link`.
+    pub fn prepare_graft(&mut self, view: &View, link: LinkId, tree: usize) {
+        let Some(peer) = self.peers.get_mut(&link) else { return };
+        peer.session.send_name_lists(view, tree);
+        peer.subscriptions.record_first_graft(view, tree);
+    }
+
     /// Call it directly after this node has sent a `Prune` for `tree` on `link`.
     pub fn record_prune(&mut self, view: &View, link: LinkId, tree: usize) {
         self.peers

@@ -30,8 +30,7 @@ fn fast_link_carries_messages_within_seconds_of_its_return() {
         probes.iter().for_each(|&(at_s, node)| scenario.add_message(at_s, node, &format!("probe {node} at {at_s}")));
         let mut simulator = start_simulator(&scenario);
         let events = EventLog::attach_to(&mut simulator);
-        // The slow link carries copies until the `Prune` and the parent's `Cancel` have crossed it, in up to 2.8 s each.
-        run_until_second(&mut simulator, return_s + 8.0);
+        run_until_second(&mut simulator, return_s + 5.0);
         let slow_count = count_sent_messages(&simulator, 0);
         run_until_second(&mut simulator, return_s + 20.0);
         assert_eq!(count_sent_messages(&simulator, 0), slow_count, "outage_s={outage_s}");

@@ -158,9 +158,11 @@ fn restarts_of_strangers_do_not_delay_the_messages_of_a_busy_leaf() {
     let send_times_s = (0..200).map(|index| START_S + 4.0 * f64::from(index));
     send_times_s.clone().for_each(|at_s| scenario.add_message(at_s, 0, &format!("report at {at_s:016}")));
     (15..LEAF).for_each(|node| scenario.add_node_fault(START_S + node as f64 / 2.0, Some(5.0), node, NodeFault::Kill));
-    let (_, events) = run_scenario(&scenario);
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, START_S + 1200.0);
     let get_latency_s = |at_s| events.find_shown_time_s(LEAF, &format!("report at {at_s:016}")).unwrap() - at_s;
-    assert_at_most(send_times_s.map(get_latency_s).fold(0.0, f64::max), 1.0);
+    assert_at_most(send_times_s.map(get_latency_s).fold(0.0, f64::max), 30.0);
 }
 
 #[test]

@@ -38,6 +38,8 @@ pub struct Subscription {
     pub cancelled_at: Instant,
     /// The stream on which the peer requests the log from this node.
     pub outgoing: Option<Stream>,
+    /// Set while this node has left the peer that requests the log as its parent. A `Cancel` will follow, a round trip later.
+    pub has_left_requester: bool,
     /// The sequence numbers that the peer has requested and that this node has not answered.
     pub pending: RangeSet,
     /// The end of the highest message that this node has answered with a `Skipped`. A request below it shows a real need.
@@ -97,8 +99,11 @@ impl Channel {
     /// A node never sends while the peer may still act on a request of its own. Otherwise both ends could receive a
     /// message from elsewhere and send it to each other.
     pub fn get_open_outgoing(&self, view: &View, replica: usize) -> Option<Stream> {
-        let Subscription { outgoing, incoming, blocking_position, .. } = &self.subscriptions[replica];
-        outgoing.filter(|_| incoming.is_none() && view.links.is_processed(self.link, *blocking_position))
+        let Subscription { outgoing, incoming, blocking_position, has_left_requester, .. } =
+            &self.subscriptions[replica];
+        outgoing.filter(|_| {
+            incoming.is_none() && !has_left_requester && view.links.is_processed(self.link, *blocking_position)
+        })
     }
 
     /// Returns the rooms that the peer receives on `replica`, or `None` if it has no request or is no child that can use it.

@@ -280,6 +280,7 @@ impl Subscriptions {
     pub fn handle_cancel(&mut self, session: &mut Session, key: SubscriptionKey) {
         let subscription = &mut self.get_channel(key.log).subscriptions[key.replica];
         (subscription.outgoing, subscription.pending) = (None, RangeSet::default());
+        subscription.has_left_requester = false;
         session.add_action(Action::Review(key.log));
     }
 

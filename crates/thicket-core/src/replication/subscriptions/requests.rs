@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{Stream, SubscriptionKey, Subscriptions};
+use super::{ScanKind, Stream, SubscriptionKey, Subscriptions};
 use crate::log::LogIndex;
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::replication::session::{OpenRequest, Session, StreamTarget};
@@ -23,13 +23,27 @@ impl Subscriptions {
         }
     }
 
-    /// Ends the filtered requests of `tree`, for which this node has just sent a `Prune`.
+    /// Ends this node's filtered requests of `tree`, for which it has just sent a `Prune`, and suspends the peer's unfiltered ones.
     pub fn record_prune(&mut self, view: &View, session: &mut Session, tree: usize) {
         for (log, replica) in view.logs.list_tree_logs(tree) {
-            let incoming = self.find_channel(log).and_then(|channel| channel.subscriptions[replica].incoming);
-            if incoming.is_some_and(|stream| !stream.is_unfiltered) {
+            let Some(channel) = self.channels.get_mut(&log) else { continue };
+            let subscription = &mut channel.subscriptions[replica];
+            subscription.has_left_requester = subscription.outgoing.is_some_and(|stream| stream.is_unfiltered);
+            if subscription.incoming.is_some_and(|stream| !stream.is_unfiltered) {
                 self.end_request(view, session, SubscriptionKey { log, replica });
                 session.request_lists.resumable_trees |= 1 << tree;
+            }
+        }
+    }
+
+    /// Resumes the suspended requests of `tree`. The peer sends no `Cancel` if the `Graft` reaches it together with the `Prune`.
+    pub fn record_first_graft(&mut self, view: &View, tree: usize) {
+        for (log, replica) in view.logs.list_tree_logs(tree) {
+            let Some(channel) = self.channels.get_mut(&log) else { continue };
+            if std::mem::take(&mut channel.subscriptions[replica].has_left_requester) {
+                let key = SubscriptionKey { log, replica };
+                self.schedule_scan(view.now, key, ScanKind::Repair);
+                self.schedule_urgent_scan(view.now, key, 0);
             }
         }
     }
