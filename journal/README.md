@@ -73,6 +73,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [alternatives.md](alternatives.md) | Full mesh, flooding and Plumtree on the same links |
 | [real-processes.md](real-processes.md) | The emulator, the cluster and several hosts |
 | [scale.md](scale.md) | Growth to 3,000 servers, and a simulated week |
+| [subscriptions.md](subscriptions.md) | What a move, a rejoin and an absence cost, and what scoped logs need |
 | [simulator-speed.md](simulator-speed.md) | The CPU time of a simulated hour, and of a server |
 | [parallel-simulator.md](parallel-simulator.md) | The simulator on all cores, with the same bytes for any thread count |
 | [fault-testing.md](fault-testing.md) | The bugs that fuzzing found |
