@@ -11,6 +11,9 @@ use crate::message::NetId;
 use crate::time::Instant;
 use crate::wire::net_frame::{Acknowledgement, Direction, NetFrame};
 
+/// A child that has lost the last frames does not know it, so it reports this often without having received anything.
+const MAX_IDLE_REPORTS: u32 = 4;
+
 struct Member {
     entry: u32,
     has_confirmed: bool,
@@ -99,6 +102,8 @@ impl CatchUpSender {
 pub struct CatchUpReceiver {
     /// The stream, and the position at which this station has entered it.
     inbound: Option<(StreamReceiver, u32)>,
+    /// The number of reports since a frame of the stream has arrived.
+    report_count: u32,
 }
 
 impl CatchUpReceiver {
@@ -106,22 +111,46 @@ impl CatchUpReceiver {
         self.inbound.as_ref().map(|(inbound, _)| inbound.get_acknowledgement())
     }
 
+    pub fn is_report_due(&self) -> bool {
+        self.get_acknowledgement().is_some_and(|state| state.deficit > 0 || self.report_count < MAX_IDLE_REPORTS)
+    }
+
+    pub fn record_report(&mut self) {
+        self.report_count = self.report_count.saturating_add(1);
+    }
+
     /// Handles the notice for station `own` in the parent's newest `frame`.
     pub fn handle_notices(&mut self, net: NetId, own: usize, frame: &NetFrame, events: &mut Vec<NetEvent>) {
         if let Some(&(_, entry)) = frame.catch_up_notices.iter().find(|(station, _)| *station == own)
             && entry != self.inbound.as_ref().map(|&(_, entry)| entry)
         {
-            self.inbound = entry.map(|entry| (StreamReceiver::new(entry), entry));
+            *self = Self { inbound: entry.map(|entry| (StreamReceiver::new(entry), entry)), report_count: 0 };
             events.push(NetEvent::CatchUpRestarted { net });
         }
     }
 
     pub fn handle_segment(&mut self, net: NetId, frame: &NetFrame, events: &mut Vec<NetEvent>) {
         if let (Some((inbound, _)), Some((Direction::CatchUp, segment))) = (&mut self.inbound, &frame.segment)
-            && let Some(bytes) = inbound.handle_segment(frame.time, segment).filter(|bytes| !bytes.is_empty())
+            && let Some(bytes) = inbound.handle_segment(frame.time, segment)
         {
+            self.report_count = 0;
             let stream = StreamId { net, direction: Direction::CatchUp };
-            events.push(NetEvent::Received { stream, station: frame.sender, bytes });
+            events.extend((!bytes.is_empty()).then_some(NetEvent::Received { stream, station: frame.sender, bytes }));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn child_stops_reporting_stream_that_has_ended_although_it_misses_notice() {
+        let mut receiver = CatchUpReceiver { inbound: Some((StreamReceiver::new(7), 7)), report_count: 0 };
+        for _ in 0..MAX_IDLE_REPORTS {
+            assert!(receiver.is_report_due());
+            receiver.record_report();
+        }
+        assert!(!receiver.is_report_due());
     }
 }

@@ -93,6 +93,11 @@ impl Outbound {
         (1.0 - self.peer_rate / (SUFFICIENT_PEER_PARITY * self.rate).max(1e-9)).max(MIN_OWN_PARITY)
     }
 
+    /// Leaves the spare time of this turn to another stream.
+    pub fn drop_optional_parity(&mut self) {
+        self.optional_parity = 0.0;
+    }
+
     /// Returns the symbols that this turn has to carry yet.
     pub fn count_required(&self, source: &dyn StreamSource) -> usize {
         let backlog = if self.is_paused { Backlog::default() } else { source.get_backlog(self.id) };

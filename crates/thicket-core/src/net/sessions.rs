@@ -98,6 +98,7 @@ impl ParentSession {
     /// Call it for the first frame of each turn. The parent answers one that joins or has a segment for it.
     pub fn record_turn(&mut self, now: Instant, frame: &NetFrame) {
         self.unanswered_count += 1;
+        self.catch_up.record_report();
         if !self.is_joined() || matches!(frame.segment, Some((Direction::Up, _))) || self.asked_count > 0.0 {
             self.asked_at = if self.asked_count == 0.0 { now } else { self.asked_at };
             self.asked_count += 1.0;
@@ -157,7 +158,7 @@ impl ParentSession {
         };
         let unreported_count = current.next.wrapping_sub(reported.next) as usize;
         current.deficit > 0
-            || self.catch_up.get_acknowledgement().is_some()
+            || self.catch_up.is_report_due()
             || unreported_count > MAX_WINDOW_SYMBOLS / 4
             || unreported_count > 0 && now.get_seconds_since(reported_at) >= REPORT_INTERVAL_S
     }

@@ -41,7 +41,7 @@ pub const MAX_BURST_S: f64 = 45.0;
 pub const RELAYED_SLOT_SHARE: f64 = 0.4;
 pub const MIN_BURST_FRAMES: usize = 2;
 /// The longest that catch-up extends a burst by.
-pub const MAX_CATCH_UP_S: f64 = 18.0;
+pub const MAX_CATCH_UP_S: f64 = 30.0;
 /// The time constant of the average traffic of a stream.
 pub const TRAFFIC_MEMORY_S: f64 = 200.0;
 /// A new coordinator repeats its grants and fills its bursts with short frames, for the clocks, in this many cycles.
@@ -156,7 +156,7 @@ pub const PEER_WINDOW_TURNS: usize = 3;
 /// The children together send up to this multiple of the parent's new symbols, unless one reports a loss.
 pub const PEER_PARITY_COPIES: f64 = 3.0;
 /// The share of its siblings' parity that a child is assumed to receive.
-pub const PEER_PARITY_YIELD: f64 = 0.7;
+pub const PEER_PARITY_YIELD: f64 = 0.9;
 /// A sibling's frame is forwarded within this share of a cycle, after which that sibling repeats it.
 pub const FORWARD_CYCLES: f64 = 0.8;
 

@@ -14,6 +14,8 @@ use crate::wire::net_frame::{Direction, NetFrame, Path, Plan, SYMBOL_BITS, Segme
 const TYPICAL_SEGMENT_BITS: usize = 48;
 /// The longest answer to a child.
 const MAX_REPLY_BITS: usize = 112;
+/// The longest notice of the catch-up stream.
+const MAX_NOTICE_BITS: usize = 42;
 
 /// The longest datagram that ends within the turn, and the longest that the pacer allows.
 #[derive(Clone, Copy)]
@@ -74,8 +76,10 @@ impl NetStation {
         let may_overrun = self.turn_frame_count == 0 && limits.turn_bytes >= TYPICAL_HEADER_BYTES;
         let turn_bits = self.count_spare_bits(&frame, limits.turn_bytes).or(may_overrun.then_some(0))?;
         frame.replies = self.children.list_replies((spare_bits / MAX_REPLY_BITS).min(1 + turn_bits / MAX_REPLY_BITS));
-        let notice_bits = self.count_spare_bits(&frame, limits.available_bytes.min(limits.turn_bytes)).unwrap_or(0);
-        frame.catch_up_notices = self.children.catch_up.take_notices(notice_bits / (2 * MAX_REPLY_BITS));
+        let [spare_bits, turn_bits] =
+            [limits.available_bytes, limits.turn_bytes].map(|bytes| self.count_spare_bits(&frame, bytes).unwrap_or(0));
+        let notice_limit = (spare_bits / MAX_NOTICE_BITS).min(1 + turn_bits / (2 * MAX_NOTICE_BITS));
+        frame.catch_up_notices = self.children.catch_up.take_notices(notice_limit);
 
         let unacknowledged_count = self.list_outbound().map(|outbound| outbound.sender.count_unacknowledged()).max();
         let header_bits = Segment::count_max_header_bits(spare_bits / SYMBOL_BITS, unacknowledged_count.unwrap_or(0));
@@ -166,6 +170,9 @@ impl NetStation {
             outbound.reverse();
         }
         if let Some(catch_up) = &mut self.children.catch_up.outbound {
+            if catch_up.count_required(source) > 0 {
+                outbound.iter_mut().for_each(|outbound| outbound.drop_optional_parity());
+            }
             outbound.insert(if is_catch_up_next { 0 } else { outbound.len() }, catch_up);
         }
         outbound.into_iter().find_map(|outbound| {
