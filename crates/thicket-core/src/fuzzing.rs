@@ -13,6 +13,8 @@ use crate::wire::frame::FrameHeader;
 use crate::wire::item::ItemContext;
 use crate::wire::item_coder::{EncodedItems, ItemEncoder, decode_items};
 use crate::wire::lineage::{decode_lineage, encode_lineage};
+use crate::wire::net_frame::NetFrame;
+use crate::wire::net_item::NetItem;
 use crate::*;
 
 const TREE_COUNT: usize = 2;
@@ -45,6 +47,16 @@ pub fn check_wire_round_trips(input: &[u8]) {
         let mut writer = BitWriter::default();
         header.encode(&mut writer);
         assert_eq!(FrameHeader::decode(&mut BitReader::new(writer.as_payload())), Ok(header));
+    }
+    let station_count = 2 + input.len() % 31;
+    if let Ok(frame) = NetFrame::decode(&mut BitReader::new(&payload), station_count) {
+        let encoded = frame.encode(station_count);
+        assert_eq!(NetFrame::decode(&mut BitReader::new(encoded.as_payload()), station_count), Ok(frame));
+    }
+    if let Ok(item) = NetItem::decode(&mut BitReader::new(&payload), 5) {
+        let mut writer = BitWriter::default();
+        item.encode(5, &mut writer);
+        assert!(NetItem::decode(&mut BitReader::new(writer.as_payload()), 5).is_ok(), "{item:?}");
     }
     let (context, mut model) = (ItemContext::new(5, 30_000_000), FieldModel::default());
     if let Ok((items, observations)) = decode_items(&mut BitReader::new(&payload), context, &model) {

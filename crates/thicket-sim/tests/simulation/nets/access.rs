@@ -181,7 +181,7 @@ fn idle_terms_merge_although_their_coordinators_are_three_hops_apart() {
 #[test]
 #[should_panic(expected = "exceeds the limit")]
 fn known_issue_slow_net_of_many_hidden_stations_forms_slowly_under_load() {
-    assert_at_most(run_scenario(&build_loaded_star()).0.latency.all.max, 900.0);
+    assert_known_excess(run_scenario(&build_loaded_star()).0.latency.all.max, 900.0, 1800.0);
 }
 
 #[test]

@@ -60,5 +60,9 @@ fn known_issue_daily_budget_of_net_is_spent_at_steady_rate() {
     for index in 0..10 {
         scenario.add_message(6000.0, GATEWAY, &index.to_string().repeat(3000));
     }
-    assert_at_most(run_scenario(&scenario).0.latency.all.max.expect("every message is delivered"), 1800.0);
+    assert_known_excess(
+        run_scenario(&scenario).0.latency.all.max.expect("every message is delivered"),
+        1800.0,
+        13_000.0,
+    );
 }

@@ -141,5 +141,5 @@ fn price_rises_further_while_net_carries_less_than_highest_price_permits() {
 #[test]
 #[should_panic(expected = "exceeds the limit")]
 fn known_issue_overloaded_net_with_several_relays_accepts_messages_that_arrive_an_hour_late() {
-    assert_at_most(find_max_latency_s(&build_overloaded_tree()), 3600.0);
+    assert_known_excess(find_max_latency_s(&build_overloaded_tree()), 3600.0, 7200.0);
 }

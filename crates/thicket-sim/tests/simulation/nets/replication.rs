@@ -158,5 +158,5 @@ fn known_issue_empty_disk_holds_own_messages_while_it_hears_net_that_it_cannot_j
     scenario.add_fault(0.0, Some(3600.0), FaultKind::CutLink { link: 1, from: Some(GATEWAY) });
     scenario.add_message(1.0, GATEWAY, "first");
     let shown_s = run_scenario(&scenario).1.find_shown_time_s(GATEWAY, "first").expect("the message is shown");
-    assert_at_most(shown_s, 155.0);
+    assert_known_excess(shown_s, 155.0, 1400.0);
 }
