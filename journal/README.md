@@ -15,6 +15,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [announcements.md](announcements.md) | Lazy announcements, pulls, destinations and detours around short fades |
 | [spreading.md](spreading.md) | An origin that sends most of the traffic |
 | [completeness.md](completeness.md) | The rules that subscriptions, announcements and durability share |
+| [durability.md](durability.md) | Acknowledged copies instead of estimates, and how a holder proves that its disk is intact |
 | [catch-up.md](catch-up.md) | Returning after a cut |
 | [contacts.md](contacts.md) | Short contacts, urgent catch-up, and carrying messages for a camp that is away |
 | [repair.md](repair.md) | Relay death, the first minutes of a rejoin, and frames in flight at a disk loss |

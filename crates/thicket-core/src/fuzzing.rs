@@ -8,6 +8,7 @@ use crate::link::Link;
 use crate::wire::batch::BatchCoder;
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::control::Record;
+use crate::wire::durability::DurabilityRecord;
 use crate::wire::field_model::FieldModel;
 use crate::wire::frame::FrameHeader;
 use crate::wire::item::ItemContext;
@@ -42,6 +43,9 @@ pub fn check_wire_round_trips(input: &[u8]) {
 
     if let Ok(entries) = decode_lineage(&payload) {
         assert_eq!(decode_lineage(&encode_lineage(&entries)), Ok(entries));
+    }
+    if let Ok(record) = DurabilityRecord::decode(&payload) {
+        assert_eq!(DurabilityRecord::decode(&record.encode()), Ok(record));
     }
     if let Ok(header) = FrameHeader::decode(&mut BitReader::new(&payload)) {
         let mut writer = BitWriter::default();

@@ -7,6 +7,7 @@ mod broadcast;
 mod config;
 mod config_error;
 pub mod directory;
+mod durability;
 mod engine;
 mod event;
 mod federation;

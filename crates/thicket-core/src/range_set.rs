@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 /// The end of a range that has no upper bound. It is never a valid sequence number.
@@ -10,6 +11,19 @@ pub(crate) const OPEN_END: u32 = u32::MAX;
 /// The start and the end of each maximal range, in ascending order.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct RangeSet(SmallVec<[u32; 4]>);
+
+/// The stored form is a list of ranges.
+impl Serialize for RangeSet {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.iter())
+    }
+}
+
+impl<'de> Deserialize<'de> for RangeSet {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self::from_ranges(&Vec::deserialize(deserializer)?))
+    }
+}
 
 impl From<Range<u32>> for RangeSet {
     fn from(range: Range<u32>) -> Self {

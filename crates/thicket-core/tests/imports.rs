@@ -12,7 +12,7 @@ const LAYERS: &[&[&str]] = &[
     &["engine"],
     &["event"],
     &["directory"],
-    &["admission", "hints", "receipts", "health"],
+    &["admission", "durability", "hints", "receipts", "health"],
     &["broadcast"],
     &["replication"],
     &["tree", "log"],

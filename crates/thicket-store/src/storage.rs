@@ -547,17 +547,6 @@ impl Storage for SqliteStorage {
         })
     }
 
-    fn read_records(&mut self, kind: MessageKind) -> Result<Vec<Arc<Message>>, StorageError> {
-        self.read(|connection| {
-            let mut statement =
-                connection.prepare(&format!("SELECT {MESSAGE_COLUMNS} FROM messages WHERE kind = ?"))?;
-            statement
-                .query_map([encode_kind(kind)], decode_wire_message)?
-                .map(|message| message.map(Arc::new))
-                .collect()
-        })
-    }
-
     fn read_legacy_records(&mut self, server: ServerId) -> Result<Vec<Message>, StorageError> {
         self.read(|connection| {
             let mut statement = connection.prepare(&format!(

@@ -1,6 +1,6 @@
 # Bugs: second-copies
 
-- [A camp that is cut off cannot count the messages whose holder is gone (open)](cut-off-camp-cannot-check-copies.md)
+- [A camp that is cut off cannot count the messages whose holder is gone](cut-off-camp-cannot-check-copies.md)
 - [A destroyed message was marked as forwarded](destroyed-message-marked-forwarded.md)
 - [A neighbour with a shorter retention fetched its expired copies after each reconnection](expired-copies-sent-again.md)
 - [A forwarded message was shown nowhere once its origin was gone](forwarded-without-header.md)
@@ -16,7 +16,7 @@
 - [A forwarded message silently returned to one copy](second-copy-not-renewed.md)
 - [A second copy on a net was not renewed](second-copy-on-net-not-renewed.md)
 - [A rollback that no message revealed made an origin forget that its holder had lost its disk](silent-rollback-forgets-lost-holder.md)
-- [Camps of 3ade0ca that follow only urgent messages end a renewal (open)](unannounced-urgent-only-members.md)
+- [Camps of 3ade0ca that follow only urgent messages end a renewal](unannounced-urgent-only-members.md)
 - [A camp counted a delivered message as unsent for good](unsent-count-after-child-left.md)
 - [The unsent count never cleared if the holder was reachable only over a net](unsent-count-with-holder-on-net.md)
 - [`unsent_count` fell to 0 when a camp's only neighbour was retired](unsent-count-without-links.md)

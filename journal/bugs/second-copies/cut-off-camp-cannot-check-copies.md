@@ -1,4 +1,4 @@
-# A camp that is cut off cannot count the messages whose holder is gone (open)
+# A camp that is cut off cannot count the messages whose holder is gone
 
 **Found by** the model that wrote the record of second copies, by reading it.
 
@@ -10,6 +10,6 @@ of any age, so the only safe bound is all retained history.
 **Failed attempt.** The camp counted all messages of the 30 to 60 minutes before the cut. In `cut_off_origin_counts_only_copies_whose_recipients_were_unreachable` it reported 15 instead of 5, so every cut would show delivered
 messages as unsent, and older ones were still not covered.
 
-**What changed.** The row of unsent messages in `thicket status` states the doubt while the camp is cut off. The steps for a closure require a connection, or keeping the disk.
+**Fix.** [Acknowledgements](../../durability.md). The message counts from its send until a second server has acknowledged it. A cut-off camp does count its history after 5 minutes, beside a separate count of what has not left it.
 
-**Test.** `known_issue_cut_off_origin_does_not_count_message_whose_only_neighbor_is_destroyed`.
+**Test.** `cut_off_origin_counts_message_whose_only_neighbor_is_destroyed`.

@@ -12,7 +12,7 @@ named recipients and the founders of a founding room count as reachable. Later m
 
 **Limit.** For a message from before the upgrade, or one that returned after a disk loss, the members at its send are unknown. In a room that is not a founding one, the origin takes those at the end of its catch-up.
 Taking none would resend all its history in those rooms whenever one camp is off ([the cost of that](unannounced-urgent-only-members.md)).
-`known_issue_members_that_joined_before_upgrade_of_origin_end_renewal` shows it.
+[Acknowledgements](../../durability.md) have since removed this limit: `members_that_joined_before_upgrade_of_origin_do_not_end_renewal`.
 
 **Cost.** One state value for each log, written with the first message to each room and after a member has left. An origin that wrote while its room had under three other servers renews that log's messages in the room
 when their holder is gone.

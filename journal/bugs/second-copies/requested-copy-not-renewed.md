@@ -8,7 +8,7 @@ unsent and was closed too, and the message was lost. With only metered links, th
 **Cause.** The origin remembered the holder only of the messages that an `Offer` had placed.
 
 **Fix.** It records the holder of every message that leaves its backlog or returns after a disk loss (`replication/second_copies.rs`). An entry is one range for a holder, a log and an
-audience, so its size does not depend on the number of messages. The exact messages are read from the store only when their holder is gone. [transport.md](../../../docs/protocol/transport.md#second-copies) has the rules.
+audience, so its size does not depend on the number of messages. The exact messages are read from the store only when their holder is gone. [Acknowledgements](../../durability.md) have since replaced these rules.
 
 **Options that were rejected.**
 

@@ -14,5 +14,5 @@ The seed itself is such a case, and still fails in the simulator: its holder sto
 
 **Cost.** One empty record to all servers from each neighbour whose probe fails.
 
-**Test.** `renewal_resumes_after_rollback_of_origin_that_had_written_nothing_else`, `notice_of_disk_loss_resumes_renewal_after_silent_rollback_of_origin`, and for the limit
-`known_issue_renewal_ends_if_origin_is_rolled_back_at_once_after_failed_probe`.
+**Test.** `renewal_resumes_after_rollback_of_origin_that_had_written_nothing_else`, `notice_of_disk_loss_resumes_renewal_after_silent_rollback_of_origin`, and
+`renewal_continues_if_origin_is_rolled_back_at_once_after_failed_probe`. [Disk tokens](../../durability.md) have since replaced the probes, and removed the limit.

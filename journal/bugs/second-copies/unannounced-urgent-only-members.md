@@ -1,4 +1,4 @@
-# Camps of 3ade0ca that follow only urgent messages end a renewal (open)
+# Camps of 3ade0ca that follow only urgent messages end a renewal
 
 **Found by** the model that added the announcement of such a switch, by reading it.
 
@@ -11,4 +11,6 @@ new copy, and reports nothing unsent. Once they have upgraded, it does.
 nearly always off. In the simulator, four stations on a 300 bps net wrote once a minute for 12 hours, one member was off, and the gateway was lost. The net was then 77% busy for an hour, against 21%, with messages that
 every reachable member had. With 90 days of history that is a week after each such loss, and the stations count all of it as unsent. That is worse than this bug, which ends with the upgrade.
 
-**Test.** `known_issue_members_that_do_not_announce_their_switch_to_urgent_messages_end_renewal`.
+**Fix.** [Acknowledgements](../../durability.md) replaced the rule and the announcement. Recipients are asked what they have, at a few bits a message.
+
+**Test.** `members_that_switched_to_urgent_messages_do_not_end_renewal`.

@@ -156,11 +156,6 @@ impl Backlog {
         removed_count > 0
     }
 
-    /// Iterates over the messages among `sequences` of `log` that no neighbour is known to have stored.
-    pub fn list_unstored(&self, log: LogIndex, sequences: Range<u32>) -> impl Iterator<Item = u32> {
-        self.messages.range((log, sequences.start)..(log, sequences.end)).map(|(&(_, sequence), _)| sequence)
-    }
-
     /// Removes and returns the stored messages that no unsent or unwritten record precedes which they depend on.
     pub fn take_forwarded(&mut self, logs: &Logs) -> Vec<MessageKey> {
         // The current stripes take turns, and the records of all earlier logs precede them.

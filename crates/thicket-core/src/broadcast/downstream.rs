@@ -1,19 +1,19 @@
 //! A parent's side of its sessions on one net: what its children subscribe to, and where its shared stream starts in each log.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
+use super::SentEnds;
 use super::congestion::Prices;
 use super::frontier::Frontier;
 use super::incoming::Incoming;
 use super::outgoing::{Control, Outgoing};
 use super::resumption::{ChildFrontier, PositionRequest};
 use super::tuning::*;
-use super::{SentEnds, find_first_unsent};
 use crate::log::LogIndex;
-use crate::message::{LinkId, RoomId, ServerId};
+use crate::message::{RoomId, ServerId};
 use crate::net::list_stations;
 use crate::range_set::RangeSet;
 use crate::replication::View;
@@ -81,11 +81,8 @@ impl Children {
     }
 
     /// Returns the rooms of `log` that are sent without a request. No message goes back to the child that supplied it alone.
-    /// A server without a working link sends all its own messages, since a child may be the only other place to keep them.
     pub fn find_live_rooms(&self, view: &View, log: LogIndex) -> Option<&Arc<RoomSet>> {
-        let origin = view.logs[log].id.origin;
-        let sends_all = is_sole_holder(view, log) && self.find_supplier(origin).is_none();
-        self.find_rooms_for_origin(origin).map(|rooms| if sends_all { RoomSet::get_universal() } else { rooms })
+        self.find_rooms_for_origin(view.logs[log].id.origin)
     }
 
     /// Returns the rooms of the subscribers other than the supplier of `origin`, if there are any.
@@ -99,25 +96,11 @@ impl Children {
         let is_for_origin = self.by_station.iter().any(|(&station, child)| {
             audience >> station & 1 == 1 && child.interest.contains_server(view.logs[log].id.origin)
         });
-        if is_for_origin || is_sole_holder(view, log) && has_unsent_messages(view, log) {
+        if is_for_origin {
             return RoomSet::get_universal().clone();
         }
         self.merge_rooms(|station| audience >> station & 1 == 1).unwrap_or_default()
     }
-}
-
-/// Returns whether neither a link nor a parent takes this server's messages.
-pub fn is_isolated(view: &View) -> bool {
-    let is_usable = |&link: &LinkId| view.forest.has_neighbor(link) && view.links.is_responsive(link);
-    !view.forest.has_uplink() && !view.links.get_active().iter().any(is_usable)
-}
-
-fn is_sole_holder(view: &View, log: LogIndex) -> bool {
-    view.logs[log].is_own && is_isolated(view)
-}
-
-fn has_unsent_messages(view: &View, log: LogIndex) -> bool {
-    view.logs[log].state.forwarded_end < view.logs[log].state.known_end
 }
 
 pub struct Downstream {
@@ -134,8 +117,6 @@ pub struct Downstream {
     /// Set until the caller has been told to review all logs.
     pub needs_review: bool,
     sent_queries: BTreeMap<LogIndex, (RangeSet, Instant)>,
-    /// The logs whose unsent messages the children have been offered since this server became their only holder.
-    offered_logs: BTreeSet<LogIndex>,
     /// The lengths that the children have been told of the logs that are only announced.
     announced_ends: FxHashMap<LogIndex, u32>,
     /// The messages that have arrived live since their log was last updated.
@@ -154,7 +135,6 @@ impl Downstream {
             position_request: None,
             needs_review: false,
             sent_queries: BTreeMap::new(),
-            offered_logs: BTreeSet::new(),
             announced_ends: FxHashMap::default(),
             live_arrivals: FxHashMap::default(),
         }
@@ -175,7 +155,6 @@ impl Downstream {
         let was_subscribed = self.children.by_station.remove(&station).is_some_and(|child| child.is_served);
         self.children.update_rooms();
         // The other children may have entered the stream after these.
-        self.outgoing.renewals.clear();
         let first_entry = self.children.by_station.values().map(|child| child.entry).min();
         self.outgoing.forget_own_messages(first_entry.unwrap_or(u64::MAX));
         self.outgoing.remove_requests_of_station(station);
@@ -260,7 +239,6 @@ impl Downstream {
     /// Call it when the rooms of live answers may have grown.
     pub fn reconsider_filtered(&mut self) {
         self.outgoing.live.values_mut().for_each(|live| live.reconsider_filtered());
-        self.offered_logs.clear();
         self.announced_ends.clear();
     }
 
@@ -274,7 +252,7 @@ impl Downstream {
             self.outgoing.stop_live(log);
             return;
         };
-        let (state, is_sole_holder) = (&view.logs[log].state, is_sole_holder(view, log));
+        let state = &view.logs[log].state;
         if goes_up {
             let was_live = self.outgoing.live.contains_key(&log);
             self.outgoing.stop_live(log);
@@ -290,23 +268,15 @@ impl Downstream {
             return;
         }
         if !self.outgoing.live.contains_key(&log) {
-            let has_unsent = is_sole_holder && has_unsent_messages(view, log);
             let position = self.outgoing.get_frontier().get_position(view.logs[log].id);
-            if !view.logs[log].needs_announcement() && !has_unsent && !position.is_open() {
+            if !view.logs[log].needs_announcement() && !position.is_open() {
                 return;
             }
             let first = match state.known_end.saturating_sub(position.end) {
-                _ if is_sole_holder => find_first_unsent(view, log),
                 ..=MAX_RESUMED_LENGTH => position.end,
                 _ => state.known_end,
             };
             self.outgoing.start_live(view, log, first.max(sent_ends.get(&view.logs[log].id).copied().unwrap_or(0)));
-        }
-        if is_sole_holder && self.offered_logs.insert(log) {
-            let passed = state.forwarded_end..self.outgoing.live[&log].sent_end;
-            if !passed.is_empty() {
-                self.outgoing.add_request(log, &passed.into(), self.children.get_audience());
-            }
         }
         self.outgoing.update_live(view, log, &rooms, &live_arrivals);
     }

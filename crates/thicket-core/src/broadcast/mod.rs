@@ -74,10 +74,8 @@ pub enum Action {
     MarkUnavailable(LogId, RangeSet),
     /// The log's text below this has expired at the sender.
     RecordExpiry(LogId, u32),
-    /// The station has stored this message of this server.
-    MarkForwarded(NetPeer, LogIndex, u32),
-    /// The station lacks a message that it had confirmed.
-    MarkCopiesLost(NetPeer),
+    /// A station has stored this message of this server.
+    MarkForwarded(LogIndex, u32),
     /// These messages are stored.
     CoverStored(LogIndex, RangeSet),
     /// A record that `peer` has sent to this server.
@@ -122,7 +120,6 @@ pub struct Broadcaster {
     /// The requests that have arrived for logs that the node may only just have added.
     received_requests: Vec<receiving::ReceivedRequest>,
     have_children_changed: bool,
-    is_isolated: bool,
     catch_up_at: Option<Instant>,
     /// When the frontiers are saved next.
     save_at: Instant,
@@ -135,7 +132,6 @@ impl Broadcaster {
             nets: std::iter::repeat_with(NetState::default).take(net_count).collect(),
             received_requests: Vec::new(),
             have_children_changed: false,
-            is_isolated: false,
             catch_up_at: None,
             save_at: Instant::default(),
             actions: Vec::new(),
@@ -189,16 +185,6 @@ impl Broadcaster {
                 self.actions.push(Action::ReviewAll);
             }
         }
-    }
-
-    /// Call it when this server may have gained or lost a link or its parent, which changes what it sends of its own logs.
-    pub fn update_isolation(&mut self, view: &View) {
-        let is_isolated = downstream::is_isolated(view);
-        if std::mem::replace(&mut self.is_isolated, is_isolated) == is_isolated {
-            return;
-        }
-        self.nets.iter_mut().filter_map(|net| net.downstream.as_mut()).for_each(Downstream::reconsider_filtered);
-        self.actions.push(Action::ReviewAll);
     }
 
     /// Returns whether a parent or a child has said what it knows of this server's logs.

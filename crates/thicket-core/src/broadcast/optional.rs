@@ -2,7 +2,6 @@
 //! as the session lasts.
 
 use super::outgoing::Control;
-use super::second_copies::PROBE_KIND;
 use super::{Action, Broadcaster};
 use crate::config::{Config, MAX_NET_STATIONS};
 use crate::message::{NetId, NetPeer, Payload, ServerId};
@@ -19,7 +18,7 @@ const STATION_BITS: u32 = MAX_NET_STATIONS.ilog2();
 const ANNOUNCEMENT_KIND: u32 = 1;
 
 /// Returns the item of a record for `station` in a stream in `direction`, or `None` if it exceeds [`MAX_PART_BITS`].
-pub(super) fn build_item(direction: Direction, station: usize, kind: u32, body: &Payload) -> Option<NetItem> {
+fn build_item(direction: Direction, station: usize, kind: u32, body: &Payload) -> Option<NetItem> {
     let mut writer = BitWriter::default();
     if direction == Direction::Down {
         writer.write_bits(station as u32, STATION_BITS);
@@ -93,10 +92,7 @@ impl Broadcaster {
         let is_addressee =
             stream.direction == Direction::Up || reader.read_bits(STATION_BITS) == Ok(own_station as u32);
         if is_addressee && let Ok(body) = reader.read_payload(reader.get_remaining_bits()) {
-            match kind {
-                PROBE_KIND => self.handle_probe(view, peer, stream.direction, &body),
-                _ => self.actions.push(Action::Optional { peer, kind, body }),
-            }
+            self.actions.push(Action::Optional { peer, kind, body });
         }
     }
 }

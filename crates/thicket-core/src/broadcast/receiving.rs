@@ -59,14 +59,13 @@ impl Broadcaster {
         self.actions.push(Action::ReviewAll);
     }
 
-    pub fn handle_acknowledgement(&mut self, stream: StreamId, station: usize, symbols: Range<u64>) {
+    pub fn handle_acknowledgement(&mut self, stream: StreamId, symbols: Range<u64>) {
         let take_forwarded = |outgoing: &mut Outgoing| match stream.direction {
             Direction::CatchUp => outgoing.use_bulk_stream(|outgoing| outgoing.take_forwarded(symbols)),
             _ => outgoing.take_forwarded(symbols),
         };
         let forwarded = self.get_outgoing_mut(stream).map(take_forwarded).unwrap_or_default();
-        let holder = NetPeer { net: stream.net, station };
-        self.actions.extend(forwarded.into_iter().map(|(log, sequence)| Action::MarkForwarded(holder, log, sequence)));
+        self.actions.extend(forwarded.into_iter().map(|(log, sequence)| Action::MarkForwarded(log, sequence)));
     }
 
     fn get_incoming(&mut self, stream: StreamId, station: usize) -> Option<&mut Incoming> {
@@ -234,11 +233,7 @@ impl Broadcaster {
         };
         if let Some((index, message)) = view.logs.find_log(log).zip(message.as_ref()) {
             upstream.into_iter().for_each(|upstream| upstream.exclude_message(index, message.id.sequence));
-            self.actions.extend(view.logs[index].is_own.then_some(Action::MarkForwarded(
-                peer,
-                index,
-                message.id.sequence,
-            )));
+            self.actions.extend(view.logs[index].is_own.then_some(Action::MarkForwarded(index, message.id.sequence)));
         }
         self.actions.push(Action::Answer { peer, log, sequences, message, rooms, is_live: is_live && !is_backlog });
     }

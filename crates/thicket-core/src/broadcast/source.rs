@@ -37,12 +37,7 @@ impl StreamSource for BroadcastSource<'_> {
                 upstream.outgoing.take_bits(view, &|_, _| RoomSet::get_universal().clone(), min_bits)
             }
             (Direction::Down | Direction::CatchUp, _, Some(Downstream { outgoing, children, .. })) => {
-                // A new copy is for any child, whatever its rooms.
-                let renewed_logs = Vec::from_iter(outgoing.renewals.keys().copied());
-                let find_rooms = |audience, log| match renewed_logs.contains(&log) {
-                    true => RoomSet::get_universal().clone(),
-                    false => children.find_requested_rooms(view, audience, log),
-                };
+                let find_rooms = |audience, log| children.find_requested_rooms(view, audience, log);
                 let take_bits =
                     if stream.direction == Direction::Down { Outgoing::take_bits } else { Outgoing::take_bulk_bits };
                 take_bits(outgoing, view, &find_rooms, min_bits)

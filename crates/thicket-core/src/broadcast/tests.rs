@@ -346,7 +346,13 @@ fn own_message_awaits_acknowledgement_only_while_child_remains_that_was_sent_it(
         downstream.outgoing.take_bits(&view, &|_, _| rooms.clone(), usize::MAX);
         downstream.add_child(2);
         downstream.remove_child(leaving_station);
-        assert_eq!(downstream.outgoing.find_unacknowledged(log), expected, "leaving_station={leaving_station}");
+        assert_eq!(
+            RangeSet::from_iter(
+                downstream.outgoing.take_forwarded(0..u64::MAX).into_iter().map(|(_, sequence)| sequence)
+            ),
+            expected,
+            "leaving_station={leaving_station}"
+        );
     }
 }
 

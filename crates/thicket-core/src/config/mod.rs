@@ -9,7 +9,7 @@ pub use roster::{Access, Description, RoomSeed, Roster, RosterServer, UserId};
 
 use crate::config_error::{ConfigError, check_value};
 use crate::federation::Federation;
-use crate::message::{NetId, ServerId};
+use crate::message::{Neighbor, NetId, ServerId};
 
 /// The length of a handshake datagram, and so the smallest usable MTU.
 pub const MIN_MTU_BYTES: usize = 48;
@@ -142,6 +142,13 @@ pub struct Config {
 }
 
 impl Config {
+    pub(crate) fn get_neighbor_server(&self, neighbor: Neighbor) -> ServerId {
+        match neighbor {
+            Neighbor::Link(link) => self.links[link.0].peer,
+            Neighbor::Net(peer) => self.nets[peer.net.0].stations[peer.station].server,
+        }
+    }
+
     pub fn validate(&self) -> Result<(), ConfigError> {
         for (index, modem) in self.modems.iter().enumerate() {
             check_value(modem.bps >= 1.0, format_args!("modems[{index}].bps"), modem.bps, "at least 1")?;

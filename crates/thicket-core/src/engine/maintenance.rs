@@ -61,7 +61,7 @@ impl Engine {
                 self.report_forwarded();
                 // This passes over the messages that neighbours have returned after a disk loss.
                 self.logs.list_own_logs().to_vec().into_iter().for_each(|log| self.save_forwarded_end(log));
-                self.review_second_copies(now, store);
+                self.review_copies(now, store);
                 self.replicator.offer_messages(&build_view!(self, now, store), self.admission.backlog.list_messages());
                 self.apply_replication_actions(now, store);
             }
@@ -87,7 +87,6 @@ impl Engine {
             }
             Timer::Audit => {
                 self.logs.age_logs(store, timer.get_interval_s());
-                self.replicator.copies.flush_durations();
                 self.broadcaster.audit_logs(&build_view!(self, now, store));
                 let logs = Vec::from_iter(0..self.logs.count_logs());
                 self.call_replicator(now, store, |replicator, view| replicator.audit_requests(view, &logs));

@@ -22,6 +22,7 @@ mod catch_up;
 mod collection;
 mod completeness;
 mod delays;
+mod durability;
 mod health;
 mod maintenance;
 mod nets;
@@ -31,7 +32,6 @@ mod recovery;
 mod relations;
 mod replicating;
 mod rooms;
-mod second_copies;
 mod spreading;
 mod start;
 mod status;
@@ -58,6 +58,7 @@ use crate::admission::{Admission, Announcements};
 use crate::broadcast::Broadcaster;
 use crate::config::Config;
 use crate::directory::Directory;
+use crate::durability::Durability;
 use crate::event::Event;
 use crate::health::{BacklogReports, DelayReports, LagReports, Reachability, ReportPeer, Survey};
 use crate::hints::Hints;
@@ -99,6 +100,7 @@ pub(crate) struct Engine {
     saved_trees: Vec<SavedTree>,
     replicator: Replicator,
     broadcaster: Broadcaster,
+    durability: Durability,
     hints: Hints,
     catch_up: CatchUp,
     collection: Collection,
@@ -149,7 +151,8 @@ impl Engine {
         links.select_peers(now, false, &[], &mut rng);
         Ok(Self {
             nets: Nets::load(now, &config, forest.get_local_path(), &stored)?,
-            replicator: Replicator::load(&config, &stored, &mut logs, store)?,
+            replicator: Replicator::load(&config, &stored, store)?,
+            durability: Durability::load(now, &config, &stored, &logs, store)?,
             broadcaster: Broadcaster::load(config.nets.len(), &stored, &logs)?,
             directory: Directory::load(now, &config, store, ChaCha12Rng::from_rng(&mut rng))?,
             admission: Admission::load(now, &config, &logs, store),
@@ -262,6 +265,7 @@ impl Engine {
 
     pub fn save_logs(&mut self, store: &mut Store) {
         self.record_rollback(store);
+        self.durability.save_state(store);
         self.logs.save(store, |tree| self.forest.get_subtree_rooms(tree));
     }
 

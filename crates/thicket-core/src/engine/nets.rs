@@ -8,12 +8,12 @@ use crate::config::Config;
 use crate::event::Event;
 use crate::health::ReportPeer;
 use crate::log::LogIndex;
-use crate::message::{MessageId, MessageKind, Neighbor, NetId, NetPeer, ServerId};
-use crate::net::{NetEvent, Nets, StreamId};
-use crate::replication::RenewalScope;
+use crate::message::{MessageId, MessageKind, Neighbor, NetId, NetPeer};
+use crate::net::{NetEvent, Nets};
 use crate::room_set::RoomSet;
 use crate::storage::Store;
 use crate::time::Instant;
+use crate::wire::durability::NET_DURABILITY_KIND;
 use crate::wire::net_frame::Direction;
 use crate::wire::receipt::decode_net_receipt;
 
@@ -21,8 +21,6 @@ use crate::wire::receipt::decode_net_receipt;
 const MAX_ANSWER_DELAY_S: f64 = 120.0;
 /// A search on a net takes up to this many cycles more: a request and its answer, each over two hops of two cycles.
 const SEARCH_CYCLE_COUNT: f64 = 8.0;
-/// The limit on the new copies that wait for a stream or for its acknowledgement.
-const MAX_RENEWED_MESSAGES: usize = 64;
 
 /// A datagram to offer to the modem of a net now.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,28 +58,6 @@ impl Engine {
         })
     }
 
-    fn get_station_server(&self, peer: NetPeer) -> ServerId {
-        self.config.nets[peer.net.0].stations[peer.station].server
-    }
-
-    /// Checks in a new session that `peer`, which lies in `direction`, still has the copies that it has confirmed.
-    fn probe_holder(&mut self, peer: NetPeer, direction: Direction) {
-        for probe in self.replicator.copies.list_unrequested_probes(self.get_station_server(peer)) {
-            self.broadcaster.send_probe(StreamId { net: peer.net, direction }, peer.station, probe);
-        }
-    }
-
-    /// Makes the copies that no link can take on a net.
-    pub(super) fn renew_copies_on_nets(&mut self, now: Instant, store: &mut Store) {
-        let view = build_view!(self, now, store);
-        let has_link = view.links.get_active().iter().any(|&link| view.links.is_responsive(link));
-        let Some(stream) = self.broadcaster.choose_renewal_stream(&view).filter(|_| !has_link) else { return };
-        // A silent holder may return, so its copies are not worth a budget that live messages need.
-        let scope = self.config.nets[stream.net.0].budget.map_or(RenewalScope::All, |_| RenewalScope::Overdue);
-        let batch = self.replicator.copies.choose_batch(&view, scope, MAX_RENEWED_MESSAGES);
-        self.broadcaster.renew_copies(stream, batch);
-    }
-
     /// Returns the text messages that have arrived, whether or not they were stored already.
     fn handle_net_events(&mut self, now: Instant, store: &mut Store) -> Vec<MessageId> {
         let mut arrivals = Vec::new();
@@ -91,11 +67,13 @@ impl Engine {
                 NetEvent::ParentChanged { net, parent } => {
                     self.broadcaster.set_parent(&view, net, parent);
                     self.end_reports(ReportPeer::NetParent(net));
-                    parent.into_iter().for_each(|station| self.probe_holder(NetPeer { net, station }, Direction::Up));
+                    if let Some(station) = parent {
+                        self.durability.start_session(now, self.config.nets[net.0].stations[station].server);
+                    }
                 }
                 NetEvent::ChildJoined { net, station } => {
                     self.broadcaster.add_child(net, station);
-                    self.probe_holder(NetPeer { net, station }, Direction::Down);
+                    self.durability.start_session(now, self.config.nets[net.0].stations[station].server);
                     self.reachability.repeat_report(ReportPeer::NetChildren(net));
                     self.backlog_reports.repeat_report(ReportPeer::NetChildren(net));
                     self.delay_reports.repeat_report(ReportPeer::NetChildren(net));
@@ -110,8 +88,8 @@ impl Engine {
                     self.end_reports(ReportPeer::NetChild(NetPeer { net, station }));
                 }
                 NetEvent::CatchUpRestarted { net } => self.broadcaster.restart_bulk_reader(net),
-                NetEvent::Acknowledged { stream, station, symbols } => {
-                    self.broadcaster.handle_acknowledgement(stream, station, symbols)
+                NetEvent::Acknowledged { stream, symbols, .. } => {
+                    self.broadcaster.handle_acknowledgement(stream, symbols)
                 }
                 NetEvent::Received { stream, station, bytes } => {
                     if let Err(error) = self.broadcaster.read_stream(&view, stream, station, bytes) {
@@ -143,7 +121,7 @@ impl Engine {
                     let Some(log) = self.logs.find_log(log) else { continue };
                     let (server, has_rooms) = (self.config.server.0, rooms.is_some());
                     tracing::trace!(
-                        "server={server} net answer {:?} {sequences:?} is_live={is_live} has_rooms={has_rooms}",
+                        "server={server} {peer:?} answer {:?} {sequences:?} is_live={is_live} has_rooms={has_rooms}",
                         self.logs[log].id
                     );
                     // An empty answer announces a backlog, whose first messages follow at once.
@@ -160,9 +138,6 @@ impl Engine {
                     rooms.iter().for_each(|rooms| self.logs.add_coverage(log, sequences.clone(), rooms));
                     self.logs.mark_changed(log);
                     if let Some(message) = new_message {
-                        if self.logs[log].is_own && message.kind != MessageKind::Lineage {
-                            self.replicator.copies.add_message(self.get_station_server(peer), &message);
-                        }
                         self.start_recovery.history_count += u64::from(!is_live);
                         self.publish_message(now, store, log, &message, is_live);
                     }
@@ -174,18 +149,16 @@ impl Engine {
                         .for_each(|log| drop(self.logs.mark_unavailable(store, log, &sequences)));
                 }
                 Action::RecordExpiry(log, end) => self.logs.record_remote_expiry(log, end),
-                Action::MarkForwarded(peer, log, sequence) => {
-                    self.record_forwarded(store, self.get_station_server(peer), log, sequence..sequence + 1)
-                }
-                Action::MarkCopiesLost(peer) => {
-                    self.replicator.copies.record_failed_probe(self.get_station_server(peer))
-                }
+                Action::MarkForwarded(log, sequence) => self.record_forwarded(log, sequence..sequence + 1),
                 Action::CoverStored(log, stored) => {
                     stored
                         .iter()
                         .for_each(|sequences| self.logs.add_coverage(log, sequences, RoomSet::get_universal()));
                 }
                 // A malformed record is ignored, since its length is known and no decision depends on it.
+                Action::Optional { peer, kind: NET_DURABILITY_KIND, body } => {
+                    self.handle_durability_record(now, store, Neighbor::Net(peer), &body).ok();
+                }
                 Action::Optional { peer, kind, body } => {
                     self.handle_survey_record(now, Neighbor::Net(peer), kind, &body).ok();
                     if let Some((id, record)) = decode_net_receipt(kind, &body) {
@@ -225,7 +198,6 @@ impl Engine {
         self.nets.save_terms(store);
         self.handle_net_events(now, store);
         self.forest.set_uplink(self.nets.get_route().map(|(_, path)| path));
-        self.broadcaster.update_isolation(&build_view!(self, now, store));
         if let Some(attached) = self.broadcaster.take_attached_interest() {
             self.forest.set_attached(attached);
         }

@@ -10,6 +10,7 @@ use crate::wire::WIRE_VERSION;
 use crate::wire::batch::BatchCoder;
 use crate::wire::bits::{BitReader, DecodeResult};
 use crate::wire::control::{Record, TreeRecord};
+use crate::wire::durability::LINK_DURABILITY_KIND;
 use crate::wire::expiry::{EXPIRY_KIND, decode_expiry};
 use crate::wire::link_name::{LINK_NAME_KIND, LinkName};
 
@@ -131,10 +132,10 @@ impl Engine {
             (Record::Hello { .. }, true) | (_, false) => {}
             (Record::Optional { kind: EXPIRY_KIND, body }, _) => {
                 let (log, end) = decode_expiry(&body)?;
-                match self.logs.find_log(log).filter(|&log| self.logs[log].is_own) {
-                    Some(log) => self.replicator.handle_expiry(&build_view!(self, now, store), link, log, end),
-                    None => self.logs.record_remote_expiry(log, end),
-                }
+                self.logs.record_remote_expiry(log, end);
+            }
+            (Record::Optional { kind: LINK_DURABILITY_KIND, body }, _) => {
+                self.handle_durability_record(now, store, Neighbor::Link(link), &body)?
             }
             (Record::Optional { kind: LINK_NAME_KIND, body }, _) => {
                 if self.links.check_name(now, &self.config, link, LinkName::decode(&body)?) {
@@ -192,6 +193,7 @@ impl Engine {
             }
             self.forest.add_neighbor(now, link, self.config.links[link.0].peer, self.build_link_profile(now, link));
             self.call_replicator(now, store, |replicator, view| replicator.start_session(view, link));
+            self.durability.start_session(now, self.config.links[link.0].peer);
         }
     }
 }

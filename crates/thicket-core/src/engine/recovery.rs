@@ -32,8 +32,8 @@ impl Engine {
                     self.publish_message(now, store, log, &message, false);
                 }
                 Some(_) => {}
-                // These take effect when they arrive, so they are fetched once their log is known.
-                None if [MessageKind::DISK_LOSS, MessageKind::URGENT_ONLY].contains(&message.kind) => {}
+                // This takes effect when it arrives, so it is fetched once its log is known.
+                None if message.kind == MessageKind::DISK_LOSS => {}
                 None => {
                     self.logs.store_unnamed_message(store, &message);
                     self.apply_stored_message(store, &message);

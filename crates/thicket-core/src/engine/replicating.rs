@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::Engine;
 use crate::event::Event;
 use crate::log::{Insertion, LogIndex, WrittenMessage};
-use crate::message::{Gap, LinkId, LogId, Message, MessageId, MessageKind, Payload};
+use crate::message::{Gap, LinkId, LogId, Message, MessageId, Payload};
 use crate::range_set::RangeSet;
 use crate::replication::{Action, ReceivedAnswer, Replicator, View, build_header};
 use crate::storage::Store;
@@ -53,7 +53,7 @@ impl Engine {
                 }
                 Action::MarkForwarded(link, log, sequences) => {
                     self.replicator.record_forwarded(link, log, sequences.clone());
-                    self.record_forwarded(store, self.config.links[link.0].peer, log, sequences);
+                    self.record_forwarded(log, sequences);
                 }
             }
         }
@@ -101,6 +101,14 @@ impl Engine {
         }
     }
 
+    /// Records that another server has stored `sequences` of this server's `log`.
+    pub(super) fn record_forwarded(&mut self, log: LogIndex, sequences: Range<u32>) {
+        if self.admission.backlog.remove_messages(log, sequences, true) {
+            self.report_forwarded();
+            self.save_forwarded_end(log);
+        }
+    }
+
     /// Reports the stored messages whose preceding lineage records are stored too.
     pub(super) fn report_forwarded(&mut self) {
         for (log, sequence) in self.admission.backlog.take_forwarded(&self.logs) {
@@ -131,9 +139,6 @@ impl Engine {
         let new_message = message.filter(|message| self.store_message(now, store, log, message, is_live));
         self.logs.add_coverage(log, sequences, &rooms);
         if let Some(message) = new_message {
-            if self.logs[log].is_own && message.kind != MessageKind::Lineage {
-                self.replicator.copies.add_message(self.config.links[link.0].peer, &message);
-            }
             if self.logs[log].is_stripe() {
                 self.logs.raise_stripe_ends(store, log, &message);
             }
@@ -178,11 +183,7 @@ impl Engine {
         if message.sent_minute > 0 {
             self.survey.record_message(now, message.id.log.origin, self.minute.saturating_sub(message.sent_minute));
         }
-        if message.kind == MessageKind::DISK_LOSS {
-            self.replicator.copies.mark_lost(message.id.log.origin);
-        } else if message.kind == MessageKind::URGENT_ONLY {
-            self.replicator.urgent_only_servers.apply_record(store, message);
-        }
+        self.durability.record_message(&self.logs, store, log, message);
         self.show_or_hold(now, store, log, message);
         let tree = self.call_replicator(now, store, |replicator, view| {
             replicator.forward_message(view, log, message, is_live);
@@ -206,7 +207,6 @@ impl Engine {
         self.write_timeline(now, store);
         while let Some(WrittenMessage { log, message, author }) = self.logs.poll_written() {
             self.admission.backlog.add_user_message(log, &message, &author);
-            self.record_members(store, &message);
             self.publish_message(now, store, log, &message, true);
         }
         self.admission.backlog.requesting_user = None;
@@ -227,6 +227,9 @@ impl Engine {
     pub fn report_damage(&mut self, now: Instant, store: &mut Store, log: LogId, sequences: Range<u32>) {
         let Some(log) = self.logs.find_or_load_log(store, log) else { return };
         let missing = self.logs.mark_damaged(store, log, sequences);
+        if !missing.is_empty() {
+            self.durability.record_damage(store);
+        }
         if self.logs[log].is_own {
             self.logs.add_undeclared_gaps(store, log, &missing);
             missing.iter().for_each(|sequences| _ = self.admission.backlog.remove_messages(log, sequences, false));

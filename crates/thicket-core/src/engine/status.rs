@@ -3,6 +3,7 @@
 use super::Engine;
 use crate::admission::Admission;
 use crate::config::Config;
+use crate::durability::Durability;
 use crate::log::Logs;
 use crate::message::{LinkId, RoomId};
 use crate::status::{LinkState, LinkStatus, NodeCounters, Status};
@@ -18,16 +19,24 @@ impl Status {
         // The latched error makes `store` skip the writes with which `Logs::load` starts a log.
         store.error = Some(error.clone());
         let mut incarnations = 0..;
-        let logs = StoredState::load(store)
-            .and_then(|stored| Logs::load(config, &stored, store, || incarnations.next().unwrap_or_default()))
+        let state = StoredState::load(store)
+            .and_then(|stored| {
+                Ok((Logs::load(config, &stored, store, || incarnations.next().unwrap_or_default())?, stored))
+            })
             .ok();
         store.error = None;
-        let unsent_count = logs.as_ref().map(|logs| Admission::load(now, config, logs, store).backlog.count_messages());
-        let is_readable = store.error.take().is_none();
+        let counts = state.as_ref().and_then(|(logs, stored)| {
+            let unforwarded_count = Admission::load(now, config, logs, store).backlog.count_messages();
+            let unsafe_count = Durability::count_stored_unsent(config, stored, logs, store).ok()?;
+            Some((unforwarded_count, unforwarded_count.max(unsafe_count)))
+        });
+        let (unforwarded_count, unsent_count) = counts.filter(|_| store.error.take().is_none()).unzip();
+        store.error = None;
         Self {
             is_catching_up: true,
-            missing_count: logs.map_or(0, |logs| logs.count_missing()),
-            unsent_count: unsent_count.filter(|_| is_readable),
+            missing_count: state.map_or(0, |(logs, _)| logs.count_missing()),
+            unsent_count,
+            unforwarded_count,
             storage_error: Some(error.to_string()),
             ..Self::default()
         }
@@ -55,7 +64,8 @@ impl Engine {
             is_catching_up: self.is_history_incomplete(now),
             missing_count,
             catch_up_remaining_s: self.catch_up.estimate_remaining_s(),
-            unsent_count: Some(self.admission.backlog.count_messages() + self.replicator.copies.count_unsent()),
+            unsent_count: Some(self.admission.backlog.count_messages().max(self.durability.count_unsent())),
+            unforwarded_count: Some(self.admission.backlog.count_messages()),
             is_shedding: self.hints.is_shedding,
             storage_error: None,
             counters: NodeCounters {

@@ -13,7 +13,7 @@ pub enum Timer {
     SampleCatchUp,
     /// Takes the next step of each search for missing messages, and declares gaps.
     Search,
-    /// Offers a neighbour this server's messages that nobody requests.
+    /// Offers a neighbour this server's messages that nobody requests, and reviews their copies.
     Offer,
     /// Decides over how many trees this server spreads its messages.
     Spread,

@@ -60,13 +60,12 @@ impl Logs {
         }
     }
 
-    /// Returns the forwarded sequence numbers that have not expired in each of this server's logs. It loads no log.
-    pub fn list_forwarded_ranges(&self, store: &mut Store) -> BTreeMap<LogId, Range<u32>> {
+    /// Returns the sequence numbers that have not expired in each of this server's logs. It loads no log.
+    pub fn list_unexpired_ranges(&self, store: &mut Store) -> BTreeMap<LogId, Range<u32>> {
         let archived = read_origin_logs(store, self.server);
         let loaded = self.list_own_logs().iter().map(|&index| (self[index].id, &self[index].state));
         let states = archived.iter().map(|(id, (state, _))| (*id, state)).chain(loaded);
-        let ranges = states.map(|(id, state)| (id, state.expired_end..state.forwarded_end));
-        ranges.filter(|(_, sequences)| !sequences.is_empty()).collect()
+        states.map(|(id, state)| (id, state.expired_end..state.known_end)).collect()
     }
 
     pub(super) fn load_archived_logs(&mut self, store: &mut Store) {

@@ -387,10 +387,6 @@ impl Logs {
         }
     }
 
-    pub fn append_empty_record(&mut self, store: &mut Store) {
-        self.append_message(store, build_lineage_draft(Vec::new(), false), 0);
-    }
-
     /// Tells every server not to wait for `sequences` of this server's log `index`.
     pub fn declare_gaps(&mut self, store: &mut Store, index: LogIndex, sequences: &RangeSet) {
         let (incarnation, descriptor) = (self[index].id.incarnation, self[index].get_descriptor());

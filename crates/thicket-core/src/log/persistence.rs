@@ -187,11 +187,6 @@ impl Logs {
         }
     }
 
-    /// Iterates over the indexes of the rooms for which the operator has ever changed [`Self::set_urgent_only`].
-    pub fn list_switched_rooms(&self) -> impl Iterator<Item = usize> {
-        self.urgent_only_overrides.keys().map(|&index| index.into())
-    }
-
     /// Returns whether the server follows only the urgent messages of the room at `index` in the roster.
     fn is_urgent_only(&self, index: usize) -> bool {
         let room = self.federation.resolve_room_alias(RoomId::from_seed_index(index));

@@ -165,8 +165,6 @@ impl MessageKind {
 
     /// Its recipients have been added to a seeded room, and the origin's later messages in that room are due at them.
     pub const MEMBER_START: Self = Self::Extension(128);
-    /// Its origin has switched to only the urgent messages of a room.
-    pub const URGENT_ONLY: Self = Self::Extension(140);
 
     /// Returns whether messages of this kind go from one server to one other, and belong to no room.
     pub fn is_server_message(self) -> bool {

@@ -17,7 +17,6 @@ mod peer;
 mod records;
 mod scheduler;
 mod search;
-mod second_copies;
 mod session;
 mod subscriptions;
 #[cfg(test)]
@@ -37,8 +36,6 @@ use rustc_hash::FxHashMap;
 pub use scheduler::FrameContents;
 use scheduler::FrameFiller;
 use search::{RetiredWaits, Searches};
-use second_copies::SecondCopies;
-pub use second_copies::{Audience, CopyReview, Presence, RenewalScope, UrgentOnlyServers};
 use session::{FormerStarts, StreamTarget};
 pub use session::{ReceivedAnswer, Session, build_header, resolve_room};
 use subscriptions::SubscriptionKey;
@@ -66,24 +63,13 @@ pub struct Replicator {
     idle_starts: FxHashMap<LinkId, FormerStarts>,
     pub searches: Searches,
     offers: Offers,
-    pub copies: SecondCopies,
-    pub urgent_only_servers: UrgentOnlyServers,
     pauses: Pauses,
     lazy: Lazy,
 }
 
 impl Replicator {
-    pub fn load(
-        config: &Config,
-        stored: &StoredState,
-        logs: &mut Logs,
-        store: &mut Store,
-    ) -> Result<Self, StorageError> {
-        let mut replicator = Self {
-            copies: SecondCopies::load(stored, logs, store)?,
-            urgent_only_servers: UrgentOnlyServers::load(stored, store)?,
-            ..Self::default()
-        };
+    pub fn load(config: &Config, stored: &StoredState, store: &mut Store) -> Result<Self, StorageError> {
+        let mut replicator = Self::default();
         replicator.searches.retired_waits = RetiredWaits::load(stored)?;
         for ((peer, index), mut reassembler) in Reassembler::load_all(stored)? {
             let link = (0..config.links.len()).filter(|&link| config.links[link].peer == peer).nth(index);
@@ -97,7 +83,6 @@ impl Replicator {
 
     /// Writes the changed state into the open transaction.
     pub fn save_state(&mut self, config: &Config, store: &mut Store) {
-        self.copies.save_entries(store);
         self.searches.retired_waits.save_waits(store);
         for (link, reassembler) in self.list_reassemblers() {
             let peer = config.links[link.0].peer;
@@ -122,7 +107,7 @@ impl Replicator {
             peer.subscriptions.share_extent(view, &mut peer.session, log);
         }
         peer.session.send_record(LogRecord::Ready);
-        self.offers.start_session(view, &mut peer, &self.copies);
+        self.offers.start_session(link);
         self.peers.insert(link, peer);
     }
 
@@ -354,34 +339,19 @@ impl Replicator {
 
     /// Offers a neighbour those of `unsent`, each a log, a sequence number and a room, that nobody requests.
     pub fn offer_messages(&mut self, view: &View, unsent: impl Iterator<Item = (LogIndex, u32, RoomId)>) {
-        self.offers.offer_messages(view, &mut self.peers, &mut self.copies, unsent);
+        self.offers.offer_messages(view, &mut self.peers, unsent);
+    }
+
+    /// Asks the peer on `link` to fetch those of the stored `sequences` of `log` that it lacks.
+    pub fn offer_copies(&mut self, view: &View, link: LinkId, log: LogIndex, sequences: &RangeSet) {
+        if let Some(peer) = self.peers.get_mut(&link) {
+            offers::send_offers(view, peer, sequences.iter().flatten().map(|sequence| (log, sequence)));
+        }
     }
 
     /// Records that the peer on `link` has stored `sequences` of this server's `log`.
     pub fn record_forwarded(&mut self, link: LinkId, log: LogIndex, sequences: Range<u32>) {
         self.offers.record_forwarded(link, log, sequences);
-    }
-
-    /// Records that the text of this server's `log` below `end` has expired at the peer on `link`.
-    pub fn handle_expiry(&mut self, view: &View, link: LinkId, log: LogIndex, end: u32) {
-        let (holder, id) = (view.config.links[link.0].peer, view.logs[log].id);
-        // A record never expires, so a peer that lacks one has lost it.
-        let is_text =
-            |sequence| view.read_messages(log, sequence..sequence + 1, 1).iter().all(|message| message.kind.expires());
-        // The `Fetch` that follows is then declined.
-        if let Some(peer) = self.peers.get_mut(&link) {
-            let expired =
-                self.copies.list_probes(holder).filter(|probe| probe.0 == id && probe.1 < end && is_text(probe.1));
-            peer.subscriptions.get_channel(log).peer_holds.union_with(&expired.map(|(_, sequence)| sequence).collect());
-        }
-        self.copies.record_expiry(holder, id, end);
-    }
-
-    /// Returns the sequence numbers of `log` at which a neighbour waits for the messages of `audience`.
-    pub fn find_requested(&self, view: &View, log: LogIndex, audience: &Audience) -> RangeSet {
-        let mut requested = RangeSet::default();
-        self.peers.values().for_each(|peer| requested.union_with(&offers::find_requested(view, peer, log, audience)));
-        requested
     }
 
     /// Asks the suppliers for the answers that they have deferred in `logs`.

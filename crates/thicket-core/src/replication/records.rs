@@ -76,9 +76,6 @@ impl Replicator {
             }
             LogRecord::Fetch { stream, sequences } => {
                 let log = session.compressor.get_target(stream)?.log;
-                // A `Fetch` can cross the message that it requests.
-                let unsent = sequences.get_difference(&subscriptions.get_channel(log).peer_holds);
-                self.copies.record_fetch(view.config.links[link.0].peer, view.logs[log].id, &unsent);
                 subscriptions.handle_fetch(view, session, log, stream, &sequences);
             }
             LogRecord::Query { log, sequences } => {

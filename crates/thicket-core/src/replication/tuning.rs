@@ -148,33 +148,6 @@ pub const MAX_PULL_WAIT_S: f64 = 40.0;
 pub const MIN_DESCRIBED_BPS: f64 = 200.0;
 pub const MAX_WAIT_FOR_DESTINATIONS_S: f64 = 30.0;
 
-// Second copies
-
-/// A message gets another copy once the neighbour that stored it has been unreachable for this long, which takes at least 40 s more
-/// to be noticed. Over a link with an allowance, the longer time applies.
-pub const HOLDER_TIMEOUT_S: f64 = 260.0;
-pub const METERED_HOLDER_TIMEOUT_S: f64 = 3600.0;
-/// Such copies are made while less than this share of the allowance is spent, and this many at a time.
-pub const MAX_RENEWAL_BUDGET_SHARE: f64 = 0.4;
-pub const MAX_METERED_RENEWALS: usize = 16;
-/// A message has probably arrived when its audience has been reachable for the first time in total. It then gets a new copy
-/// only if its holder is lost or long absent. After the second, few backlogs can still hold it, and that copy spares an allowance.
-pub const DELIVERY_TIMEOUT_S: f64 = 1800.0;
-pub const BACKLOG_TIMEOUT_S: f64 = 86_400.0;
-/// An audience with an unreachable server is reachable if this many others are.
-pub const MIN_REACHABLE_RECIPIENTS: usize = 3;
-/// Beyond this many logs with one reachable holder and reachable recipients, the entries of the oldest are on disk only.
-pub const MAX_LOADED_GROUPS: usize = 512;
-/// After a server has connected, the reports of unreachable servers are outdated for this long.
-pub const REPORT_DELAY_S: f64 = 45.0;
-/// After its start, a server may not yet have noticed an unreachable one for this long.
-pub const FIRST_REPORT_DELAY_S: f64 = 150.0;
-/// A new session checks that the neighbour still has the last message of this many audiences.
-pub const MAX_RECENT_PROBES: usize = 8;
-/// One review of the second copies reads at most this many messages, and renews those of this many logs and audiences.
-pub const MAX_COPY_SCAN_LENGTH: usize = 4096;
-pub const MAX_RENEWED_ENTRIES: usize = 64;
-
 // Searches
 
 /// A root searches for the messages of an origin that has been absent from its tree for this long.

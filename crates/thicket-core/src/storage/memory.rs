@@ -13,7 +13,7 @@ use super::{
     Account, AcknowledgementState, HistoryQuery, Order, Relation, StateEntry, Storage, StorageError,
     StoredAcknowledgement,
 };
-use crate::message::{Delivery, Gap, LogId, Message, MessageId, MessageKind, RoomId};
+use crate::message::{Delivery, Gap, LogId, Message, MessageId, RoomId};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum TimelineEntry {
@@ -150,11 +150,6 @@ impl Storage for MemoryStorage {
         let rows = self.logs.get(&log).map_or(&[][..], Vec::as_slice);
         let rows = rows[find_first_row(rows, sequences.start)..].iter().take_while(|row| row.sequence < sequences.end);
         Ok(rows.take(limit).map(|row| row.message.clone()).collect())
-    }
-
-    fn read_records(&mut self, kind: MessageKind) -> Result<Vec<Arc<Message>>, StorageError> {
-        let messages = self.logs.values().flatten().map(|row| &row.message);
-        Ok(messages.filter(|message| message.kind == kind).cloned().collect())
     }
 
     fn show_message(&mut self, message: &Arc<Message>, delivery: Delivery) -> Result<bool, StorageError> {

@@ -20,7 +20,7 @@ pub use send_order::SendOrder;
 pub(crate) use state::{StateKey, StoredState, describe_damage};
 pub use state::{get_followed_rooms_key, parse_log_state_key};
 
-use crate::message::{Delivery, Gap, LogId, Message, MessageId, MessageKind, RoomId, ServerId};
+use crate::message::{Delivery, Gap, LogId, Message, MessageId, RoomId, ServerId};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("storage failed: {0}")]
@@ -77,9 +77,6 @@ pub trait Storage {
         sequences: Range<u32>,
         limit: usize,
     ) -> Result<Vec<Arc<Message>>, StorageError>;
-
-    /// Returns all stored messages of `kind`, in any order. It may read the whole store.
-    fn read_records(&mut self, kind: MessageKind) -> Result<Vec<Arc<Message>>, StorageError>;
 
     /// Appends a stored message to the timeline that clients read. Returns `false` if it is there already, or if the stored
     /// message has another kind, as a tombstone has.

@@ -41,8 +41,7 @@ pub(crate) enum StateKey {
     PartialMessage(ServerId, MessageId),
     /// Its values are ignored.
     Unused19,
-    /// The messages of this server that a neighbour has stored, or under `None` those that one has lost.
-    HeldCopies(Option<ServerId>, LogId),
+    Unused20(Option<ServerId>, LogId),
     /// Present during the first catch-up of a server that was added to a running federation, with the minute of its start.
     JoinMinute,
     /// The ledgers of the links and modems that others have replaced.
@@ -53,27 +52,35 @@ pub(crate) enum StateKey {
     TrafficMinute,
     /// Like `PartialMessage`, for the link with this index among those to the neighbour.
     ParallelPartialMessage(ServerId, usize, MessageId),
-    /// The messages of this server that an earlier release has forwarded, and that are not in `HeldCopies` yet.
-    UntrackedMessages,
-    /// The servers that have announced a switch to a room's urgent messages.
-    UrgentOnlyServers,
+    Unused26,
+    Unused27,
     /// For how long this server has searched for the messages of retired origins.
     RetiredWaits,
-    /// The servers that were in each room whenever this server wrote in it, in one of its logs.
-    ConstantMembers(LogId),
+    Unused29(LogId),
     /// What the database that a restore has replaced knew of the other origins' logs.
     ReplacedLogs,
-    /// Like `HeldCopies`, for entries that are not kept in memory. The last field is their highest revision.
-    DormantCopies(ServerId, LogId, u64),
+    Unused31(ServerId, LogId, u64),
     /// The clock of a frontier on the net with this index. The flag is set for the stream that this station sends.
     NetClock(usize, bool),
     /// The position of a log in that frontier.
     NetPosition(usize, bool, LogId),
     /// The last term of the net with this index.
     NetTerm(usize),
+    /// The servers that have acknowledged the messages of this server's log with this incarnation.
+    Copies(u32),
+    /// The state of each of those servers.
+    Holders,
+    /// The last token with which this server has acknowledged messages, and the last of each run before that one.
+    LastDiskToken,
+    EarlierDiskTokens,
 }
 
 impl StateKey {
+    /// Returns whether the value is one of the estimates of second copies that 0.3.0 wrote.
+    pub fn is_obsolete(self) -> bool {
+        matches!(self, Self::Unused20(..) | Self::Unused26 | Self::Unused27 | Self::Unused29(_) | Self::Unused31(..))
+    }
+
     pub fn encode(self) -> Vec<u8> {
         postcard::to_extend(&self, Vec::new()).expect("the key is serializable")
     }
@@ -168,7 +175,7 @@ mod tests {
             (17, StateKey::LedgerNames),
             (23, StateKey::UndeclaredGaps(log)),
             (30, StateKey::ReplacedLogs),
-            (31, StateKey::DormantCopies(log.origin, log, 0)),
+            (31, StateKey::Unused31(log.origin, log, 0)),
         ];
         for (index, key) in indexed_keys {
             assert_eq!(key.encode()[0], index, "{key:?}");

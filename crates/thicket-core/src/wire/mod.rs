@@ -7,6 +7,7 @@ pub mod congestion;
 pub mod control;
 pub mod descriptor;
 pub mod destination;
+pub mod durability;
 pub mod expiry;
 pub mod field_model;
 pub mod fields;

@@ -106,8 +106,9 @@ fn find_reachability_alert(report: &StatusReport) -> Option<Alert> {
         return None;
     }
     if !node.is_connected {
-        let unsent_count = node.unsent_count.unwrap_or(0);
-        let problem = format!("this camp is cut off from all others, with {unsent_count} unsent messages");
+        let unforwarded_count = node.unforwarded_count.unwrap_or(0);
+        let problem =
+            format!("this camp is cut off from all others, with {unforwarded_count} messages that have not left it");
         let action =
             "Check the modems, antennas and power. Staff can keep writing, but must pass urgent news another way.";
         let alert = Alert { duration_s: heard_s.unwrap_or(report.uptime_s), ..Alert::new("cut off", problem, action) };

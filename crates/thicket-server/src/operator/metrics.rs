@@ -33,7 +33,8 @@ impl Metrics<'_> {
     fn add_node_metrics(&mut self) {
         let StatusReport { node, uptime_s, database_bytes, warnings, .. } = self.report;
         let missing_count = if node.storage_error.is_some() { f64::NAN } else { node.missing_count as f64 };
-        let unsent_count = node.unsent_count.map_or(f64::NAN, |count| count as f64);
+        let [unsent_count, unforwarded_count] =
+            [node.unsent_count, node.unforwarded_count].map(|count| count.map_or(f64::NAN, |count| count as f64));
         for (name, help, value) in [
             ("uptime_seconds", "Time since the server started", *uptime_s),
             ("storage_failing", "1 while writes fail", node.storage_error.is_some().into()),
@@ -42,7 +43,8 @@ impl Metrics<'_> {
             ("catching_up", "1 while the history may be incomplete", node.is_catching_up.into()),
             ("catch_up_remaining_seconds", "Estimate, or NaN", node.catch_up_remaining_s.unwrap_or(f64::NAN)),
             ("missing_messages", "Upper bound of the messages not yet received, or NaN", missing_count),
-            ("unsent_messages", "Own messages that wait for a neighbour, or NaN", unsent_count),
+            ("unsent_messages", "Own messages that lack two copies at other servers, or NaN", unsent_count),
+            ("unforwarded_messages", "Own messages that wait for a neighbour, or NaN", unforwarded_count),
             ("connected", "1 while any other server answers", node.is_connected.into()),
             ("unreachable_servers", "Servers to which there is no path", node.unreachable_servers.len() as f64),
             ("behind_seconds", "Delay that a neighbour reports, or 0", node.lag.map_or(0, |lag| lag.delay_s).into()),

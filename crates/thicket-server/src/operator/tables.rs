@@ -25,11 +25,13 @@ impl StatusReport {
             (false, true) => "more than a link carries",
             (false, false) => "normal",
         };
-        let doubt = match self.node.is_connected || self.server_names.len() <= self.retired_servers.len() + 1 {
-            true => "",
-            false => "; while cut off, this camp cannot check that others still have its earlier ones",
+        let describe_unsent = |counts| match counts {
+            (0, _) => "0 messages, so closing this camp loses none".to_owned(),
+            (count, unforwarded_count) => {
+                format!("{count} messages lack two copies at other camps; {unforwarded_count} wait for a neighbour")
+            }
         };
-        let unsent = self.node.unsent_count.map(|count| format!("{count} messages wait for a neighbour{doubt}"));
+        let unsent = self.node.unsent_count.zip(self.node.unforwarded_count).map(describe_unsent);
         let format_if_running = |text: String| format_optional(self.node.storage_error.is_none().then_some(text));
         let (server_count, retired_count) = (self.server_names.len(), self.retired_servers.len());
         [

@@ -52,6 +52,7 @@ impl ServerStatus {
             missing_count: status.missing_count,
             catch_up_remaining_s: status.catch_up_remaining_s,
             unsent_count: status.unsent_count,
+            unforwarded_count: status.unforwarded_count,
             shedding: status.is_shedding,
             storage_error: status.storage_error,
             private_rooms_closed: self.context.node.get_room_table().0.are_private_rooms_closed(),

@@ -438,8 +438,11 @@ pub struct StatusView {
     pub catch_up_remaining_s: Option<f64>,
     /// About how late new messages arrive, if a neighbour reports that they wait for minutes.
     pub behind_s: Option<u32>,
-    /// This server's messages that wait for a neighbour. Null if the database cannot be read.
+    /// This server's messages that neither all their recipients nor two other servers are known to hold. Null if the database
+    /// cannot be read.
     pub unsent_count: Option<u64>,
+    /// Those of them that wait for a neighbour.
+    pub unforwarded_count: Option<u64>,
     /// Whether overload makes the server drop typing and presence. Sends may then be refused.
     pub shedding: bool,
     pub storage_error: Option<String>,

@@ -1,10 +1,11 @@
-//! Checks that a server which reports nothing unsent can be removed, and draws the faults that put its second copies at risk.
+//! Checks that a server which reports nothing unsent can be removed together with any other, and draws the faults that put its second copies at risk.
 
 use rand::RngExt;
 use rustc_hash::FxHashSet;
 use thicket_core::{MessageId, TimelineEntry};
 
 use super::FuzzFailure;
+use super::convergence::are_live_nodes_connected;
 use super::random::{FuzzRng, choose_value, draw_log_uniform};
 use crate::scenario::{ActionKind, Fault, FaultKind, NodeFault, NodeSelector, Room, Scenario};
 use crate::simulator::Simulator;
@@ -51,25 +52,62 @@ fn list_shown_messages<'a>(simulator: &'a Simulator, node: usize) -> impl Iterat
     })
 }
 
-/// Checks each connected server without unsent messages. A running server has each of its messages and that log's header, unless a
-/// recipient has shown the message and stopped since.
+/// Checks each running server without unsent messages, whether or not it is connected. Each of its messages, with the header of its
+/// log, is at two other running servers or at all its recipients. It is also at one running server, unless a stopped one has shown it.
 pub(super) fn check_second_copies(simulator: &Simulator) -> Result<(), FuzzFailure> {
-    let nodes = &simulator.get_scenario().nodes;
+    let Scenario { nodes, rooms, .. } = simulator.get_scenario();
     let (running, stopped): (Vec<_>, Vec<_>) = (0..nodes.len()).partition(|&node| simulator.get_node(node).is_some());
     let delivered = FxHashSet::from_iter(stopped.iter().flat_map(|&node| list_shown_messages(simulator, node)));
     for &origin in &running {
-        if !simulator.get_status(origin).is_some_and(|status| status.is_connected && status.unsent_count == Some(0)) {
+        let Some(unsent_count) = simulator.get_status(origin).and_then(|status| status.unsent_count) else { continue };
+        let (name, roster) = (&nodes[origin].name, simulator.get_roster(origin));
+        if unsent_count > 0 {
+            if can_make_copies(simulator, running.len()) {
+                return Err(FuzzFailure::NotSettled(format!("node={name} unsent_count={unsent_count}")));
+            }
             continue;
         }
-        let has_message = |node: usize, id| simulator.get_disk(node).contents.has_message(id);
-        let is_only_copy =
-            |id| has_message(origin, id) && !running.iter().any(|&node| node != origin && has_message(node, id));
-        let mut messages = list_shown_messages(simulator, origin)
-            .filter(|id| usize::from(id.log.origin.0) == origin && !delivered.contains(id));
-        if let Some(id) = messages.find(|&id| is_only_copy(id) || is_only_copy(MessageId { sequence: 0, ..id })) {
-            let name = &nodes[origin].name;
-            return Err(FuzzFailure::NotSettled(format!("node={name} has unsent_count=0 and the only copy of {id}")));
+        for id in list_shown_messages(simulator, origin).filter(|id| usize::from(id.log.origin.0) == origin) {
+            let get_disk = |node: usize| &simulator.get_disk(node).contents;
+            let Some(message) = get_disk(origin).get_message(id) else { continue };
+            let required_ids = [id, MessageId { sequence: 0, ..id }];
+            let is_holder = |node| {
+                required_ids.iter().all(|&id| get_disk(node).has_message(id) || !get_disk(origin).has_message(id))
+            };
+            let holder_count = running.iter().filter(|&&node| node != origin && is_holder(node)).count();
+            // Once the roster has changed a room, the scenario no longer says who is in it.
+            let index = message.room.get_configured_index();
+            let index = index.filter(|&index| roster.rooms.get(index).is_none_or(|seed| seed.version == 0));
+            let members =
+                index.and_then(|index| rooms.get(index)).into_iter().flat_map(|room| room.nodes.iter().copied());
+            let mut recipients = members.chain(message.addressing.recipients.iter().map(|server| server.0.into()));
+            let lacking = recipients.find(|&node| !roster.servers[node].is_retired && !is_holder(node));
+            if holder_count == 0 && !delivered.contains(&id) {
+                return Err(FuzzFailure::NotSettled(format!(
+                    "node={name} has unsent_count=0 and the only copy of {id}"
+                )));
+            } else if let Some(node) = lacking.filter(|_| holder_count < 2) {
+                return Err(FuzzFailure::NotSettled(format!(
+                    "node={name} has unsent_count=0, but {id} has holder_count={holder_count}, and node={} lacks it",
+                    nodes[node].name
+                )));
+            }
         }
     }
     Ok(())
+}
+
+/// Returns whether nothing keeps a server from finding two holders: most servers run and are connected, and no budget limits copies.
+fn can_make_copies(simulator: &Simulator, running_count: usize) -> bool {
+    let scenario = simulator.get_scenario();
+    let modems = scenario.nodes.iter().flat_map(|node| &node.modems);
+    running_count >= 3
+        && 2 * running_count > scenario.nodes.len()
+        && are_live_nodes_connected(scenario)
+        && scenario
+            .links
+            .iter()
+            .map(|link| link.budget)
+            .chain(modems.map(|modem| modem.budget))
+            .all(|budget| budget.is_none())
 }

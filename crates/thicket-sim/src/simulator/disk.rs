@@ -77,10 +77,6 @@ impl Storage for Disk {
         self.contents.read_messages(log, sequences, limit)
     }
 
-    fn read_records(&mut self, kind: MessageKind) -> Result<Vec<Arc<Message>>, StorageError> {
-        self.contents.read_records(kind)
-    }
-
     fn show_message(&mut self, message: &Arc<Message>, delivery: Delivery) -> Result<bool, StorageError> {
         self.contents.show_message(message, delivery)
     }

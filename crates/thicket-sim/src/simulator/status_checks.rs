@@ -102,16 +102,20 @@ impl Simulator<'_> {
         }
     }
 
+    /// A message counts while a member lacks it and fewer than two other disks have it.
     /// An origin learns only later that a holder has lost its disk, so this ends at the first such loss.
     fn check_unsent_counts(&mut self, sample: &Sample, now_s: f64) {
         if self.scenario.faults.iter().any(|fault| fault.is_disk_loss() && fault.at_s <= now_s) {
             return;
         }
         let mut counts = vec![0; self.hosts.len()];
-        for id in BTreeSet::from_iter(sample.unshown_messages.iter().map(|&(id, _)| id)) {
+        let has_message = |node, id| self.get_disk(node).contents.has_message(id);
+        let is_due = |id: MessageId, node: usize| !self.get_roster(id.log.origin.0.into()).servers[node].is_retired;
+        let lacking = sample.unshown_messages.iter().filter(|&&(id, node)| !has_message(node, id) && is_due(id, node));
+        for id in BTreeSet::from_iter(lacking.map(|&(id, _)| id)) {
             let origin = usize::from(id.log.origin.0);
-            let has_copy = |node| node != origin && self.get_disk(node).contents.has_message(id);
-            counts[origin] += u64::from(!(0..self.hosts.len()).any(has_copy));
+            let mut holders = (0..self.hosts.len()).filter(|&node| node != origin && has_message(node, id));
+            counts[origin] += u64::from(holders.nth(1).is_none());
         }
         for (node, (status, count)) in sample.statuses.iter().zip(counts).enumerate() {
             if let Some(unsent_count) = status.as_ref().and_then(|status| status.unsent_count)
@@ -119,7 +123,9 @@ impl Simulator<'_> {
             {
                 self.report_false_status(
                     node,
-                    format!("has unsent_count={unsent_count}, and the only copy of {count}"),
+                    format!(
+                        "has unsent_count={unsent_count}, but {count} undelivered messages have fewer than two holders"
+                    ),
                 );
             }
         }

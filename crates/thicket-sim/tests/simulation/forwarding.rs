@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use thicket_core::directory::{Access, Description, RoomSeed, UserId};
-use thicket_core::{Draft, Event, Message, MessageId, MessageKind, RoomId, ServerId, Storage, TimelineEntry};
+use thicket_core::{Draft, Event, MessageId, MessageKind, RoomId, ServerId, Storage, TimelineEntry};
 use thicket_sim::fuzz::FuzzMode;
 use thicket_sim::node_config::build_room_seed;
 use thicket_sim::scenario::{Budget, FaultKind, NodeFault, Priority, Room, Scenario};
@@ -61,15 +61,20 @@ fn offered_message_does_not_hide_earlier_message_of_another_room() {
 }
 
 #[test]
-fn message_is_unsent_until_neighbor_stores_it() {
+fn message_is_unforwarded_until_neighbor_stores_it_and_unsent_until_two_do() {
     let scenario = build_root_with_unreachable_members("order");
     let mut simulator = start_simulator(&scenario);
-    for (time_s, expected_count) in [(SEND_S + 1.0, 1), (SEND_S + 60.0, 0)] {
-        run_until_second(&mut simulator, time_s);
+    let events = EventLog::attach_to(&mut simulator);
+    let mut get_counts = |delay_s| {
+        run_until_second(&mut simulator, SEND_S + delay_s);
         let status = simulator.get_status(0).unwrap();
-        let sent_count: u64 = status.links.iter().map(|link| link.counters.sent_messages).sum();
-        assert_eq!((status.unsent_count, sent_count), (Some(expected_count), 1 - expected_count));
-    }
+        let id = events.find_shown_id(0).unwrap();
+        let copy_count = (1..5).filter(|&node| simulator.get_disk(node).contents.has_message(id)).count();
+        (status.unforwarded_count.unwrap(), status.unsent_count.unwrap(), copy_count)
+    };
+    assert_eq!(get_counts(1.0), (1, 1, 0));
+    assert_eq!(get_counts(60.0).0, 0);
+    assert_eq!(get_counts(180.0), (0, 0, 2));
 }
 
 #[test]
@@ -336,36 +341,6 @@ fn members_that_switched_to_urgent_messages_before_upgrade_of_origin_do_not_end_
     assert_running_origin_can_close(simulator, SEND_S + 2700.0);
 }
 
-#[test]
-fn switch_to_urgent_messages_is_announced_although_it_has_ended() {
-    let scenario = build_room_with_reachable_members(&[2, 4, 5, 6]);
-    let mut simulator = start_simulator(&scenario);
-    // No announcement is due between these, as at a server that upgrades after both.
-    [true, false].into_iter().for_each(|is_urgent_only| set_urgent_only(&mut simulator, START_S, is_urgent_only));
-    run_until_second(&mut simulator, SEND_S);
-    let records = simulator.call_node(1, |core, _| core.get_storage_mut().read_records(MessageKind::URGENT_ONLY));
-    assert_eq!(records.unwrap().unwrap().unwrap().len(), 3);
-}
-
-#[test]
-#[should_panic(expected = "the message is lost")]
-fn known_issue_members_that_do_not_announce_their_switch_to_urgent_messages_end_renewal() {
-    let scenario = build_room_with_reachable_members(&[2, 4, 5, 6]);
-    let mut simulator = start_simulator(&scenario);
-    set_urgent_only(&mut simulator, START_S + 300.0, true);
-    run_until_second(&mut simulator, SEND_S + 799.99);
-    // The origin then has what it would have from members that run the previous release.
-    let remove_announcements = |disk: &mut dyn Storage| {
-        for record in disk.read_records(MessageKind::URGENT_ONLY).unwrap() {
-            let tombstone = Message { kind: MessageKind::TOMBSTONE, ..Message::clone(&record) };
-            disk.replace_with_tombstone(&tombstone.into()).unwrap();
-        }
-    };
-    simulator.call_node(1, |core, _| remove_announcements(core.get_storage_mut())).unwrap();
-    downgrade_origin_state(&mut simulator);
-    assert_running_origin_can_close(simulator, SEND_S + 2700.0);
-}
-
 /// Publishes the next version of the seeded room `id`.
 fn set_room_members(simulator: &mut Simulator, time_s: f64, id: RoomId, members: &[usize]) {
     run_until_second(simulator, time_s);
@@ -435,8 +410,7 @@ fn members_that_joined_after_upgrade_of_origin_do_not_end_renewal() {
 }
 
 #[test]
-#[should_panic(expected = "the message is lost")]
-fn known_issue_members_that_joined_before_upgrade_of_origin_end_renewal() {
+fn members_that_joined_before_upgrade_of_origin_do_not_end_renewal() {
     assert_renewal_of_message_from_before_upgrade(SEND_S + 750.0);
 }
 
@@ -458,30 +432,30 @@ fn requested_copy_is_renewed_over_metered_link_after_an_hour() {
     scenario.add_node_fault(SEND_S + 120.0, None, 0, NodeFault::Kill);
     let mut simulator = start_simulator(&scenario);
     run_until_second(&mut simulator, SEND_S + 1800.0);
-    assert_eq!(get_unsent_count(&simulator, 1), 2);
+    // The recipients of the later message have acknowledged it.
+    assert_eq!(get_unsent_count(&simulator, 1), 1);
     assert_origin_can_close(&scenario, SEND_S + 5400.0);
 }
 
 #[test]
-fn cut_off_origin_counts_only_copies_whose_recipients_were_unreachable() {
+fn cut_off_origin_counts_the_messages_that_need_a_holder_beyond_the_cut() {
     let mut scenario = build_network(1200, (1..5).map(|leaf| (0, leaf)));
     scenario.rooms.extend([vec![1, 2], vec![1]].map(|nodes| Room::new(format!("room{}", nodes.len()), nodes)));
     scenario.add_node_fault(START_S, None, 2, NodeFault::Kill);
     for (index, room) in [ALL_NODES_ROOM, 2, 3].repeat(5).into_iter().enumerate() {
-        scenario.add_room_message(SEND_S + index as f64, 1, room, Priority::Normal, &index.to_string());
+        scenario.add_room_message(SEND_S - 300.0 + index as f64, 1, room, Priority::Normal, &index.to_string());
     }
     scenario.add_cut(SEND_S + 120.0, 3000.0, 0);
     scenario.add_node_fault(SEND_S + 1800.0, Some(10.0), 1, NodeFault::Kill);
     let mut simulator = start_simulator(&scenario);
-    for (delay_s, expected_count) in [(100.0, 0), (1500.0, 5), (1811.0, 5), (3600.0, 0)] {
+    for (delay_s, expected_count) in [(119.0, 0), (300.0, 0), (1500.0, 15), (1811.0, 15), (3600.0, 0)] {
         run_until_second(&mut simulator, SEND_S + delay_s);
         assert_eq!(get_unsent_count(&simulator, 1), expected_count, "delay_s={delay_s}");
     }
 }
 
 #[test]
-#[should_panic(expected = "the only copy is not counted")]
-fn known_issue_cut_off_origin_does_not_count_message_whose_only_neighbor_is_destroyed() {
+fn cut_off_origin_counts_message_whose_only_neighbor_is_destroyed() {
     let mut scenario = build_chain(3, 1200);
     scenario.links[1].bps = 100;
     scenario.add_message(SEND_S, 0, &"x".repeat(2000));
@@ -556,8 +530,7 @@ fn renewal_resumes_after_rollback_of_origin_that_had_written_nothing_else() {
 }
 
 #[test]
-#[should_panic(expected = "a message has no second copy")]
-fn known_issue_renewal_ends_if_origin_is_rolled_back_at_once_after_failed_probe() {
+fn renewal_continues_if_origin_is_rolled_back_at_once_after_failed_probe() {
     EARLY_ROLLBACK_DELAYS_S
         .for_each(|delay_s| assert_renewal_after_silent_rollback_of_origin(SEND_S + f64::from(delay_s), false));
 }
@@ -633,6 +606,48 @@ fn urgent_message_is_unsent_until_creation_of_its_room_is_forwarded() {
     assert!((2..900).find(is_forwarded).is_some());
     let mut records = (21..id.sequence).map(|sequence| MessageId { sequence, ..id }).peekable();
     assert!(records.peek().is_some() && records.all(|record| simulator.get_disk(0).contents.has_message(record)));
+}
+
+/// Node 4 writes to node 0, which is off, at the end of a branch. Nodes 3 and 2 are its holders.
+fn build_branch_with_absent_recipient() -> Scenario {
+    let mut scenario = build_network(1200, [(0, 1), (1, 2), (2, 3), (3, 4), (1, 5), (1, 6), (1, 7)]);
+    scenario.rooms.push(Room::new("pair".to_owned(), vec![0, 4]));
+    scenario.add_node_fault(START_S, None, 0, NodeFault::Kill);
+    scenario.add_room_message(SEND_S, 4, 2, Priority::Normal, "order");
+    scenario
+}
+
+#[test]
+fn disk_loss_of_holder_that_is_no_neighbor_is_noticed() {
+    for fault in [NodeFault::Wipe, NodeFault::Restore { snapshot_at_s: SEND_S - 10.0 }] {
+        let mut scenario = build_branch_with_absent_recipient();
+        [1, 2].into_iter().for_each(|node| scenario.add_node_fault(SEND_S + 300.0, Some(10.0), node, fault));
+        let mut simulator = start_simulator(&scenario);
+        let events = EventLog::attach_to(&mut simulator);
+        run_until_second(&mut simulator, SEND_S + 1500.0);
+        assert_eq!(get_unsent_count(&simulator, 4), 0);
+        assert!(simulator.get_disk(2).contents.has_message(events.find_shown_id(4).unwrap()), "{fault:?}");
+    }
+}
+
+#[test]
+fn restart_of_holder_makes_no_message_unsent() {
+    let mut scenario = build_branch_with_absent_recipient();
+    [2, 3, 4]
+        .into_iter()
+        .for_each(|node| scenario.add_node_fault(SEND_S + 200.0 * node as f64, Some(10.0), node, NodeFault::Kill));
+    let mut simulator = start_simulator(&scenario);
+    for delay_s in (115..2000).step_by(20) {
+        run_until_second(&mut simulator, SEND_S + f64::from(delay_s));
+        assert_eq!(get_unsent_count(&simulator, 4), 0, "delay_s={delay_s}");
+    }
+}
+
+#[test]
+fn holder_that_is_restored_to_before_an_earlier_disk_loss_is_noticed() {
+    for seed in [300_000_093, 700_000_275] {
+        assert_recorded_seeds_pass(seed..seed + 1, FuzzMode::Rooms);
+    }
 }
 
 #[test]

@@ -6,7 +6,6 @@ mod catch_up;
 mod contacts;
 mod defective_nodes;
 mod disk_loss;
-mod failing_seeds;
 mod fast_links;
 mod faults;
 mod forwarding;

@@ -62,17 +62,6 @@ fn read_is_ordered_and_respects_range_and_limit() {
 }
 
 #[test]
-fn records_are_read_by_kind_although_they_are_not_shown() {
-    check_both_stores(|storage| {
-        let kind = thicket_core::MessageKind::URGENT_ONLY;
-        let record = Arc::new(Message { kind, ..Message::clone(&create_message(2)) });
-        storage.insert_message(&create_message(1)).unwrap();
-        storage.insert_message(&record).unwrap();
-        assert_eq!(storage.read_records(kind).unwrap(), [record]);
-    });
-}
-
-#[test]
 fn repeated_insert_and_show_change_nothing() {
     check_both_stores(|storage| {
         let message = create_message(1);

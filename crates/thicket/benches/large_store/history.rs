@@ -75,10 +75,6 @@ impl Storage for OriginStorage {
         self.database.borrow_mut().read_messages(log, range, limit)
     }
 
-    fn read_records(&mut self, kind: MessageKind) -> Result<Vec<Arc<Message>>, StorageError> {
-        self.database.borrow_mut().read_records(kind)
-    }
-
     fn show_message(&mut self, message: &Arc<Message>, delivery: Delivery) -> Result<bool, StorageError> {
         self.database.borrow_mut().show_message(message, delivery)
     }

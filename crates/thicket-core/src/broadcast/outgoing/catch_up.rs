@@ -20,7 +20,7 @@ impl Outgoing {
             let position = self.writer.get_position();
             let has_written = match self.catch_up_bits / PART_BITS % CATCH_UP_CLASS_COUNT {
                 0 => self.write_next_position(view) || self.announce_next_log(view),
-                1 => self.write_part(view) || self.write_backlog(view, false),
+                1 => self.write_part(view) || self.write_copy(view) || self.write_backlog(view, false),
                 _ => self.write_requested(view, find_rooms),
             };
             if has_written {

@@ -3,6 +3,7 @@
 mod backlog;
 mod bulk;
 mod catch_up;
+mod copies;
 mod gaps;
 mod positions;
 mod queue;
@@ -118,8 +119,8 @@ pub struct Outgoing {
     /// Advances by the bits of catch-up. Each [`PART_BITS`] of it are the turn of one class.
     catch_up_bits: usize,
     pub reported_unavailable: BTreeMap<LogIndex, RangeSet>,
-    /// This server's messages that are sent again because their holder is gone, until a receiver acknowledges them.
-    pub renewals: BTreeMap<LogIndex, RangeSet>,
+    /// The messages that are sent whatever their rooms are, since a receiver has to hold them.
+    pub copies: VecDeque<(LogIndex, Arc<Message>)>,
     /// This server's own messages, each with the number of symbols of the stream up to its end.
     own_messages: VecDeque<(u64, LogIndex, u32)>,
     /// The text messages written without a request, for tracing.
@@ -207,7 +208,6 @@ impl Outgoing {
     /// Keeps the stream from sending a message that its receiver has.
     pub fn exclude_message(&mut self, log: LogIndex, sequence: u32) {
         self.remove_requested(log, u32::MAX, sequence..sequence + 1);
-        self.end_renewal(log, sequence);
         if let Some(live) = self.live.get_mut(&log).filter(|live| live.unresolved.contains(sequence)) {
             live.unresolved.remove(sequence..sequence + 1);
             live.filtered.insert(sequence..sequence + 1);
@@ -218,26 +218,12 @@ impl Outgoing {
     pub fn take_forwarded(&mut self, symbols: Range<u64>) -> Vec<(LogIndex, u32)> {
         let first = self.own_messages.partition_point(|&(end, ..)| end <= symbols.start);
         let last = self.own_messages.partition_point(|&(end, ..)| end <= symbols.end);
-        let forwarded = Vec::from_iter(self.own_messages.drain(first..last).map(|(_, log, sequence)| (log, sequence)));
-        forwarded.iter().for_each(|&(log, sequence)| self.end_renewal(log, sequence));
-        forwarded
+        self.own_messages.drain(first..last).map(|(_, log, sequence)| (log, sequence)).collect()
     }
 
     /// Stops waiting for the acknowledgement of the messages that end within the first `symbol_count` symbols.
     pub fn forget_own_messages(&mut self, symbol_count: u64) {
         self.own_messages.retain(|&(end, ..)| end > symbol_count);
-    }
-
-    fn end_renewal(&mut self, log: LogIndex, sequence: u32) {
-        if let Some(sequences) = self.renewals.get_mut(&log) {
-            sequences.remove(sequence..sequence + 1);
-            self.renewals.retain(|_, sequences| !sequences.is_empty());
-        }
-    }
-
-    /// Returns the messages of this server's `log` that are written and not acknowledged.
-    pub fn find_unacknowledged(&self, log: LogIndex) -> RangeSet {
-        self.own_messages.iter().filter(|&&(_, other, _)| other == log).map(|&(.., sequence)| sequence).collect()
     }
 
     /// Returns whether a long message or a requested answer waits.
@@ -298,6 +284,7 @@ impl Outgoing {
                 + item_count * TYPICAL_ITEM_BITS
                 + self.transfers.iter().map(Transfer::count_remaining_bits).sum::<usize>(),
             catch_up_bits: (name_count + self.requests_to_send.len()) * TYPICAL_ITEM_BITS
+                + self.copies.iter().map(|(_, message)| message.estimate_item_bits()).sum::<usize>()
                 + self.count_backlog_items(view) * TYPICAL_MESSAGE_BITS
                 + self.count_requested_bits(view, !self.bulk.stations),
         }

@@ -105,7 +105,7 @@ impl Session {
     }
 
     /// Tells the peer that the text of `log` below `end` has expired.
-    pub fn send_expiry(&mut self, view: &View, log: LogIndex, end: u32) {
+    fn send_expiry(&mut self, view: &View, log: LogIndex, end: u32) {
         self.name_log(view, log);
         self.actions.push(Action::SendExpiry(self.link, log, end));
         self.queued_record_count += 1;

@@ -12,8 +12,8 @@ const SENT_S: f64 = START_S + 600.0;
 const HEALED_S: f64 = START_S + 5400.0;
 
 /// The gateway writes to the office during a cut, and is gone for good just before that ends. Station 3 starts after the send.
-fn build_cut_gateway() -> Scenario {
-    let mut scenario = build_office_net(&build_direwolf_1200(), 3, &[]);
+fn build_cut_gateway(station_count: usize) -> Scenario {
+    let mut scenario = build_office_net(&build_direwolf_1200(), station_count, &[]);
     scenario.rooms[EVEN_NODES_ROOM].nodes = vec![OFFICE, GATEWAY];
     scenario.add_cut(START_S, HEALED_S - START_S, 0);
     scenario.add_node_fault(1.0, Some(SENT_S + 1800.0), 3, NodeFault::Kill);
@@ -38,7 +38,7 @@ fn assert_delivery_after_wipe(mut simulator: Simulator) {
 #[test]
 fn copies_are_renewed_after_restart_of_origin_and_disk_loss_of_holder() {
     for fault in [NodeFault::Wipe, NodeFault::Restore { snapshot_at_s: SENT_S - 10.0 }] {
-        let mut scenario = build_cut_gateway();
+        let mut scenario = build_cut_gateway(3);
         scenario.add_node_fault(SENT_S + 400.0, Some(5.0), GATEWAY, NodeFault::Kill);
         scenario.add_node_fault(SENT_S + 900.0, Some(5.0), HOLDER, fault);
         assert_delivery_after_wipe(start_simulator(&scenario));
@@ -48,22 +48,32 @@ fn copies_are_renewed_after_restart_of_origin_and_disk_loss_of_holder() {
 #[test]
 fn copies_of_dead_or_retired_holder_are_unsent_until_another_station_has_them() {
     for is_retired in [false, true] {
-        let mut scenario = build_cut_gateway();
+        let mut scenario = build_cut_gateway(4);
         scenario.add_node_fault(SENT_S + 500.0, None, HOLDER, NodeFault::Kill);
         let mut simulator = start_simulator(&scenario);
         assert_eq!(get_unsent_count(&mut simulator, GATEWAY, SENT_S + 499.0), 0);
+        // Station 4 is the other holder, and stops once station 3 has had time to replace the first.
         if is_retired {
             simulator.call_node(GATEWAY, |core, _| core.retire_server(ServerId(HOLDER as u16))).unwrap();
         }
         let checked_s = SENT_S + if is_retired { 560.0 } else { 1790.0 };
         assert_eq!(get_unsent_count(&mut simulator, GATEWAY, checked_s), 100, "is_retired={is_retired}");
+        assert_eq!(get_unsent_count(&mut simulator, GATEWAY, HEALED_S - 302.0), 0);
+        simulator.stop_node(4);
         assert_delivery_after_wipe(simulator);
     }
 }
 
 #[test]
 fn copies_of_child_are_renewed_at_its_next_parent() {
-    let mut scenario = build_office_net(&build_direwolf_1200(), 4, &[]);
+    // With four stations, only one other server is left.
+    [(4, 1), (6, 0)]
+        .into_iter()
+        .for_each(|(station_count, unsent_count)| check_renewal_of_child(station_count, unsent_count));
+}
+
+fn check_renewal_of_child(station_count: usize, expected_unsent_count: u64) {
+    let mut scenario = build_office_net(&build_direwolf_1200(), station_count, &[]);
     scenario.rooms[EVEN_NODES_ROOM].nodes = vec![3, 4];
     // The only recipient is off from before the send until after the end of the gateway and of the origin.
     scenario.add_node_fault(START_S - 600.0, Some(5400.0), 4, NodeFault::Kill);
@@ -73,7 +83,7 @@ fn copies_of_child_are_renewed_at_its_next_parent() {
     scenario.add_node_fault(SENT_S + 3600.0, None, 3, NodeFault::Kill);
     let mut simulator = start_simulator(&scenario);
     let events = EventLog::attach_to(&mut simulator);
-    assert_eq!(get_unsent_count(&mut simulator, 3, SENT_S + 3599.0), 0);
+    assert_eq!(get_unsent_count(&mut simulator, 3, SENT_S + 3599.0), expected_unsent_count);
     run_until_second(&mut simulator, SENT_S + 9000.0);
     assert!(events.find_shown_time_s(4, "12 injured").is_some());
 }
@@ -111,4 +121,25 @@ fn single_message_survives_the_disk_losses_of_its_holder_and_then_its_gateway() 
     scenario.add_node_fault(START_S + 3300.0, Some(300.0), GATEWAY, NodeFault::Wipe);
     let (_, events) = run_scenario(&scenario);
     assert!(events.find_shown_time_s(OFFICE, "12 injured").is_some(), "the message is lost");
+}
+
+#[test]
+fn copies_for_absent_server_take_quarter_of_net_and_delay_no_order() {
+    let mut scenario = build_office_net(&build_direwolf_1200(), 4, &[]);
+    scenario.rooms[EVEN_NODES_ROOM].nodes = vec![OFFICE, GATEWAY];
+    scenario.add_node_fault(START_S, None, OFFICE, NodeFault::Kill);
+    add_messages(&mut scenario, SENT_S..SENT_S + 10.0, 0.01, (GATEWAY, EVEN_NODES_ROOM), Priority::Normal);
+    let order_times_s = [15.0, 90.0, 300.0].map(|delay_s| SENT_S + delay_s);
+    for at_s in order_times_s {
+        scenario.add_room_message(at_s, GATEWAY, ALL_NODES_ROOM, Priority::Urgent, &format!("order at {at_s}"));
+    }
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    // The copies have 132,000 bits.
+    assert!(get_unsent_count(&mut simulator, GATEWAY, SENT_S + 400.0) > 0);
+    assert_eq!(get_unsent_count(&mut simulator, GATEWAY, SENT_S + 1800.0), 0);
+    for at_s in order_times_s {
+        (2..=4)
+            .for_each(|node| assert_at_most(events.find_shown_time_s(node, &format!("order at {at_s}")), at_s + 40.0));
+    }
 }

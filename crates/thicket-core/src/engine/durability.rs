@@ -1,0 +1,108 @@
+//! Carries the records and the copies of `durability` over links and nets, and tells it each message's recipients.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Engine;
+use crate::durability::{Action, Durability, DurabilityView};
+use crate::message::{Message, Neighbor, Payload, Priority, RoomId, ServerId};
+use crate::storage::Store;
+use crate::time::Instant;
+use crate::wire::bits::DecodeResult;
+use crate::wire::control::Record;
+use crate::wire::durability::{DurabilityRecord, LINK_DURABILITY_KIND, NET_DURABILITY_KIND};
+
+type ListRecipients<'a> = &'a mut dyn FnMut(&Message) -> BTreeSet<ServerId>;
+
+impl Engine {
+    pub(super) fn review_copies(&mut self, now: Instant, store: &mut Store) {
+        let is_connected = self.is_connected(now);
+        self.call_durability(now, store, |durability, view, store, list_recipients| {
+            durability.review_copies(view, store, is_connected, list_recipients)
+        });
+    }
+
+    pub(super) fn handle_durability_record(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        source: Neighbor,
+        body: &Payload,
+    ) -> DecodeResult<()> {
+        let record = DurabilityRecord::decode(body)?;
+        tracing::trace!("t_ms={} server={} source={source:?} {record:?}", now.as_micros() / 1000, self.config.server.0);
+        self.call_durability(now, store, |durability, view, store, list_recipients| {
+            durability.handle_record(view, store, source, record, list_recipients)
+        });
+        Ok(())
+    }
+
+    /// Calls `operation`, and then carries out the actions that it returns.
+    fn call_durability(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        operation: impl FnOnce(&mut Durability, &DurabilityView, &mut Store, ListRecipients) -> Vec<Action>,
+    ) {
+        // After a disk loss, a room may lack members that it had when a message was sent.
+        let are_rooms_known = !(self.directory.is_recovering() || self.logs.is_rolled_back() && self.is_catching_up());
+        let (server_index_end, has_backlog) = (self.get_server_index_end(), self.catch_up.is_active());
+        let Self { config, links, logs, forest, broadcaster, directory, durability, reachability, .. } = self;
+        let list_servers = || (0..server_index_end).map(|index| ServerId(index as u16));
+        let list_members = |room: RoomId, priority| {
+            let federation = &config.federation;
+            let members = match (directory.get_table().get_room(room), room.get_configured_index()) {
+                _ if room == RoomId::UNDISCLOSED => Some(BTreeSet::new()),
+                _ if room == RoomId::FEDERATION || !are_rooms_known => None,
+                (Some(room), _) => Some(room.list_servers()),
+                (None, index) => {
+                    index.and_then(|index| Some(federation.get_rooms().get(index)?.iter().copied().collect()))
+                }
+            };
+            let mut members = members.unwrap_or_else(|| list_servers().collect());
+            if let Some(alias) = room.get_urgent_alias().filter(|_| priority == Priority::Urgent) {
+                let follows_room =
+                    |&server: &_| federation.get_configured_rooms(server).is_some_and(|rooms| rooms.contains(alias));
+                members.extend(list_servers().filter(follows_room));
+            }
+            members
+        };
+        let mut members = BTreeMap::new();
+        let mut list_recipients = |&Message { room, priority, ref addressing, .. }: &Message| {
+            let members =
+                members.entry((room, priority == Priority::Urgent)).or_insert_with(|| list_members(room, priority));
+            let servers = members.iter().chain(&addressing.recipients).copied();
+            servers.filter(|&server| server != config.server && !logs.is_server_retired(server)).collect()
+        };
+        let unreachable_servers = reachability.list_unreachable_servers();
+        let view = DurabilityView { now, config, links, logs, forest, broadcaster, has_backlog, unreachable_servers };
+        for action in operation(durability, &view, store, &mut list_recipients) {
+            self.apply_durability_action(now, store, action);
+        }
+    }
+
+    fn apply_durability_action(&mut self, now: Instant, store: &mut Store, action: Action) {
+        match action {
+            Action::Send(Neighbor::Link(link), record) if self.forest.has_neighbor(link) => {
+                self.links.enqueue_record(link, Record::Optional { kind: LINK_DURABILITY_KIND, body: record.encode() });
+            }
+            Action::Send(Neighbor::Link(_), _) => {}
+            Action::Send(Neighbor::Net(peer), record) => {
+                self.broadcaster.enqueue_optional(&self.config, peer, NET_DURABILITY_KIND, &record.encode())
+            }
+            Action::Copy(neighbor, id, sequences) => match (neighbor, self.logs.find_or_load_log(store, id)) {
+                (Neighbor::Link(link), Some(log)) => self.call_replicator(now, store, |replicator, view| {
+                    replicator.offer_copies(view, link, log, &sequences)
+                }),
+                (Neighbor::Net(peer), Some(log)) => {
+                    self.broadcaster.send_copies(&build_view!(self, now, store), peer, log, &sequences)
+                }
+                (_, None) => {}
+            },
+            Action::MarkForwarded(id, sequences) => {
+                if let Some(log) = self.logs.find_log(id) {
+                    sequences.iter().for_each(|sequences| self.record_forwarded(log, sequences));
+                }
+            }
+        }
+    }
+}
