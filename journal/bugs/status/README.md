@@ -17,7 +17,7 @@
 - [A second gateway was catching up half of the time](listening-gateway-catches-up.md)
 - [The warning of a missing text model ended at a restart](missing-model-warning-ends.md)
 - [A station reported that it was up to date with 802 messages missing](net-station-reports-up-to-date.md)
-- [A paced link held back the report of waiting messages (partly open)](paced-link-holds-delay-report.md)
+- [A paced link held back the report of waiting messages](paced-link-holds-delay-report.md)
 - [Behind a paced allowance, a camp reports too few missing messages](paced-link-understates-missing-count.md)
 - [A connected camp is listed as unreachable behind a very lossy metered link (open)](reachability-late-on-starved-links.md)
 - [A neighbour's restart made a cut-off camp reachable](restart-hides-unreachable-camp.md)
@@ -26,7 +26,7 @@
 - [A private message whose key was destroyed vanished](unreadable-message-unreported.md)
 - [An empty disk reported a complete history when the last origin's log was named](up-to-date-at-name-of-last-log.md)
 - [A camp was up to date while a long message took minutes to reach it](up-to-date-during-long-transfer.md)
-- [A camp is up to date while a long message trickles in (open)](up-to-date-during-slow-transfer.md)
+- [A camp is up to date while a long message trickles in](up-to-date-during-slow-transfer.md)
 - [A camp was up to date while its message waited for a net](up-to-date-while-message-waits-for-net.md)
 - [A camp is up to date while a message waits further away](up-to-date-while-message-waits-further-away.md)
 - [A server said "up to date" while it knew of 85 missing messages](up-to-date-with-known-missing-messages.md)

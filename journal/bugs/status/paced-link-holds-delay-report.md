@@ -1,4 +1,4 @@
-# A paced link held back the report of waiting messages (partly open)
+# A paced link held back the report of waiting messages
 
 **Found by** a model that retested that report on real processes.
 
@@ -8,6 +8,10 @@
 
 **Fix.** The withdrawal is expedited. It follows a report, which is paced, so it adds at most one frame to each. A message whose fragments are all sent no longer counts. The first change alone did not pass the test.
 
-**Still open.** The report itself still waits. No fix was tried: it would be sent for each paced message, from the 1% of the allowance that searches for lost messages depend on.
+**Second fix.** The report itself still waited, so a member was up to date for an hour while its message was paced. Each report that adds a destination is now expedited too. That could have drained the 1% of the allowance
+that searches depend on, so from 82% on a report is no longer withdrawn: the peer could not learn of the next message, and must not claim that there is none.
 
-**Test.** `report_is_withdrawn_over_a_paced_link` and `known_issue_paced_link_holds_back_the_report_of_a_waiting_message`.
+A silent link's report now stands while the link is in the tree. And a withdrawal takes effect only at the next update of the unreachable servers: a supplier that had lost its path sent both at once,
+and its child was up to date for the seconds between them. A camp whose trees are still in a minority, although it lists no server as unreachable, is not up to date either.
+
+**Test.** `report_is_withdrawn_over_a_paced_link` and `report_of_a_waiting_message_crosses_a_paced_link`.

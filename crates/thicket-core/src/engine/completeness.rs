@@ -30,6 +30,9 @@ pub struct Completeness {
     audited_logs: BTreeSet<LogIndex>,
     /// Set from a cut until the suppliers have had time to report: when they were last cut off, or had a request to read.
     requested_at: Option<Instant>,
+    /// Set from a report of waiting messages until the unreachable servers are next updated. A supplier that has lost its path
+    /// withdraws its report and lists those servers at once.
+    pub has_recent_report: bool,
     had_empty_disk: bool,
     /// When an empty disk last knew no log of some server, after the recovery from its start had ended.
     origin_unknown_at: Option<Instant>,
@@ -45,6 +48,7 @@ impl Completeness {
             awaited_ends: BTreeMap::new(),
             audited_logs: BTreeSet::new(),
             requested_at: None,
+            has_recent_report: false,
             had_empty_disk: logs.list_own_logs().len() <= 1,
             origin_unknown_at: None,
         }
@@ -110,7 +114,7 @@ impl Engine {
     /// Returns an upper bound of the messages that this node lacks and that it, or a supplier, knows of.
     pub(super) fn count_missing(&self, now: Instant) -> u64 {
         let known_count = self.logs.count_missing() + self.list_reported_counts(now).sum::<u64>();
-        let known_count = known_count + u64::from(self.has_delayed_messages(now));
+        let known_count = known_count + u64::from(self.has_delayed_messages());
         known_count.max(self.get_lag(now).map_or(0, |lag| lag.message_count.into()))
     }
 
@@ -123,8 +127,10 @@ impl Engine {
             || self.completeness.awaited_ends.iter().any(is_overdue)
             || self.list_reported_counts(now).next().is_some()
             || self.get_lag(now).is_some_and(|lag| lag.message_count > 0)
-            || self.has_delayed_messages(now)
+            || self.has_delayed_messages()
+            || self.completeness.has_recent_report
             || self.awaits_backlog_report(now)
+            || self.is_rejoining(now)
             || self.awaits_unknown_origin(now)
     }
 
@@ -148,6 +154,13 @@ impl Engine {
     /// Returns whether a cut has just ended, so that a supplier may have a backlog which it has not reported yet.
     pub(super) fn awaits_backlog_report(&self, now: Instant) -> bool {
         self.completeness.requested_at.is_some() && !self.is_cut_off(now)
+    }
+
+    /// Returns whether a cut has ended for the list of unreachable servers, and not yet for the trees, which are still in a minority.
+    fn is_rejoining(&self, now: Instant) -> bool {
+        self.completeness.requested_at.is_some()
+            && self.is_connected(now)
+            && self.reachability.list_unreachable_servers().is_empty()
     }
 
     fn has_unknown_origin(&self) -> bool {

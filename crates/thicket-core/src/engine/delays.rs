@@ -19,21 +19,22 @@ fn matches_destination(rooms: &RoomSet, destination: Destination) -> bool {
 
 impl Engine {
     /// Returns whether a relay has reported that messages for this node wait there.
-    pub(super) fn has_delayed_messages(&self, now: Instant) -> bool {
-        self.list_reported_delays(now).any(|(_, _, destination)| {
+    pub(super) fn has_delayed_messages(&self) -> bool {
+        self.list_reported_delays().any(|(_, _, destination)| {
             destination == Destination::Server(self.config.server)
                 || matches_destination(self.logs.get_own_rooms(), destination)
         })
     }
 
     /// Lists each destination, with its source and tree, that a current neighbour in that tree has reported.
-    fn list_reported_delays(&self, now: Instant) -> impl Iterator<Item = (ReportPeer, usize, Destination)> {
+    fn list_reported_delays(&self) -> impl Iterator<Item = (ReportPeer, usize, Destination)> {
         let reports = self.delay_reports.list_received();
         let entries = reports.flat_map(|(peer, delays)| delays.iter().map(move |(tree, entry)| (peer, tree, entry)));
         entries.filter(move |&(peer, tree, destination)| {
             tree < self.config.federation.tree_count
                 && match peer {
-                    ReportPeer::Link(link) => self.is_link_up(now, link) && self.is_tree_link(tree, link),
+                    // A silent link's report stands while the link is in the tree, since the messages still wait behind it.
+                    ReportPeer::Link(link) => self.is_tree_link(tree, link),
                     ReportPeer::NetChild(child) => !self.broadcaster.list_child_servers(child).is_empty(),
                     // A parent has one report for all its children, so it returns the entries of each.
                     ReportPeer::NetParent(_) | ReportPeer::NetChildren(_) => {
@@ -61,6 +62,7 @@ impl Engine {
                 || has_absent_server && self.replicator.has_fetches(&view, link, is_absent);
             let sample = || self.replicator.sample_waiting_messages(&view, link, is_absent);
             self.delay_reports.update_sample(now, peer, is_behind, sample);
+            self.delay_reports.set_late_messages(peer, self.replicator.list_late_messages(&view, link));
         }
         let uplink = self.get_uplink_peer();
         if let Some(peer @ ReportPeer::NetParent(net)) = uplink {
@@ -71,7 +73,7 @@ impl Engine {
         if self.delay_reports.is_idle() {
             return;
         }
-        let reported = Vec::from_iter(self.list_reported_delays(now));
+        let reported = Vec::from_iter(self.list_reported_delays());
         let nets = self.list_supplied_nets().into_iter().map(ReportPeer::NetChildren);
         for peer in heard_links.iter().copied().map(ReportPeer::Link).chain(nets).chain(uplink) {
             let inherited = reported.iter().filter(|entry| entry.0 != peer).map(|&(_, tree, entry)| (tree, entry));
@@ -85,16 +87,24 @@ impl Engine {
             if let ReportPeer::NetChildren(net) = peer {
                 delays.extend(self.list_masked_servers(net, &reported));
             }
-            if self.delay_reports.poll_report(now, peer, &delays) {
-                let is_withdrawal = delays.is_empty();
-                self.send_report(peer, HealthRecord::Delays(delays));
-                // A report that has passed before the pacing began would otherwise outlast its messages by hours.
-                if let ReportPeer::Link(link) = peer
-                    && is_withdrawal
-                    && self.links[link].path.paced_bps.is_finite()
-                {
-                    self.expedite_reports(link);
-                }
+            self.send_delays(now, peer, delays);
+        }
+    }
+
+    /// Sends `delays` to `peer` if they are due. An allowance paces a report along with the messages that it is about, so each one
+    /// that changes what the peer can claim is exempt from that.
+    fn send_delays(&mut self, now: Instant, peer: ReportPeer, mut delays: Delays) {
+        let link = if let ReportPeer::Link(link) = peer { Some(link) } else { None };
+        let sent = self.delay_reports.get_sent(peer).cloned().unwrap_or_default();
+        // The allowance may have no bytes left for the next report, so the peer could not know that a withdrawal still holds.
+        if link.is_some_and(|link| self.links.is_allowance_spent(link)) {
+            delays.extend(sent.iter());
+        }
+        if self.delay_reports.poll_report(now, peer, &delays) {
+            let is_exempt = delays.is_empty() || !sent.covers(&delays);
+            self.send_report(peer, HealthRecord::Delays(delays));
+            if let Some(link) = link.filter(|&link| is_exempt && self.links[link].path.paced_bps.is_finite()) {
+                self.expedite_reports(link);
             }
         }
     }

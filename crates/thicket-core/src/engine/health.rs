@@ -35,8 +35,15 @@ impl Engine {
         match HealthRecord::decode(kind, body)? {
             Some(HealthRecord::Unreachable(report)) => self.reachability.handle_report(peer, report),
             Some(HealthRecord::Lag(lag)) => self.lag_reports.handle_report(peer, lag),
-            Some(HealthRecord::Backlog(backlog)) => self.backlog_reports.handle_report(peer, backlog),
-            Some(HealthRecord::Delays(delays)) => self.delay_reports.handle_report(peer, delays),
+            Some(HealthRecord::Backlog(backlog)) => {
+                self.completeness.has_recent_report |=
+                    self.backlog_reports.list_received().any(|(other, _)| other == peer);
+                self.backlog_reports.handle_report(peer, backlog)
+            }
+            Some(HealthRecord::Delays(delays)) => {
+                self.completeness.has_recent_report |= self.has_delayed_messages();
+                self.delay_reports.handle_report(peer, delays)
+            }
             None => {}
         }
         Ok(())
@@ -94,6 +101,7 @@ impl Engine {
         let mut heard_links = self.links.get_active().to_vec();
         heard_links.retain(|&link| self.is_link_up(now, link) && self.links[link].get_silence_s(now) == 0.0);
         self.report_reachability(now, &heard_links);
+        self.completeness.has_recent_report = false;
         self.advance_survey(now);
         self.report_lag(now, store, &heard_links);
         self.report_backlogs(now, store, &heard_links);
@@ -145,6 +153,10 @@ impl Engine {
         let (peer, mut rounded) = (ReportPeer::Link(link), Backlog::default());
         rounded.add_counts(&waiting, round_paced_count);
         let sent_count = self.backlog_reports.get_sent_count(peer);
+        // The allowance may have no bytes left for the next report, so this one is not withdrawn.
+        if sent_count > 0 && self.links.is_allowance_spent(link) {
+            rounded.unannounced_count = rounded.unannounced_count.max(1);
+        }
         if let Some(backlog) = self.backlog_reports.poll_report(now, peer, rounded, Backlog::default()) {
             let has_risen = backlog.unannounced_count > sent_count;
             self.send_report(peer, HealthRecord::Backlog(backlog));

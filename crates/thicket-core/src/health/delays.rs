@@ -21,11 +21,13 @@ pub struct DelayReports {
     sent: BTreeMap<ReportPeer, (Option<Delays>, Instant)>,
     /// For each peer that is behind: the destinations that have waited for it since then, and when the next sample is due.
     sampled: BTreeMap<ReportPeer, (Delays, Instant)>,
+    /// For each peer: the destinations of the messages that wait for it and are late already. No value is empty.
+    late: BTreeMap<ReportPeer, Delays>,
 }
 
 impl DelayReports {
     pub fn is_idle(&self) -> bool {
-        self.received.is_empty() && self.sent.is_empty() && self.sampled.is_empty()
+        self.received.is_empty() && self.sent.is_empty() && self.sampled.is_empty() && self.late.is_empty()
     }
 
     pub fn list_received(&self) -> impl Iterator<Item = (ReportPeer, &Delays)> {
@@ -46,6 +48,7 @@ impl DelayReports {
         self.received.remove(&peer);
         self.sent.remove(&peer);
         self.sampled.remove(&peer);
+        self.late.remove(&peer);
     }
 
     /// Makes the next report to `peer` due, whatever it says, if the last one had a destination.
@@ -71,9 +74,19 @@ impl DelayReports {
         }
     }
 
+    /// These are reported at once, since the message may have spent its time at earlier relays.
+    pub fn set_late_messages(&mut self, peer: ReportPeer, delays: Delays) {
+        match delays.is_empty() {
+            true => self.late.remove(&peer),
+            false => self.late.insert(peer, delays),
+        };
+    }
+
     /// Returns the destinations of the messages that wait at this node for `peer`.
     pub fn get_sample(&self, peer: ReportPeer) -> Delays {
-        self.sampled.get(&peer).map(|(delays, _)| delays.clone()).unwrap_or_default()
+        let mut delays = self.sampled.get(&peer).map(|(delays, _)| delays.clone()).unwrap_or_default();
+        delays.extend(self.late.get(&peer).into_iter().flat_map(Delays::iter));
+        delays
     }
 
     /// Returns whether `delays` is due as a report for `peer`, and then records it as sent.

@@ -1,6 +1,6 @@
 //! A message that waits at a relay on its way to the root makes its recipients report an incomplete history.
 
-use thicket_sim::scenario::{ActionKind, Budget, NodeFault, Priority, Scenario};
+use thicket_sim::scenario::{ActionKind, Budget, Modem, NodeFault, Priority, Scenario};
 use thicket_sim::simulator::Simulator;
 
 use crate::support::*;
@@ -102,8 +102,7 @@ fn urgent_only_member_is_not_up_to_date_while_an_urgent_message_waits() {
 }
 
 #[test]
-#[should_panic(expected = "the member is up to date")]
-fn known_issue_member_is_up_to_date_while_a_message_waits_briefly_at_each_of_several_relays() {
+fn member_is_not_up_to_date_while_a_message_waits_briefly_at_each_of_several_relays() {
     let mut scenario = build_slow_branch();
     scenario.links[..3].iter_mut().for_each(|link| link.bps = 550);
     let mut simulator = start_simulator(&scenario);
@@ -141,12 +140,30 @@ fn report_is_withdrawn_over_a_paced_link() {
 }
 
 #[test]
-#[should_panic(expected = "the member is up to date")]
-fn known_issue_paced_link_holds_back_the_report_of_a_waiting_message() {
+fn report_of_a_waiting_message_crosses_a_paced_link() {
     let mut scenario = build_metered_origin(36);
     scenario.add_room_message(SENT_S + 900.0, 0, EVEN_NODES_ROOM, Priority::Normal, &"x".repeat(300));
     let mut simulator = start_simulator(&scenario);
     run_until_second(&mut simulator, SENT_S + 2100.0);
     assert_eq!(simulator.get_disk(MEMBER).contents.get_timeline().len(), 36, "only the last message waits");
     assert!(simulator.get_status(MEMBER).unwrap().is_catching_up, "the member is up to date after 20 minutes");
+}
+
+#[test]
+fn leaf_is_not_up_to_date_while_a_long_message_leaves_a_busy_shared_modem() {
+    let mut scenario = build_chain(3, 2000);
+    scenario.nodes[2].modems.push(Modem { name: "hf".to_owned(), bps: 100, budget: None });
+    let leaf_link = &mut scenario.links[1];
+    (leaf_link.modem, leaf_link.mtu_bytes, leaf_link.latency_ms) = (Some("hf".to_owned()), 48, 0);
+    scenario.add_message(START_S, 0, &"x".repeat(8192));
+    let (mut simulator, mut time_s, mut up_to_date_s) = (start_simulator(&scenario), START_S, 0.0);
+    while simulator.get_disk(2).contents.get_timeline().is_empty() {
+        assert!(time_s < START_S + 7200.0, "the message has not arrived at time_s {time_s}");
+        time_s += 10.0;
+        run_until_second(&mut simulator, time_s);
+        let status = simulator.get_status(2).unwrap();
+        up_to_date_s += if status.is_connected && !status.is_catching_up && status.lag.is_none() { 10.0 } else { 0.0 };
+    }
+    // The transfer takes about 1,250 s.
+    assert_at_most(up_to_date_s, 600.0);
 }

@@ -4,14 +4,61 @@ use std::ops::Range;
 
 use crate::log::LogIndex;
 use crate::message::{LinkId, Message, ServerId};
-use crate::replication::subscriptions::{ScanKind, SubscriptionKey};
+use crate::replication::peer::Peer;
+use crate::replication::subscriptions::{Channel, ScanKind, SubscriptionKey};
 use crate::replication::{Replicator, View};
 use crate::wire::health::{Delays, Destination};
 
 /// The number of messages that a sample reads from the catch-up of each log.
 const SAMPLE_LENGTH: usize = 16;
 
+/// A live message is late from this age on, however short its wait at each relay was. Send times have a resolution of one minute.
+const LATE_AGE_MINUTES: u32 = 4;
+/// A queue that is shorter than this sends a late message about as soon as a report of it.
+const MIN_LATE_QUEUE_S: f64 = 45.0;
+
+/// Returns whether `peer` waits for the chat `message` on the subscription `key`.
+fn is_awaited(
+    view: &View,
+    peer: &Peer,
+    key: SubscriptionKey,
+    message: &Message,
+    is_absent: impl Fn(ServerId) -> bool,
+) -> bool {
+    let is_requested = |channel: &Channel| {
+        !channel.peer_holds.contains(message.id.sequence)
+            && channel.find_requesting_stream(view, message.id.sequence).is_some()
+            && channel
+                .get_filter(view, key.replica)
+                .map_or_else(|| is_absent(message.id.log.origin), |rooms| rooms.matches(message))
+    };
+    message.kind.is_chat() && peer.subscriptions.find_channel(key.log).is_some_and(is_requested)
+}
+
 impl Replicator {
+    /// Returns the destinations of the live chat messages that wait for `link`, and that have been under way for minutes.
+    pub fn list_late_messages(&self, view: &View, link: LinkId) -> Delays {
+        let mut delays = Delays::default();
+        let Some(peer @ Peer { scheduler, .. }) = self.peers.get(&link).map(Box::as_ref) else { return delays };
+        let is_queue_long = scheduler.get_queue_delay_s(view.now) >= MIN_LATE_QUEUE_S;
+        let queued =
+            [&scheduler.urgent, &scheduler.live].into_iter().filter(|_| is_queue_long).flat_map(|queue| queue.iter());
+        let transfers = scheduler.transfers.unfinished.iter();
+        let transfers = transfers.filter(|transfer| transfer.get_class().is_live() && !transfer.unsent.is_empty());
+        let transferred = transfers.flat_map(|transfer| {
+            view.list_replicas().map(|replica| (SubscriptionKey { log: transfer.log, replica }, &transfer.message))
+        });
+        for (key, message) in queued.map(|queued| (queued.key, &queued.message)).chain(transferred) {
+            // The offset of the origin's clock may have been estimated from this very message, and would then hide its age.
+            let age_minutes = view.minute.saturating_sub(message.sent_minute);
+            if age_minutes >= LATE_AGE_MINUTES && is_awaited(view, peer, key, message, |_| false) {
+                let tree = view.get_tree(key.log, key.replica);
+                delays.extend(Destination::list_for_message(message).map(|destination| (tree, destination)));
+            }
+        }
+        delays
+    }
+
     /// Returns whether a message of several frames is being sent on `link`. It is then in no queue and in no scan.
     pub fn has_unfinished_transfer(&self, link: LinkId) -> bool {
         self.peers.get(&link).is_some_and(|peer| !peer.scheduler.transfers.unfinished.is_empty())
@@ -46,14 +93,7 @@ impl Replicator {
         let Some(peer) = self.peers.get(&link) else { return delays };
         let mut add_message = |key: SubscriptionKey, message: &Message| {
             let tree = view.get_tree(key.log, key.replica);
-            let is_awaited = peer.subscriptions.find_channel(key.log).is_some_and(|channel| {
-                !channel.peer_holds.contains(message.id.sequence)
-                    && channel.find_requesting_stream(view, message.id.sequence).is_some()
-                    && channel
-                        .get_filter(view, key.replica)
-                        .map_or_else(|| is_absent(message.id.log.origin), |rooms| rooms.matches(message))
-            });
-            if is_awaited && message.kind.is_chat() && !view.forest.is_leaf_child(tree, link) {
+            if is_awaited(view, peer, key, message, &is_absent) && !view.forest.is_leaf_child(tree, link) {
                 delays.extend(Destination::list_for_message(message).map(|destination| (tree, destination)));
             }
         };
