@@ -49,3 +49,4 @@
 - [The key of a withdrawn message swallowed a different message](withdrawn-key-swallows-send.md)
 - [A reaction acknowledged a correction that its sender had not seen](reaction-confirms-unseen-correction.md)
 - [Element's default request for a private or direct room got 403](element-default-room-refused.md)
+- [An order behind a backlog got no preview](order-behind-backlog-lacks-preview.md)

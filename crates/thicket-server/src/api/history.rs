@@ -135,7 +135,7 @@ async fn read_entries(
             let after = parse_history_cursor("after", after.as_deref().unwrap_or("0"))?;
             let query = PageQuery::new(Some(history.convert_to_arrival(room, after).await?), false, limit);
             let mut page = service.history.read_room_page(session, room, query).await?;
-            let span = (page.end, service.feed.get_end().position);
+            let span = (page.start.position, page.end, service.feed.get_end().position);
             let previewed = service.history.add_early_previews(session, vec![room], &mut page.entries, span, previewed);
             let next = StreamCursor { cursor: page.end, previewed: previewed.await?, ..Default::default() };
             let (next, previous) = (next.to_string(), page.start.to_string());

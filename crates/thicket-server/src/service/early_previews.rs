@@ -50,7 +50,7 @@ impl PreviewedRows {
         entries.retain_mut(|entry| match &entry.item {
             Item::Preview(message) if self.contains(entry.cursor.position) => !is_previewable(message),
             Item::Message(message) if self.contains(entry.cursor.position) && is_previewable(message) => {
-                let preview_position = message.preview_position.or(Some(entry.cursor.position));
+                let preview_position = Some(entry.cursor.position);
                 let item =
                     Item::Message(Box::new(MessageView { previewed: true, preview_position, ..*message.clone() }));
                 *entry = Arc::new(Entry { item, ..**entry });
@@ -88,13 +88,13 @@ fn convert_to_preview(entry: Entry, has_preview: impl Fn(u64) -> bool) -> Option
 
 impl History {
     /// Takes `entries`, which a client has read of `rooms` up to `cursor`, and appends the previews of the urgent rows from there to
-    /// `end`. Returns what replaces `previewed`.
+    /// `end`. Earlier reads gave it all previews up to `complete_end`. Returns what replaces `previewed`.
     pub async fn add_early_previews(
         self: &Arc<Self>,
         session: &Session,
         rooms: Vec<RoomId>,
         entries: &mut Vec<Arc<Entry>>,
-        (cursor, end): (Cursor, u64),
+        (complete_end, cursor, end): (u64, Cursor, u64),
         previewed: Option<PreviewedRows>,
     ) -> Result<Option<PreviewedRows>> {
         let room_hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(&rooms) as u32;
@@ -110,9 +110,14 @@ impl History {
         if end.saturating_sub(cursor.position) <= MAX_IGNORED_BACKLOG_ROWS || end <= start {
             return Ok(previewed);
         }
+        // A read omits the preview of a message that is already shown, so passing its position proves nothing.
+        let read_positions = Vec::from_iter(entries.iter().map(|entry| entry.cursor.position));
         let query = move |history: &History, connection: &Connection, cache: &mut ViewCache| {
-            let has_preview =
-                |position| position <= cursor.position || previewed.is_some_and(|rows| rows.contains(position));
+            let has_preview = |position| {
+                position <= complete_end
+                    || read_positions.contains(&position)
+                    || previewed.is_some_and(|rows| rows.contains(position))
+            };
             let (positions, is_newest_first) = (start + 1..end.saturating_add(1), previewed.is_none());
             let query = TimelineQuery { rooms: Some(&rooms), positions, is_newest_first, limit: MAX_ROW_COUNT };
             let (previews, examined) = history.query_previews(connection, cache, &query, has_preview)?;
@@ -136,11 +141,12 @@ impl History {
         room: RoomId,
         positions: Range<u64>,
         limit: usize,
+        complete_end: u64,
     ) -> Result<Vec<Arc<Entry>>> {
         let query = move |history: &History, connection: &Connection, cache: &mut ViewCache| {
             let query =
                 TimelineQuery { rooms: Some(&[room]), positions: positions.clone(), is_newest_first: true, limit };
-            Ok(history.query_previews(connection, cache, &query, |position| position < positions.start)?.0)
+            Ok(history.query_previews(connection, cache, &query, |position| position <= complete_end)?.0)
         };
         let mut previews = self.read_views(query).await?;
         self.adapt_entries(session, &mut previews);

@@ -151,6 +151,15 @@ pub struct FeedPosition {
     pub cursor: Cursor,
     pub notice_count: u64,
     pub previewed: Option<PreviewedRows>,
+    /// The client may lack previews from this position on, although `cursor` is beyond them.
+    pub first_omitted_position: Option<u64>,
+}
+
+impl FeedPosition {
+    /// Returns the position up to which the client has had every preview.
+    pub fn get_complete_end(&self) -> u64 {
+        self.cursor.position.min(self.first_omitted_position.map_or(u64::MAX, |first| first.saturating_sub(1)))
+    }
 }
 
 #[derive(Default)]
@@ -373,7 +382,7 @@ impl Feed {
     /// Returns the position after `cursor`, or after the timeline if there is none, and after all notices so far.
     pub async fn open_feed(self: &Arc<Self>, cursor: Option<Cursor>) -> Result<FeedPosition> {
         let cursor = self.history.read_page(PageQuery::new(cursor, true, 0)).await?.start;
-        Ok(FeedPosition { cursor, notice_count: self.state.borrow().notice_count, previewed: None })
+        Ok(FeedPosition { cursor, notice_count: self.state.borrow().notice_count, ..FeedPosition::default() })
     }
 
     /// Returns what `session` can see after `position`, and advances both. Cancelling it loses no entry or notice.
@@ -405,7 +414,7 @@ impl Feed {
             session,
             rooms,
             &mut entries,
-            (cursor, feed_end.position),
+            (position.get_complete_end(), cursor, feed_end.position),
             position.previewed,
         );
         let previewed = previewed.await?;
@@ -419,7 +428,7 @@ impl Feed {
         if notices.iter().any(|notice| matches!(notice, Notice::Read { .. })) || entries.iter().any(is_previewed) {
             session.read_ranges = None;
         }
-        *position = FeedPosition { cursor, notice_count: feed.notice_count, previewed };
+        *position = FeedPosition { cursor, notice_count: feed.notice_count, previewed, ..*position };
         let unreached_end = (cursor.position < feed_end.position).then_some(feed_end);
         Ok(Updates { entries, notices, has_room_changes: session.access_version != previous_version, unreached_end })
     }

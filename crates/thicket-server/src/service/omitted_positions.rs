@@ -21,6 +21,10 @@ impl OmittedPositions {
         Self { end, positions }
     }
 
+    pub fn get_first_position(&self) -> Option<u64> {
+        if self.end > 0 { Some(0) } else { self.positions.first().copied() }
+    }
+
     pub fn contains(&self, position: u64) -> bool {
         position <= self.end || self.positions.contains(&position)
     }

@@ -1,5 +1,6 @@
 //! An urgent message behind a backlog reaches every kind of client first, as a preview, and again in order.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde_json::{Value, json};
@@ -17,10 +18,14 @@ const ORDER_SEQUENCE: u32 = 650;
 
 /// Shows the whole backlog in one transaction, as a fast link does.
 async fn show_backlog(server: &Server, client: &Client) {
+    show_sequences(server, client, 1..=BACKLOG_COUNT).await;
+}
+
+async fn show_sequences(server: &Server, client: &Client, sequences: RangeInclusive<u32>) {
     let (report, order) =
         (build_message(server, 1, Priority::Normal, "ok"), build_message(server, 1, Priority::Urgent, "evacuate"));
     let write_rows = server.get_context().node.call(move |node, _| {
-        for sequence in 1..=BACKLOG_COUNT {
+        for sequence in sequences {
             let base = if sequence == ORDER_SEQUENCE { &order } else { &report };
             let id = MessageId { sequence, ..base.id };
             let message = Arc::new(Message { id, room_clock: sequence, ..Message::clone(base) });
@@ -93,6 +98,46 @@ async fn first_sync_after_backlog_notifies_of_urgent_message_and_no_later_one_do
         }
         assert!(matches!(&notifications[..], [(0, body)] if body.ends_with("evacuate")), "{filter}: {notifications:?}");
     }
+}
+
+/// Writes the preview row of the order, as its arrival ahead of the backlog does.
+async fn hold_order(server: &Server) {
+    let order = build_message(server, 1, Priority::Urgent, "evacuate");
+    let id = MessageId { sequence: ORDER_SEQUENCE, ..order.id };
+    let order = Arc::new(Message { id, room_clock: ORDER_SEQUENCE, ..Message::clone(&order) });
+    let write_row = server.get_context().node.call(move |node, _| {
+        node.get_storage_mut().insert_message(&order).unwrap();
+        node.get_storage_mut().show_preview(&order).unwrap();
+    });
+    write_row.await.unwrap();
+}
+
+#[tokio::test]
+async fn reader_that_missed_the_preview_of_a_held_order_gets_one_ahead_of_backlog() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let client = Client::add_user(&server, "amina");
+    hold_order(&server).await;
+    show_backlog(&server, &client).await;
+    let page = client.fetch_json("/v1/rooms/operations/messages?after=0").await;
+    assert_eq!(list_strings(&page["previews"], "/body"), ["evacuate"]);
+}
+
+#[tokio::test]
+async fn limited_sync_previews_an_order_whose_first_preview_an_earlier_sync_skipped() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let client = Client::add_user(&server, "amina");
+    let path = format!("/_matrix/client/v3/sync?filter={}", json!({"room": {"timeline": {"limit": 10}}}));
+    let start = get_string(&client.fetch_json(&path).await, "next_batch");
+    client.wait_for_reply("/v1/status", |status| status["catching_up"] == false).await;
+    hold_order(&server).await;
+    show_sequences(&server, &client, 1..=50).await;
+    let first = client.fetch_json(&format!("{path}&since={start}")).await;
+    assert!(!first.to_string().contains("evacuate"), "{first}");
+    show_sequences(&server, &client, 51..=BACKLOG_COUNT).await;
+    let second = client.fetch_json(&format!("{path}&since={}", get_string(&first, "next_batch"))).await;
+    assert_contains(second, &["evacuate"]);
 }
 
 #[tokio::test]

@@ -220,9 +220,9 @@ impl ResponseBuilder {
                 // The latest events of a backlog would hide the urgent ones.
                 if timeline.is_limited && (updates.unreached_end.is_some() || service.feed.is_catching_up()) {
                     let skipped = span.0.position + 1..timeline.previous.cursor.arrival.position + 1;
-                    timeline
-                        .entries
-                        .splice(..0, service.history.read_skipped_previews(session, room, skipped, limit).await?);
+                    let complete_end = since.position.get_complete_end();
+                    let previews = service.history.read_skipped_previews(session, room, skipped, limit, complete_end);
+                    timeline.entries.splice(..0, previews.await?);
                 }
                 Ok(timeline)
             }

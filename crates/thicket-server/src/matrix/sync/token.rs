@@ -63,7 +63,12 @@ impl SyncToken {
             }
             _ => return Err(describe_error()),
         };
-        let position = FeedPosition { cursor: parse_token_cursor(text)?.arrival, notice_count, previewed };
+        let position = FeedPosition {
+            cursor: parse_token_cursor(text)?.arrival,
+            notice_count,
+            previewed,
+            ..FeedPosition::default()
+        };
         let (omissions, reset) = omissions.split_once('x').map_or((omissions, None), |(rest, ids)| (rest, Some(ids)));
         let parse_room = |text: &str| u64::from_str_radix(text, 16).ok().map(RoomId);
         let reset_rooms = reset.unwrap_or_default().split('.').skip(1).map(parse_room).collect::<Option<_>>();
@@ -81,7 +86,7 @@ impl SyncToken {
         let omitted_previews = OmittedPositions::parse(previews).ok_or_else(describe_error)?;
         let private_cursor = parts.next().map(str::parse).transpose().map_err(|_| describe_error())?;
         Ok(Self {
-            position,
+            position: FeedPosition { first_omitted_position: omitted_previews.get_first_position(), ..position },
             process_tag,
             version_hash,
             snapshot_hash,
@@ -99,7 +104,7 @@ impl SyncToken {
 impl std::fmt::Display for SyncToken {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Self {
-            position: FeedPosition { cursor, notice_count, previewed },
+            position: FeedPosition { cursor, notice_count, previewed, .. },
             process_tag,
             version_hash,
             snapshot_hash,
