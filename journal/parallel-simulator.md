@@ -39,7 +39,8 @@ so only comparisons within a row hold, and each is from one run. Scenarios are t
 | Change | Measurement | Result |
 |---|---|---|
 | Windows without overlap (97321f73) | Quiet, against 30e24087, `peak --nodes 1000 --duration-s 1200`, seed 501, three alternating runs, with text coding | 203 / 254 / 216 s against 51.7 / 23.5 / 22.2 s. The first had contention on the host. 15 cores were busy on average |
-| The same with the new report, on one thread | Both binaries at once on one core, `peak --duration-s 900`, seed 501 | 88.0 s against 75.3 s, with the same history. A host now handles several events in a row |
+| All changes (6822d618), with newer protocol code | Quiet, the same scenario, one run on another machine of that type | 21.4 s, with 17 cores busy. The gain over 97321f73 is within the noise, although the model below predicts more. The CPU time rose by 11% |
+| Windows and the new report, on one thread | Both binaries at once on one core, `peak --duration-s 900`, seed 501 | 88.0 s against 75.3 s, with the same history. A host now handles several events in a row |
 | The same, fuzzing | Both at once on one core, 56 seeds | 89.4 s against 93.2 s. Hosts have since stopped sampling pending records in settled trees, which was not timed |
 | Costly hosts first | Model: each host's measured CPU time in each window, scheduled on 32 cores. `peak --nodes 1000`, 263 s under load | 4.2 s against 3.6 s; the even share is 3.4 s |
 | Overlap of replay and hosts | The same model. Distributing the inputs took 1.1 s and the replay 2.6 s, so the serial part equalled the parallel one | 7.3 s against about 5.3 s. Half windows were estimated, not measured |
@@ -47,6 +48,10 @@ so only comparisons within a row hold, and each is from one run. Scenarios are t
 | mimalloc; jemalloc; jemalloc with huge pages | The same. Not kept, since a global allocator would also change the server's memory | 140 s and 1,027 MB; 143 s and 1,024 MB; 123 s and 1,177 MB |
 | The map's layout and the floors on all cores | Profile of a report for 2,500 servers | They had taken 30 s and 5 s on one thread. Not timed afterwards |
 | A journal for the disk's state; holders of 64 bytes in the delay tracer | Heap profile, below | The table that the journal replaces was 6% of the heap. Not measured alone |
+
+At 6822d618, quiet, seed 501, one run each: the whole `peak --nodes 1000` took 68 s and 3.1 GB, with 18 cores busy. `mixed-faults --nodes 2500` took 470 s and 17.6 GB, with 14 cores busy.
+The targets were 10 minutes and 16 GB. Why half of the cores were idle was not measured. The candidates are the costliest host of a window, the threads' sleep between windows,
+and the drain, in which few hosts have work and the checker no longer overlaps them.
 
 `mixed-faults --nodes 1000` at fe4d1b81 took 2,197 s of CPU time and 3.3 GB for 9,490 simulated seconds, of which 5,290 were the drain of a few slow nets.
 

@@ -1,0 +1,58 @@
+# Where the time goes at the full size
+
+All figures are from the simulator at 6822d618, in one run of the acceptance generator's `mixed-faults --nodes 2500 --seed 501`. There are 3,709 links, 132 nets and 25 messages/s for an hour.
+A quarter of the camps and eight hubs are off for 20 minutes, a tenth of the servers then lose power for a minute, and some lose their disks. `thicket sim run` prints these tables.
+
+Every checked promise was kept; the healthy-path bound does not apply with nets. Of 89,873 sends, 85,352 were saved, 4,520 failed at servers that were off, and **one was refused**.
+24 of 8,088,036 deliveries never happened, which the checker attributes to an origin's lost disk. The last delivery came about 6,000 s after the last send.
+
+## How long it took
+
+The limit is a model with the run's own messages and faults: flooding over every working link with ideal resends, and then a queue at each receiver. It omits queues at other cuts and turns on nets,
+so it is too low on nets. A bystander is a delivery whose origin and receiver were neither in an outage nor catching up.
+
+| Seconds until shown | All | Limit | Bystanders | Limit | Target |
+|---|---|---|---|---|---|
+| Delivery, p50 | 12.0 | 6.5 | 10.7 | 6.2 | |
+| Delivery, p99 | 1,599 | 1,084 | **165** | 14.6 | 120 |
+| Worst server's p99 | 8,118 | 1,453 | **7,902** | 54.4 | 600 |
+| Median message: half of its servers; 90%; the last | 11.3; 48.6; 814 | 6.0; 9.7; 16.2 | 10.0; 22.1; 48.3 | 5.7; 7.9; 10.4 | |
+| Slowest 1% of messages: the same | 1,438; 2,908; 4,224 | 138; 1,149; 1,354 | 163; 818; 1,843 | 13.3; 16.2; 21.9 | |
+
+The typical delivery is within twice the limit. The bystanders' p99 is 11 times the limit, and the worst server's 145 times.
+
+## What the time was spent on
+
+Computing and disk writes take no simulated time. Real servers were not run at this size in this configuration.
+
+| Share of a delivery's time | First 90% of a message's servers | Last 10% | Main cause for the last 10% |
+|---|---|---|---|
+| Mean | 37.3 s | 638.6 s | |
+| Propagation | 21% | 1% | 10% |
+| Sending | 5% | 1% | 0% |
+| Waiting in a queue or for a route | 38% | 43% | 50% |
+| Waiting for a resend | 3% | 1% | 4% |
+| Waiting for the origin's earlier messages | 9% | 21% | 18% |
+| Waiting for a fault to end | 24% | 32% | 18% |
+
+A server's busiest transmitter sends for 20% of the time at the median server, 77% at the 90th percentile and 99.6% at the busiest. Otherwise servers wait for frames.
+On links, text is 11.6% of the wire bits, message headers 5.9%, frame headers and modem overhead 55.3%, parity 15.4% and control 7.0%.
+
+## Why the last were last
+
+They waited in queues. A fault had affected an end of 59% of the deliveries to the last 10%, but waiting for the fault's end was the main cause of only 18%.
+
+| Group | Mean seconds | Where | Area |
+|---|---|---|---|
+| The five worst servers as bystanders | p99 of 6,036 to 7,902, against limits of 15 to 17 | All are on nets of 100 or 150 bps, which are 81 to 85% busy and are fed from another net | Nets |
+| Slowest 1% of all deliveries | 2,264: queueing 1,126, outage 571, order 527 | Nine of the ten costliest hops are on nets of 1,200 bps, about 90% busy, where a returning station's backlog queues for about 1,250 s | Nets: catch-up |
+| Slowest 1% of bystanders | 603: queueing 287, order 245, outage 34 | Eight of the ten costliest hops are links of 100 to 1,200 bps. Three are over 90% busy, and three waited for an outage of 250 to 600 s that a detour might avoid | Links: capacity and detours |
+
+The last row leaves out only the ends that were stopped, partitioned or catching up themselves, so it includes camps that a stopped relay cut off. No single hop has over 2% of either tail.
+
+The scenario overloads some camps even without faults: 384 cuts are over 80% full, and the fullest needs 382 bps and has 156. That count takes a daily budget as a steady rate, so it includes metered terminals that an hour does not exhaust.
+
+## The simulator's own time
+
+On a quiet 32-core AMD EPYC virtual machine the run took 470 s and 17.6 GB for 10,190 simulated seconds, with 6,639 s of CPU time. The limit on 32 cores is therefore 207 s, and 14 cores were busy on average.
+[parallel-simulator.md](parallel-simulator.md#what-stands-in-the-way) has what stands in the way.
