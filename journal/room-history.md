@@ -45,18 +45,20 @@ The price is that all of the room's corrections cross that camp's link, at norma
   sends nothing from after that server's span. That also removed the rule for two invitations with one boundary.
 - **Requests only to members.** On seed 2596 the only holder of a withdrawal left between the query and the request. A request now reaches a former member under a key of its own.
 - **Offers only after a query.** On seed 3006 the inviter left before the returning server had heard of either change, so no query went to it. A member now also offers when it sees a return.
+- **Any revision of a shown correction's target.** A model that tested real processes had a returning camp fetch a superseded correction from its absence, which 0.3.0 had not sent. The oracle had the same mistake. An offer now has the clock.
+- **Spans by name.** The same model had a new account read the hidden messages of an earlier one with its name. Earlier spans now count only while the name has had one account.
 - **Only the two senior members offered other origins' revisions.** A member that has returned can have older ones, so every member offers those from before the oldest span.
 
 ## Results
 
-The first three rows are from b3cc4e34 before its last rebase, and so precede the last four corrections above. `new-rooms` has no later invitation, so it shows only what a creation costs.
+The first three rows are from b3cc4e34 before its last rebase, and so precede the last six corrections above. `new-rooms` has no later invitation, so it shows only what a creation costs.
 
 | Measure | 0.3.0 | Now | Source |
 |---|---|---|---|
-| The five scripts, with their three variants. The one for an upgrade ran from 0.3.0, and not from 0.2.0 | Reported to fail | All pass | Real processes, once each |
+| The five scripts, with their three variants. The one for an upgrade ran from 0.3.0, and not from 0.2.0 | All fail but that one | All pass | Real processes, once each |
 | `new-rooms`, seed 501: p99 of all, and of small rooms; wire bytes | 63.5 s, 92.5 s; 149.2 MB | 60.6 s, 89.1 s; 148.2 MB | Simulator |
 | Enclosures and room records in 56 `--rooms` seeds from 300000501 | 91, 2,307 | 101, 2,408 | Simulator |
-| Lines of `directory`, without tests | 7,693 | 8,152 | |
+| Lines of `directory`, without tests | 7,693 | 8,177 | |
 | Fields of `RoomExtension` | 34 | 26 | |
 | Reads of a room's whole history | 7, one for each invitation | 3: at the upgrade, after a disk loss in a room that has had a later invitation or an exit, and on a return to an open room | |
 
@@ -70,9 +72,11 @@ Each message that is shown in an invite-only room now writes its origin's positi
 
 1. `directory` is not a crate yet, and its files still call each other through `Directory`. It imports `message`, `storage`, `config`, `federation`, `time` and three files of `wire`, and `engine` imports it. Those have to move
    to a crate below both first, which conflicts with every open change of the core, so it needs a moment without any.
-2. A server that returns to a large room is offered the IDs of all its revisions, at about 16 bytes each from up to four members, and requests a missing one from each of them. A digest in the query would remove most of that.
+2. A server that returns to a large room is offered the IDs of all its revisions, at about 18 bytes each from up to four members, and requests a missing one from each of them. A digest in the query would remove most of that.
 3. A return to an open room reads its whole history to find each origin's last message. Stored positions would replace that, for one write a message.
 4. Earlier keys still go to an invitee, so the limits bind only an unmodified server.
 5. A room that hides earlier messages relies on a clock step of 1,024. An inviter that is further behind, or has missed another boundary, sets its boundary too low. Messages that it has not received are then readable in a large
    room, or at a camp that has another member.
 6. Two cases with disk losses at both servers of a room stay open: a lost removal, and a destroyed creation. Both have scripted tests in the known issues.
+7. An exit ends a large room's subscription at once, so texts of the span that were still on their way never arrive, as in 0.3.0. This needs only a cut, and should come first. Either the subscription lasts until each origin's log has passed the
+   exit's boundary, or the offer after a return also lists the texts of the closed span above the server's positions.

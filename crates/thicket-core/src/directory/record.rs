@@ -84,6 +84,15 @@ pub(super) struct LegacyInvitation {
     pub last_minutes: BTreeMap<ServerId, u32>,
 }
 
+/// A revision that the origin of an offer shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct OfferedRevision {
+    pub id: MessageId,
+    pub target: MessageId,
+    /// That of a correction, which orders it among those of `target`. It is `u32::MAX` for a withdrawal, which supersedes all.
+    pub clock: u32,
+}
+
 /// Any number of these follow the fields of a record.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Attachment {
@@ -111,8 +120,7 @@ pub(super) enum Attachment {
     Invitation(Invitation),
     /// The origin may lack revisions from this rank on; see `revisions`.
     RevisionQuery(u64),
-    /// Revisions that the origin shows, each with its target.
-    RevisionOffer(Vec<(MessageId, MessageId)>),
+    RevisionOffer(Vec<OfferedRevision>),
     RevisionRequest(Vec<MessageId>),
     /// For the origin itself, which 0.2.0 has invited: the lowest rank that it had shown at its upgrade.
     FirstRank(u64),

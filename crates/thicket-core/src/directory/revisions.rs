@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::enclosures::is_enclosed;
-use super::record::{Attachment, Record};
+use super::record::{Attachment, OfferedRevision, Record};
 use super::spans::get_clock;
 use super::state::RoomState;
 use super::{Directory, Room};
@@ -19,7 +19,7 @@ use crate::time::Instant;
 /// Besides its inviters, this many members offer a server the revisions of other origins, which may have left.
 const SENIOR_MEMBER_COUNT: usize = 2;
 /// An offer or a request with this many entries fits in a record.
-const MAX_RECORD_ENTRIES: usize = 150;
+const MAX_RECORD_ENTRIES: usize = 120;
 /// A query waits this long after the last text that needs it, since a window arrives in several enclosures.
 const QUERY_DELAY_S: f64 = 180.0;
 /// A query from this rank is also for the revisions within the server's spans, since its subscription was interrupted.
@@ -29,13 +29,17 @@ fn lower_rank(rank: &mut Option<u64>, other: u64) {
     *rank = Some(rank.unwrap_or(u64::MAX).min(other));
 }
 
-/// Returns whether this server shows the text `id`, or a correction of it.
-fn is_text_shown(store: &mut Store, id: MessageId) -> bool {
-    let relations = store.run_operation(|storage| storage.list_relations(id));
+/// Returns whether this server shows the target of `offered`, or a correction of it that `offered` supersedes.
+fn is_target_shown(store: &mut Store, offered: OfferedRevision) -> bool {
+    let relations = store.run_operation(|storage| storage.list_relations(offered.target));
     let corrections = relations.into_iter().filter(|relation| relation.kind == MessageKind::CORRECTION);
-    [id].into_iter()
-        .chain(corrections.map(|relation| relation.message))
-        .any(|id| store.run_operation(|storage| storage.is_shown(id)))
+    let mut ids = Vec::from_iter(corrections.map(|relation| relation.message));
+    ids.retain(|&id| {
+        store
+            .read_message(id)
+            .is_some_and(|other| (other.room_clock, id.sequence) < (offered.clock, offered.id.sequence))
+    });
+    ids.into_iter().chain([offered.target]).any(|id| store.run_operation(|storage| storage.is_shown(id)))
 }
 
 impl Room {
@@ -68,7 +72,7 @@ impl Room {
         match attachment {
             &Attachment::RevisionQuery(min_rank) => self.queue_offer(origin, min_rank),
             Attachment::RevisionOffer(entries) => {
-                for &(id, _) in entries.iter().filter(|&&(_, target)| is_text_shown(store, target)) {
+                for &OfferedRevision { id, .. } in entries.iter().filter(|&&offered| is_target_shown(store, offered)) {
                     self.extension.offered_ids.entry(origin).or_default().insert(id);
                 }
             }
@@ -174,7 +178,8 @@ impl Directory {
             let is_offered = message.id.log.origin == self.server || message.room_clock < end_clock;
             if is_offered && !is_delivered && !sent_ids.contains(&message.id) && !is_enclosed(store, server, &message) {
                 let target = self.preview_message(&message).and_then(|plaintext| plaintext.get_target());
-                entries.extend(target.map(|target| (message.id, target)));
+                let clock = if message.kind == MessageKind::WITHDRAWAL { u32::MAX } else { message.room_clock };
+                entries.extend(target.map(|target| OfferedRevision { id: message.id, target, clock }));
             }
         }
         for chunk in entries.chunks(MAX_RECORD_ENTRIES) {

@@ -5,13 +5,14 @@
 //! of the change is thus at or above its boundary, and one that the changing server had shown is below it. A *span* is the range of
 //! clocks between the two boundaries of a membership. Spans are replicated state, so every server derives the same ones.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use super::marks::MarkKind;
 use super::state::{Member, RoomState};
-use super::{Access, Room, UserId};
+use super::{ACCOUNT_ID_BITS, Access, Room, UserId};
 use crate::message::{MAX_ROOM_CLOCK, Message, RANK_CLOCK_SHIFT, ServerId};
 
 /// The end of the span of a membership that lasts.
@@ -65,6 +66,15 @@ impl Member {
         self.list_boundaries(MarkKind::SPAN_START).find(|&start| Some(start) > last_end)
     }
 
+    /// Like [`Self::list_spans`], but only from the last invitation on if the name has had several accounts.
+    fn list_account_spans(&self) -> Vec<Range<u32>> {
+        let bindings = self.marks.iter().filter(|mark| mark.kind == MarkKind::ACCOUNT);
+        let accounts = BTreeSet::from_iter(bindings.map(|mark| mark.tag % (1 << ACCOUNT_ID_BITS)));
+        let first_clock = self.list_boundaries(MarkKind::SPAN_START).max().filter(|_| accounts.len() > 1).unwrap_or(0);
+        let spans = self.list_spans(true).into_iter().map(|span| span.start.max(first_clock)..span.end);
+        spans.filter(|span| !span.is_empty()).collect()
+    }
+
     /// Lists the spans in ascending order. Unless `has_all_starts`, a membership may be older than boundaries.
     fn list_spans(&self, has_all_starts: bool) -> Vec<Range<u32>> {
         let starts = self.list_boundaries(MarkKind::SPAN_START).map(|clock| (clock, false));
@@ -95,7 +105,7 @@ impl Room {
     /// correction or a withdrawal counts with the clock of its target.
     pub fn list_readable_clocks(&self, user: &UserId) -> Vec<Range<u32>> {
         match self.hides_earlier_messages() {
-            true => self.state.find_member(user).map(|member| member.list_spans(true)).unwrap_or_default(),
+            true => self.state.find_member(user).map(Member::list_account_spans).unwrap_or_default(),
             false => Vec::from_iter(Some(0..OPEN_END)),
         }
     }
@@ -189,7 +199,9 @@ impl Room {
         };
         for change in state.get_difference(&self.state).list_users() {
             let (was_present, member) = (self.has_user(&change.user), state.edit_member(&change.user));
-            if member.is_present() && (!was_present || change.has_invitation_mark()) {
+            // An invitation of a name whose account is lost only cancels that account.
+            let has_new_account = change.marks.iter().any(|mark| mark.kind == MarkKind::ACCOUNT && mark.is_cancelled);
+            if member.is_present() && (!was_present || change.has_invitation_mark() || has_new_account) {
                 let unended_start = member.find_open_start().and(member.list_boundaries(MarkKind::SPAN_START).max());
                 if let Some(clock) = unended_start.filter(|_| !was_present) {
                     member.marks.add(MarkKind::SPAN_END, Boundary { clock, origin }.get_tag());

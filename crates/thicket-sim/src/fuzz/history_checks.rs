@@ -129,7 +129,13 @@ impl HistoryChecker {
                 let target = target.or(relations.withdrawals.get(&id).map(|withdrawal| withdrawal.target));
                 let root = target
                     .map(|target| relations.corrections.get(&target).map_or(target, |correction| correction.target));
-                if !is_entitled(id) && !root.is_some_and(|root| relations.list_erased_ids(root).any(is_entitled)) {
+                let is_superseded = |other: &MessageId| {
+                    relations.withdrawals.contains_key(&id)
+                        || self.messages.get(other).is_some_and(|other| other.rank < message.rank)
+                };
+                if !is_entitled(id)
+                    && !root.is_some_and(|root| relations.list_erased_ids(root).filter(is_superseded).any(is_entitled))
+                {
                     return Err(format!(
                         "{server:?} shows message {id} of room {:x}, to which it is not entitled",
                         message.room.0

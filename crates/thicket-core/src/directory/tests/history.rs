@@ -172,6 +172,57 @@ fn returning_server_gets_a_withdrawal_although_its_inviter_has_left_before_its_q
 }
 
 #[test]
+fn returning_server_gets_no_correction_that_one_in_its_window_has_superseded() {
+    let mut cluster = Cluster::new();
+    let room = create_room(&mut cluster, 2, false);
+    send_texts(&mut cluster, "amina@0", room, "first", 1);
+    change_room(&mut cluster, "jean@1", room, Change::Leave);
+    let text = cluster.send_text("amina@0", room, "positive").unwrap().id;
+    let earlier = cluster.force_relation("amina@0", room, MessageKind::CORRECTION, text).id;
+    send_texts(&mut cluster, "amina@0", room, "report", 120);
+    let later = cluster.force_relation("amina@0", room, MessageKind::CORRECTION, text).id;
+    cluster.synchronize_all();
+    // The engine indexes each correction that it stores.
+    let relation = Relation { message: later, kind: MessageKind::CORRECTION, room };
+    cluster.servers[1].store.storage.put_relation(text, relation).unwrap();
+    add_member(&mut cluster, "amina@0", room, "jean@1");
+    assert_eq!([earlier, later].map(|id| cluster.servers[1].store.storage.has_message(id)), [false, true]);
+}
+
+#[test]
+fn new_account_reads_no_hidden_message_of_an_earlier_account_with_its_name() {
+    for is_removed in [true, false] {
+        let mut cluster = Cluster::new();
+        let room = create_room(&mut cluster, 2, true);
+        let earlier_clock = cluster.send_text("amina@0", room, "earlier").unwrap().room_clock;
+        is_removed.then(|| change_room(&mut cluster, "amina@0", room, Change::Remove(get_user("jean@1"))));
+        cluster.set_account("jean@1", 2, false);
+        recover_disk(&mut cluster, 1, &[]);
+        add_member(&mut cluster, "amina@0", room, "jean@1");
+        let later_clock = cluster.send_text("amina@0", room, "later").unwrap().room_clock;
+        let actual =
+            [earlier_clock, later_clock].map(|clock| cluster.get_room(1, room).is_readable(&get_user("jean@1"), clock));
+        assert_eq!(actual, [false, true], "is_removed={is_removed}");
+    }
+}
+
+/// The removal ends the subscription before the text arrives, and the text is older than the next window.
+#[test]
+#[should_panic(expected = "the server lacks the text of its membership")]
+fn known_issue_server_that_returns_to_a_large_room_lacks_a_text_that_its_removal_overtook() {
+    let mut cluster = Cluster::new();
+    let room = create_room(&mut cluster, 14, false);
+    cluster.send_text("jean@2", room, "due").unwrap();
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    [0, 2].into_iter().for_each(|origin| cluster.pass_whole_log(1, origin));
+    cluster.synchronize_all();
+    send_texts(&mut cluster, "amina@0", room, "report", 120);
+    add_member(&mut cluster, "amina@0", room, "jean@1");
+    assert_eq!(count_texts(&cluster, 1, "report"), 100);
+    assert!(count_texts(&cluster, 1, "due") == 1, "the server lacks the text of its membership");
+}
+
+#[test]
 fn invitee_gets_a_correction_from_another_member_if_its_inviter_is_destroyed_during_the_window() {
     let mut cluster = Cluster::new();
     let room = create_room(&mut cluster, 2, false);
