@@ -31,6 +31,9 @@ half an hour after a cut. These are the control bits on links of at most 150 bps
 | Sparse rooms for each server of the roster | By calculation, 13 MB less in a daemon among 5,000. Not measured |
 | Logs indexed by tree, and no scan of all logs, channels or servers every 10 s | The simulator's time did not change measurably on a loaded machine |
 
+Dropping the open queries broke one case. If a station closes while its gateway is off, and the holders restart, the gateway learned of the last message only from
+their audits, after 660 to 900 s. A parent on a net now queries for its unreachable stations itself: 45 to 60 s.
+
 Together these took the bystanders' p99 of `power-loss` with 300 servers from 86 to 76 s, and left the worst server at about 400 s.
 
 ## Lists instead of one digest
@@ -75,7 +78,7 @@ The lists help the thinnest camps, and hardly the p99. Differences of 5% are wit
 first stated the parts that it knew. It now waits up to 30 s for the rest: 1.7 ranges on links below 2 kbps, and 1.4 instead of 2.2 on the fastest.
 
 **Idle names.** A start costs each link about 130 bits: the `Successor`, its request, and the end of the old log. For an origin that shares no room with the subtree these now wait behind messages.
-With 1,000 servers most origins are room peers, and the gain is within the noise. It is meant for larger federations; see the leaf below.
+With 1,000 servers most origins are room peers, and the gain is within the noise. On a busy 100 bps leaf, 186 restarts of strangers within 90 s delay a message by at most 20 s instead of 41.
 
 Not built: a name that implies its request. Names run ahead of messages hop by hop, so it would save one round trip in all, and 30 bits in the direction that is rarely full.
 

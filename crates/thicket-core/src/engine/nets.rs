@@ -10,6 +10,7 @@ use crate::health::ReportPeer;
 use crate::log::LogIndex;
 use crate::message::{MessageId, MessageKind, Neighbor, NetId, NetPeer};
 use crate::net::{NetEvent, Nets};
+use crate::range_set::OPEN_END;
 use crate::room_set::RoomSet;
 use crate::storage::Store;
 use crate::time::Instant;
@@ -237,7 +238,16 @@ impl Engine {
             let NetProgress { has_ready_peer, is_catching_up, cycle_s, .. } = self.start_recovery.nets;
             self.replicator.searches.is_net_idle = has_ready_peer && !is_catching_up;
             self.replicator.searches.net_delay_s = SEARCH_CYCLE_COUNT * cycle_s;
-            self.broadcaster.update_queries(&view, self.replicator.searches.list_missing());
+            let mut missing = self.replicator.searches.list_missing();
+            // A station that has left may have sent messages that only its neighbours know of, so no root searches for them.
+            let stations = self.config.nets.iter().flat_map(|net| &net.stations).map(|station| station.server);
+            let absent_stations = stations.filter(|&server| self.reachability.is_unreachable(server));
+            let logs = absent_stations.flat_map(|server| self.logs.list_origin_logs(server));
+            for &log in logs.filter(|&&log| self.logs[log].state.declared_end.is_none()) {
+                let unseen = (self.logs[log].state.shown_end..OPEN_END).into();
+                missing.entry(log).or_default().union_with(&view.find_unstored(log, &unseen));
+            }
+            self.broadcaster.update_queries(&view, missing);
         }
     }
 

@@ -73,6 +73,10 @@ impl Reachability {
         self.unreachable.keys().copied().collect()
     }
 
+    pub fn is_unreachable(&self, server: ServerId) -> bool {
+        self.unreachable.contains_key(&server)
+    }
+
     pub fn handle_report(&mut self, peer: ReportPeer, report: UnreachableReport) {
         self.previous_reports.retain(|_, &mut (source, _)| source != peer);
         let received = &mut self.peers.entry(peer).or_default().received;

@@ -14,7 +14,7 @@ mod status;
 use thicket_core::{NetStatus, Receipts, RoomId, ServerId, TimelineEntry};
 use thicket_sim::fuzz::FuzzMode;
 use thicket_sim::scenario::{Fade, FaultKind, Net, NodeFault, Priority, Scenario};
-use thicket_sim::simulator::Simulator;
+use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
 use crate::support::*;
 
@@ -41,6 +41,25 @@ pub fn build_fed_net() -> Scenario {
 
 fn get_net_status(simulator: &Simulator, node: usize) -> NetStatus {
     simulator.get_status(node).unwrap().nets.remove(0)
+}
+
+#[test]
+fn returning_gateway_asks_restarted_stations_for_the_message_of_a_closed_one() {
+    let mut scenario = build_nets(&[list_pairs(&[1, 2, 3, 4])], &[(0, 1)]);
+    scenario.links.iter_mut().for_each(|link| (link.loss, link.fade) = (0.0, None));
+    let (close_s, return_s) = (START_S + 220.0, START_S + 420.0);
+    scenario.add_message(START_S - 30.0, 4, "radio check");
+    scenario.add_node_fault(START_S, Some(return_s - START_S), 1, NodeFault::Kill);
+    scenario.add_room_message(START_S + 100.0, 4, ALL_NODES_ROOM, Priority::Urgent, "evacuate");
+    scenario.add_node_fault(close_s, None, 4, NodeFault::Kill);
+    (2..4).for_each(|node| scenario.add_node_fault(close_s + 5.0 * node as f64, Some(5.0), node, NodeFault::Kill));
+    for seed in 1..5 {
+        let mut simulator = Simulator::new(&scenario, SimulatorOptions { seed, ..build_options() }).unwrap();
+        let events = EventLog::attach_to(&mut simulator);
+        run_until_second(&mut simulator, return_s + 1000.0);
+        // The audits alone take over 600 s.
+        (0..2).for_each(|node| assert_at_most(events.find_shown_time_s(node, "evacuate"), return_s + 200.0));
+    }
 }
 
 #[test]
