@@ -82,6 +82,27 @@ With 1,000 servers most origins are room peers, and the gain is within the noise
 
 Not built: a name that implies its request. Names run ahead of messages hop by hop, so it would save one round trip in all, and 30 bits in the direction that is rarely full.
 
+## A leaf among 1,000 servers
+
+Five leaves have one 100 bps link each, and a room with a message every 20 s. The federation sends 1 message/s. Seed 501:
+
+| The leaf | Its backlog | Complete after, s | Live messages take under 50 s from, s |
+|---|---|---|---|
+| Was cut off for 20 minutes | 66 messages | 262 | 200 |
+| Restarted | 3 | 163 | 100 |
+| Lost its disk | 74 | 265 | 200 |
+| Started for the first time | 77 | 270 | 200 |
+
+The last column has steps of 100 s. With steps of 300 s, 0.3.0 had 900, 600, 300 and 300 s on a similar run. The same run with 2,500 servers was started and stopped for lack of time,
+so nothing here was measured above 1,000. Neither were 90 restarts of every camp, a nightly stop, or a daemon's memory.
+
+## Two tests that timing had passed
+
+| Test | Finding | Fix |
+|---|---|---|
+| Sessions outlast spent allowances, with at most 8 link ends lost | 0.3.0 loses 5 to 15 on eight link seeds. A paced peer cannot answer within the session's timeout | That timeout is an hour for such a peer: 0 to 3 |
+| A slow link is idle 5 s after a parallel fast one returns | Its copies ended only when the `Prune` and the parent's `Cancel` had crossed it, which took longer on three of eight seeds | A child stops answering at its `Prune`: at most 4 s |
+
 ## What stands in the way
 
 | Cost | Size in `power-loss` with 1,000 servers | Next step |
@@ -91,6 +112,10 @@ Not built: a name that implies its request. Names run ahead of messages hop by h
 | Each start, on every link | 26% there, and 30% on the thinnest | Scope |
 | Each delayed server's level, on every link | 11% there | Send it only toward room peers |
 | A hub reviews a log for all its links after a request or a `Graft` on one | Not measured here | Let the forest report which edge has changed |
+
+Open: fuzz seed 93 has listed a connected server as unreachable for 40 minutes. Its subtree had moved below a relay whose allowance was spent, and the `Graft` waited there.
+
+The next step is scope, and before it a run of these cases with 2,500 servers.
 
 ## Scope
 
