@@ -54,6 +54,29 @@ struct Trace {
     holders: FxHashMap<u16, Holder>,
 }
 
+impl Trace {
+    /// Returns the bound of the tree's path to the node that has pulled the message with `arrival`, and whose `attempts` those are.
+    /// The pull must not be later than the copy on the tree could have been.
+    fn compute_tree_bound_us(
+        &self,
+        now_us: u64,
+        id: MessageId,
+        arrival: &Arrival,
+        attempts: &Attempts,
+        paths: &HealthyPathChecker,
+    ) -> Option<u64> {
+        let hops = paths.trees.find_settled_hops(id, arrival.to, self.sent_us)?;
+        let find_holder = |index: usize| Some((index, self.holders.get(&(hops[index].from as u16))?));
+        let (index, holder) =
+            (0..hops.len()).rev().find_map(find_holder).filter(|(_, holder)| holder.bound_us < u64::MAX)?;
+        let next = hops[index].to;
+        let attempts = if next == arrival.to { Some(attempts) } else { self.attempts.get(&(next as u16)) };
+        let (hop_us, offered_us) =
+            (self.sent_us + holder.path_delay_us..now_us, attempts.map(|attempts| attempts.first_offer_us));
+        Some(holder.bound_us + paths.compute_unfinished_bound_us(id, &hops[index..], hop_us, offered_us, arrival)?)
+    }
+}
+
 pub struct DelayTracer<'a> {
     scenario: &'a Scenario,
     link_outages: LinkOutages<'a>,
@@ -142,8 +165,8 @@ impl<'a> DelayTracer<'a> {
         attempts.has_loss |= serialization_us.is_none();
     }
 
-    /// `can_show_log` is whether the receiver has its own history, and the records that precede the message. The bound
-    /// applies only to a path whose every hop `is_on_tree`.
+    /// `can_show_log` is whether the receiver has its own history, and the records that precede the message. A hop
+    /// `is_on_tree` unless it answers a pull.
     pub(super) fn record_arrival(
         &mut self,
         now_us: u64,
@@ -159,14 +182,19 @@ impl<'a> DelayTracer<'a> {
         let (Some(sender), None) = (trace.holders.get(&from), trace.holders.get(&to)) else { return };
         let available_us = trace.sent_us + sender.path_delay_us;
         let delay_us = split_hop_delay(available_us, now_us, &attempts, arrival, &self.link_outages);
-        let hop_bound_us = (is_on_tree && sender.bound_us < u64::MAX)
-            .then(|| paths.compute_hop_bound_us(id, available_us..now_us, arrival));
+        let bound_us = if is_on_tree {
+            let hop_bound_us =
+                (sender.bound_us < u64::MAX).then(|| paths.compute_hop_bound_us(id, available_us..now_us, arrival));
+            hop_bound_us.flatten().map(|hop_bound_us| sender.bound_us + hop_bound_us)
+        } else {
+            trace.compute_tree_bound_us(now_us, id, arrival, &attempts, paths)
+        };
         let mut holder = Holder {
             source: Some((arrival.link as u32, from)),
             hop_delay: Delay::from_us(delay_us),
             path_delay_us: sender.path_delay_us + delay_us.iter().sum::<u64>(),
-            bound_us: hop_bound_us.flatten().map_or(u64::MAX, |hop_bound_us| sender.bound_us + hop_bound_us),
-            ordered_replicas: sender.ordered_replicas,
+            bound_us: bound_us.unwrap_or(u64::MAX),
+            ordered_replicas: if is_on_tree { sender.ordered_replicas } else { 0 },
             can_show_log,
             is_shown: false,
         };

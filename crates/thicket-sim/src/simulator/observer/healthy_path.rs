@@ -13,7 +13,7 @@ use thicket_core::{Federation, MessageId};
 
 use super::Reception;
 use super::receiver_wait::ReceiverWaits;
-use super::tree_history::TreeHistory;
+use super::tree_history::{TreeHistory, TreeHop};
 use crate::link_model::{Arrival, compute_serialization_us};
 use crate::scenario::{Link, MICROSECONDS_PER_SECOND, Scenario, convert_seconds_to_us};
 use crate::simulator::healthy_periods::{HealthyPeriods, is_eligible};
@@ -169,7 +169,6 @@ impl<'a> HealthyPathChecker<'a> {
         };
         let idle_us: u64 =
             transmitter.idle_intervals.iter().take_while(|idle| idle.end > hop_us.start).map(get_overlap_us).sum();
-        let max_latency_us = (f64::from(link.latency_ms) * 1000.0 * (1.0 + link.jitter)).ceil() as u64;
         // A frame that completes a recovery from parity can be older than the message.
         let airtime_us = hop_us.end.saturating_sub(hop_us.start + arrival.propagation_us + idle_us);
         let peer_turns = self.turns.get(&(arrival.link, arrival.to)).into_iter().flatten();
@@ -188,7 +187,41 @@ impl<'a> HealthyPathChecker<'a> {
                 Vec::from_iter(intervals),
             );
         }
-        Some(airtime_us + peer_us.min(idle_us) + max_latency_us)
+        Some(airtime_us + peer_us.min(idle_us) + get_max_latency_us(link))
+    }
+
+    /// Returns the time allowed for `hops`, which a message has not completed when a pull brings it with `arrival`. The first
+    /// sender has had it during `hop_us`, and has offered it at `offered_us`, if at all.
+    pub(super) fn compute_unfinished_bound_us(
+        &self,
+        id: MessageId,
+        hops: &[TreeHop],
+        hop_us: Range<u64>,
+        offered_us: Option<u64>,
+        arrival: &Arrival,
+    ) -> Option<u64> {
+        let (&TreeHop { link, from, to }, later_hops) = hops.split_first()?;
+        let busy_until_us = self.transmitters.get(&self.get_transmitter_id(link, from))?.busy_until_us;
+        let unfinished = Arrival {
+            link,
+            from,
+            to,
+            offered_us: offered_us.unwrap_or(hop_us.end),
+            propagation_us: 0,
+            ..arrival.clone()
+        };
+        let first_us = self.compute_hop_bound_us(id, hop_us.clone(), &unfinished)?;
+        // The transmitter's present idle interval is not recorded yet.
+        let settings = &self.scenario.links[link];
+        let may_wait = settings.half_duplex.is_some() || self.scenario.nodes[to].find_modem(settings).is_some();
+        let idle_us = hop_us.end.saturating_sub(busy_until_us.max(hop_us.start));
+        let get_latency_us = |&TreeHop { link, .. }: &TreeHop| {
+            let is_healthy =
+                self.is_link_eligible[link] && self.periods.is_link_healthy(link, hop_us.start, hop_us.end);
+            is_healthy.then(|| get_max_latency_us(&self.scenario.links[link]))
+        };
+        let later_us: u64 = later_hops.iter().map(get_latency_us).sum::<Option<_>>()?;
+        Some(first_us.saturating_sub(if may_wait || offered_us.is_some() { 0 } else { idle_us }) + later_us)
     }
 
     fn get_transmitter_id(&self, link: usize, from: usize) -> TransmitterId {
@@ -199,6 +232,10 @@ impl<'a> HealthyPathChecker<'a> {
 
 fn compute_paced_us(wire_bytes: u64, bps: u32) -> u64 {
     (compute_serialization_us(wire_bytes, bps) as f64 / PACING_SHARE) as u64
+}
+
+fn get_max_latency_us(link: &Link) -> u64 {
+    (f64::from(link.latency_ms) * 1000.0 * (1.0 + link.jitter)).ceil() as u64
 }
 
 fn get_turnaround_us(link: &Link) -> u64 {

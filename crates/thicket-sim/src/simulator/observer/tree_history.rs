@@ -34,6 +34,13 @@ pub struct TreeLinks {
     pub subtree: FixedBitSet,
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct TreeHop {
+    pub link: usize,
+    pub from: usize,
+    pub to: usize,
+}
+
 /// The latest observation of one node in one tree.
 #[derive(Clone, Default)]
 struct TreeNode {
@@ -135,6 +142,29 @@ impl<'a> TreeHistory<'a> {
 
     fn get_parent(&self, node: usize, tree: usize) -> Option<usize> {
         Some(self.scenario.links[self.tree_nodes[node][tree].parent_link?].get_peer(node))
+    }
+
+    /// Returns the hops from the origin of `id` to `node` along its first tree, if that path had settled at `sent_us`.
+    pub(super) fn find_settled_hops(&self, id: MessageId, node: usize, sent_us: u64) -> Option<Vec<TreeHop>> {
+        let tree = self.get_tree(id.log, 0);
+        let [mut upward, mut downward] = [id.log.origin.0.into(), node].map(|start| {
+            let ancestors = iter::successors(Some(start), |&node| self.get_parent(node, tree));
+            Vec::from_iter(ancestors.take(self.tree_nodes.len()))
+        });
+        let top = *upward.iter().find(|ancestor| downward.contains(ancestor))?;
+        for nodes in [&mut upward, &mut downward] {
+            nodes.truncate(nodes.iter().position(|&node| node == top)?);
+        }
+        let nodes = [&upward[..], &[top], &downward[..]].concat();
+        let is_settled = nodes.iter().all(|&node| self.is_settled(node, id, sent_us))
+            && self.find_departure_end_us(id, &nodes).is_none_or(|end_us| end_us <= sent_us);
+        let build_hop = |child: usize, is_upward| {
+            let (link, parent) = (self.tree_nodes[child][tree].parent_link?, self.get_parent(child, tree)?);
+            let (from, to) = if is_upward { (child, parent) } else { (parent, child) };
+            Some(TreeHop { link, from, to }).filter(|_| is_settled)
+        };
+        let upward = upward.iter().map(|&child| build_hop(child, true));
+        upward.chain(downward.iter().rev().map(|&child| build_hop(child, false))).collect()
     }
 
     /// If `path`, from the receiver to the origin, lies in no single tree, returns when the tree of its last hop settled
