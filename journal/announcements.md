@@ -35,7 +35,21 @@ With 100 servers, announcements together with all of the earlier moves doubled p
 Covering described numbers at a `Graft` came with other changes. In that step the filtered ranges fell from 49,000 to 38,000.
 On `peak`, destinations raise a message's header from 27 to 33 bits, and p99 went from 35.3 to 35.8 s.
 
-On the whole hour of seed 1, p99 fell from 149 to 117 s, p95 from 87 to 69 s, and the changes of parent from 48,000 to 8,000.
+## Whole runs
+
+On the hour of `long-fades` seed 1, p99 fell from 149 to 117 s, p95 from 87 to 69 s, and the changes of parent from 48,000 to 8,000. The table has seed 501, one run a cell, and
+its second column also has the lists of names and requests, which make a move cheaper. No run refused a send or broke a promise, and neither did `chaos` with its frames checked.
+
+| Figure, in s | 0.3.0 | With announcements | Target |
+|---|---|---|---|
+| `long-fades`: p99; worst server | 170; 391 | 138; 267 | 80; 230 |
+| `flapping-links`: p99; worst server | 308; 1,758 | 331; 2,111 | 210 |
+| `relay-death`, bystanders: worst window; worst server | 96; 303 | 81; 180 | 50 |
+| `peak`: p99; worst server | 35.9; 54 | 36.6; 58 | 30 |
+| `headquarters`: p99; worst server | 41.3; 187 | 42.1; 208 | |
+
+Every target is missed. `flapping-links` is no better, and its worst server is 20% worse. A stricter rule for short fades, of 70 s and only on links that have faded, did not change that: it gave 334 s there, and 142 s on `long-fades`.
+A looser one, with destinations on the thinnest links too, gave 124 against 122 s in a short run. No cluster of real processes has run `long-fades`, and `mixed-faults` and capacity were not measured.
 
 ## What gained nothing
 
@@ -84,4 +98,6 @@ keep thin links free and place copies next to fading links beforehand.
 3. A link that has never faded still causes moves at its first fade, which cost 9 s of p99 in a short run. Keep the outage statistics across restarts.
 4. With scoped logs, a detour must carry the log's full ID, since its nodes may not know the log.
 5. A quarter of the pulled messages arrive after their copy on the tree. A pull cannot be withdrawn.
-6. Capacity was not attempted. Destinations allow a large room's messages to choose their tree.
+6. Find why `flapping-links` does not gain. Pulls and moves may fetch one backlog twice there.
+7. The simulator holds a pulled message to the bound of its tree's path, but in 210 fuzz seeds no pull had a healthy one. That check needs a test with a node that withholds a message.
+8. Capacity was not attempted. Destinations allow a large room's messages to choose their tree.

@@ -3,6 +3,8 @@
 All figures are from the simulator, 300 servers for an hour, one run a cell, on tuning seeds. To save the text coder's CPU time, bodies were
 raw text shortened to the coded length (122 bits a message; 135 in the rows marked *). Runs of one setting differ by about 10%.
 
+Short fades are now bridged by [lazy announcements](announcements.md), and cause no moves.
+
 ## The problem
 
 With every HF link fading for 30 s in 330 (`long-fades`), p99 was 500 s and a sixth of all sends were refused. With 30% of them down for 120 s
