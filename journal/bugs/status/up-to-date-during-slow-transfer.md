@@ -10,6 +10,7 @@ The same showed on real processes for 4,000 bytes over five hops of 150 bps, whi
 **Cause.** Every report depended on the wait at one link, as measured or estimated there. No relay knew how long the message had been under way.
 
 **Fix.** A relay reports a live message at once if it is 3 to 4 minutes old, and is in a transfer or behind a queue of 45 s. That includes a leaf.
+A message that takes 45 s of the link is reported at any age. The rule of age alone passed in the simulator, and not on real processes with a scaled protocol clock.
 
 **Failed attempt.** Taking the age from the estimated offset of the origin's clock. A relay may have that estimate from this very message, which then seems new. The wall clock errs toward reporting,
 unless the origin's clock is ahead. The rule of 3 minutes at one link then still applies.

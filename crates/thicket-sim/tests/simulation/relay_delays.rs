@@ -167,3 +167,14 @@ fn leaf_is_not_up_to_date_while_a_long_message_leaves_a_busy_shared_modem() {
     // The transfer takes about 1,250 s.
     assert_at_most(up_to_date_s, 600.0);
 }
+
+#[test]
+fn long_message_is_reported_although_the_clock_of_its_origin_is_ahead() {
+    let mut scenario = build_slow_branch();
+    scenario.links[..3].iter_mut().for_each(|link| link.bps = 550);
+    scenario.add_node_fault(START_S, None, 0, NodeFault::ClockJump { offset_s: 3600.0 });
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, SENT_S + 360.0);
+    assert!(simulator.get_disk(MEMBER).contents.get_timeline().is_empty(), "the message has arrived already");
+    assert!(simulator.get_status(MEMBER).unwrap().is_catching_up, "the member is up to date after 6 minutes");
+}

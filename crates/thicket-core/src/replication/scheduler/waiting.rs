@@ -14,8 +14,9 @@ const SAMPLE_LENGTH: usize = 16;
 
 /// A live message is late from this age on, however short its wait at each relay was. Send times have a resolution of one minute.
 const LATE_AGE_MINUTES: u32 = 4;
-/// A queue that is shorter than this sends a late message about as soon as a report of it.
-const MIN_LATE_QUEUE_S: f64 = 45.0;
+/// A queue that is shorter than this sends a late message about as soon as a report of it. A message that alone takes this long on
+/// a link is reported at any age, which needs no clock.
+const MIN_LATE_WAIT_S: f64 = 45.0;
 
 /// Returns whether `peer` waits for the chat `message` on the subscription `key`.
 fn is_awaited(
@@ -36,11 +37,11 @@ fn is_awaited(
 }
 
 impl Replicator {
-    /// Returns the destinations of the live chat messages that wait for `link`, and that have been under way for minutes.
+    /// Returns the destinations of the live chat messages that wait for `link`, and that are late or will be.
     pub fn list_late_messages(&self, view: &View, link: LinkId) -> Delays {
         let mut delays = Delays::default();
         let Some(peer @ Peer { scheduler, .. }) = self.peers.get(&link).map(Box::as_ref) else { return delays };
-        let is_queue_long = scheduler.get_queue_delay_s(view.now) >= MIN_LATE_QUEUE_S;
+        let is_queue_long = scheduler.get_queue_delay_s(view.now) >= MIN_LATE_WAIT_S;
         let queued =
             [&scheduler.urgent, &scheduler.live].into_iter().filter(|_| is_queue_long).flat_map(|queue| queue.iter());
         let transfers = scheduler.transfers.unfinished.iter();
@@ -51,7 +52,8 @@ impl Replicator {
         for (key, message) in queued.map(|queued| (queued.key, &queued.message)).chain(transferred) {
             // The offset of the origin's clock may have been estimated from this very message, and would then hide its age.
             let age_minutes = view.minute.saturating_sub(message.sent_minute);
-            if age_minutes >= LATE_AGE_MINUTES && is_awaited(view, peer, key, message, |_| false) {
+            let is_long = message.payload.bit_count as f64 >= MIN_LATE_WAIT_S * view.links[link].path.get_urgent_bps();
+            if (age_minutes >= LATE_AGE_MINUTES || is_long) && is_awaited(view, peer, key, message, |_| false) {
                 let tree = view.get_tree(key.log, key.replica);
                 delays.extend(Destination::list_for_message(message).map(|destination| (tree, destination)));
             }
