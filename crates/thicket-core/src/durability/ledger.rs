@@ -317,8 +317,15 @@ impl Ledger {
     ) {
         let mut read_limit = MAX_READ_COUNT;
         for (&incarnation, copies) in &mut self.logs {
-            let mut has_changed = false;
-            for range in copies.unsent.get_difference(&copies.examined).iter() {
+            let unexamined = copies.unsent.get_difference(&copies.examined);
+            if unexamined.is_empty() {
+                continue;
+            }
+            // No holder can get a lineage record that this server has lost to damage.
+            let lost = store.find_unstored(LogId { origin, incarnation }, &copies.lineage);
+            copies.lineage.subtract(&lost);
+            let mut has_changed = !lost.is_empty();
+            for range in unexamined.iter() {
                 if read_limit == 0 {
                     break;
                 }

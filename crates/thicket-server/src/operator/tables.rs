@@ -28,7 +28,7 @@ impl StatusReport {
         let describe_unsent = |counts| match counts {
             (0, _) => "0 messages, so closing this camp loses none".to_owned(),
             (count, unforwarded_count) => {
-                format!("{count} messages lack two copies at other camps; {unforwarded_count} wait for a neighbour")
+                format!("{unforwarded_count} messages wait for a neighbour, and {count} lack two copies at other camps")
             }
         };
         let unsent = self.node.unsent_count.zip(self.node.unforwarded_count).map(describe_unsent);

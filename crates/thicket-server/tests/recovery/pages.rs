@@ -303,8 +303,10 @@ fn unsent_messages_stay_counted_after_loss_of_protocol_state() {
     assert!(network.repair_database(FIELD).incomplete_tables.contains("state"));
     network.start_node(FIELD);
     let now = network.now;
-    let unsent_count = network.get_node(FIELD).get_status(now).unsent_count.unwrap();
-    assert!((3..10).contains(&unsent_count), "unsent_count={unsent_count}");
+    let status = network.get_node(FIELD).get_status(now);
+    let unforwarded_count = status.unforwarded_count.unwrap();
+    assert!((3..10).contains(&unforwarded_count), "unforwarded_count={unforwarded_count}");
+    assert!(status.unsent_count >= status.unforwarded_count, "unsent_count={:?}", status.unsent_count);
 }
 
 #[test]
