@@ -47,6 +47,9 @@ One run each on seed 501, against 0.3.0, with queries at 0.5% of the first hop.
 | `nets` | +1.1% | 36.6 to 38.1 | 134.5 to 138.9 | 287 to 329 |
 | `metered` | +0.2% | 11.7 to 11.8 | 29.6 to 29.5 | 65 to 64 |
 
+The count takes longer to reach 0 than when one neighbour sufficed. A lone message of a root for absent recipients is allowed 180 s in the tests, against 60 s, and a burst from a root's child about 400 s, against 86 s.
+The queries were slowed to 0.1% after the table's runs, which were not repeated.
+
 ## Checks
 
 The fuzzer compares `unsent_count` with the disks every 30 s until the first disk loss: it is at least the number of messages that a member lacks and fewer than two other disks have. At the end of each run it checks the invariant
@@ -58,4 +61,4 @@ at every running server, cut off or not, and that the count has reached 0 wherev
 - A holder whose retention period is shorter than the origin's deletes its copies unnoticed. Damage that a running holder finds is noticed only at its next acknowledgement or restart.
 - A station's query and report take about 300 bits of its net. One report from a parent for all its children would take less.
 - A message whose holder is gone is never copied once 40% of an allowance is spent. It stays counted.
-- Freshness is still reported by warnings (`Lag`, `Backlog`, `Delays`), so a lost or late warning reads as up to date. A message on its way up a net is reported only after 3 minutes at that station. Positive reports should replace all three.
+- Freshness is still reported by warnings (`Lag`, `Backlog`, `Delays`), so silence reads as up to date: for 30 to 37 minutes on real processes, after an idle metered link had failed. A message on its way up a net is reported only after 3 minutes at that station. Positive reports should replace all three.

@@ -312,7 +312,7 @@ def test_new_member_gets_history_after_gap(servers, links):
     room = create_room(inviter, "private")
     change_room(origin, room, "join")
     wait_for_catch_up(origin)
-    wait_until(lambda: get_status(origin)["unsent_count"] == 0, "forwarding of the join")
+    wait_until(lambda: get_status(origin)["unforwarded_count"] == 0, "forwarding of the join")
     links[-1].cut_count = 1
     for index in range(3):  # The urgent message overtakes these, and the wipe destroys them.
         origin.send_request("POST", "/rooms/operations/messages", {"body": random.Random(index).randbytes(4000).hex()})

@@ -111,7 +111,7 @@ async fn message_for_a_replaced_key_is_read_after_that_key_file_is_deleted() {
     hq.stop().await.unwrap();
     let relay = deployment.start_server("relay").await;
     Client::new(&relay, &kofi.token).wait_for_bodies("operations", &["the generator is failing"]).await;
-    jean.wait_for_reply("/v1/status", |status| status["unsent_count"] == 0).await;
+    jean.wait_for_reply("/v1/status", |status| status["unforwarded_count"] == 0).await;
     field.stop().await.unwrap();
     relay.stop().await.unwrap();
 

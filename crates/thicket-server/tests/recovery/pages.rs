@@ -121,7 +121,7 @@ fn list_final_texts(network: &mut Network) -> [Vec<String>; 3] {
     network.run_for(120);
     let now = network.now;
     let status = network.get_node(FIELD).get_status(now);
-    assert_eq!((status.unsent_count, status.missing_count), (Some(0), 0));
+    assert_eq!((status.unforwarded_count, status.missing_count), (Some(0), 0));
     let [field, hq] = [FIELD, HQ].map(|camp| network.list_texts(camp));
     network.erase_disk(HQ);
     network.start_node(HQ);

@@ -53,7 +53,7 @@ fn own_text_that_has_expired_since_the_backup_holds_back_no_new_message() {
         assert_eq!(network.list_texts(HQ).last().unwrap(), "new", "{context}");
         let now = network.now;
         let status = network.get_node(FIELD).get_status(now);
-        assert_eq!((status.unsent_count, status.missing_count), (Some(0), 0), "{context}");
+        assert_eq!((status.unforwarded_count, status.missing_count), (Some(0), 0), "{context}");
         assert!(!network.get_node(FIELD).is_catching_up(), "{context}");
         assert_eq!([HQ, FIELD].map(|camp| network.count_loss_reports_of(camp, |_| false)), [0, 0], "{context}");
     }
