@@ -129,7 +129,9 @@ impl Outbound {
         // A child's few messages a cycle vary widely, and a slot that is too short delays them by a cycle.
         let mean_count = self.get_rate(now) * horizon_s;
         let deviation = (mean_count * TYPICAL_MESSAGE_BITS as f64 / SYMBOL_BITS as f64).sqrt();
-        let deviation_count = if self.id.direction == Direction::Up { SLOT_DEVIATIONS } else { 0.0 };
+        // The margins of many slots would take the time that a net with long cycles lacks.
+        let has_margin = self.id.direction == Direction::Up && horizon_s <= MAX_MARGIN_HORIZON_S;
+        let deviation_count = if has_margin { SLOT_DEVIATIONS } else { 0.0 };
         let arriving_count = (mean_count + deviation_count * deviation * f64::from(mean_count >= 1.0)) as usize;
         let live_count = self.sender.count_ready() + backlog.live_bits.div_ceil(SYMBOL_BITS) + arriving_count;
         let all_count = live_count + backlog.catch_up_bits.div_ceil(SYMBOL_BITS);

@@ -120,8 +120,9 @@ pub const CARRIED_PARITY_SHARE: f64 = 1.0;
 pub const BURST_HORIZON: f64 = 0.8;
 /// A slot is requested for the data that arrives in this many cycles.
 pub const SLOT_HORIZON_CYCLES: f64 = 1.2;
-/// That of a child also holds this many standard deviations of that data.
+/// That of a child also holds this many standard deviations of that data, unless those cycles exceed the time below.
 pub const SLOT_DEVIATIONS: f64 = 2.0;
+pub const MAX_MARGIN_HORIZON_S: f64 = 75.0;
 /// The share that a receiver is assumed to get of the repair symbols that were on their way when it reported.
 pub const IN_FLIGHT_SHARE: f64 = 0.5;
 /// A repair has this multiple of the reported lack, since some of its own frames are lost too.
