@@ -36,6 +36,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [radio.md](radio.md) | Half-duplex radios and their physical limit |
 | [modem-profiles.md](modem-profiles.md) | The timing of real modems, and nets on them |
 | [radio-nets.md](radio-nets.md) | Turns, repair, takeover, hidden stations and catch-up on a shared frequency |
+| [net-faults.md](net-faults.md) | Resuming a net after a fault, repair among stations, further bursts and the catch-up stream |
 | [net-baselines.md](net-baselines.md) | The model of a net, flooding and links on it, and the floors with loss |
 | [text-model.md](text-model.md) | Context mixing, a neural model and their mix; distillation for 25 languages |
 

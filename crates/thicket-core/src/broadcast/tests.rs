@@ -398,3 +398,14 @@ fn child_does_not_trust_catch_up_stream_for_subscription_that_it_has_replaced() 
     upstream.confirm_subscriptions(2);
     assert!(!upstream.is_bulk_current());
 }
+
+#[test]
+fn requested_answer_does_not_wait_for_all_optional_records() {
+    let mut stream = Stream::new(2);
+    stream.store_normal_messages([1]);
+    stream.outgoing.add_request(stream.log, &(1..2).into(), 0);
+    let record = NetItem::Optional { kind: 1000, bits: vec![0; 16].into() };
+    stream.outgoing.requests_to_send.extend(std::iter::repeat_n(record, 100));
+    stream.outgoing.take_bits(&stream.node.get_view(), &|_, _| stream.rooms.clone(), 2 * PART_BITS);
+    assert!(stream.outgoing.requests.is_empty());
+}

@@ -118,8 +118,9 @@ pub const UP_OPTIONAL_COPIES: f64 = 1.0;
 pub const CARRIED_PARITY_SHARE: f64 = 1.0;
 /// A burst is planned for the data that arrives during this share of the previous one.
 pub const BURST_HORIZON: f64 = 0.8;
-/// A slot is requested for the data that arrives in this many cycles.
+/// A slot is requested for the data that arrives in this many cycles, or by a parent in the second number, besides what waits.
 pub const SLOT_HORIZON_CYCLES: f64 = 1.2;
+pub const PARENT_HORIZON_CYCLES: f64 = 0.9;
 /// That of a child also holds this many standard deviations of that data, unless those cycles exceed the time below.
 pub const SLOT_DEVIATIONS: f64 = 2.0;
 pub const MAX_MARGIN_HORIZON_S: f64 = 75.0;

@@ -7,20 +7,17 @@ use crate::replication::View;
 use crate::wire::bits::BitReader;
 use crate::wire::net_item::NetItem;
 
-const CATCH_UP_CLASS_COUNT: usize = 3;
+const CATCH_UP_CLASS_COUNT: usize = 4;
 
 impl Outgoing {
     pub(super) fn write_catch_up(&mut self, view: &View, find_rooms: FindRooms) -> bool {
-        if let Some(item) = self.requests_to_send.pop_front() {
-            self.writer.write_item(&item);
-            return true;
-        }
-        // Names, the backlog and requested answers take turns, so that none waits for all of another.
+        // The classes take turns, so that none waits for all of another.
         for _ in 0..CATCH_UP_CLASS_COUNT {
             let position = self.writer.get_position();
             let has_written = match self.catch_up_bits / PART_BITS % CATCH_UP_CLASS_COUNT {
-                0 => self.write_next_position(view) || self.announce_next_log(view),
-                1 => self.write_part(view) || self.write_copy(view) || self.write_backlog(view, false),
+                0 => self.requests_to_send.pop_front().map(|item| self.writer.write_item(&item)).is_some(),
+                1 => self.write_next_position(view) || self.announce_next_log(view),
+                2 => self.write_part(view) || self.write_copy(view) || self.write_backlog(view, false),
                 _ => self.write_requested(view, find_rooms),
             };
             if has_written {

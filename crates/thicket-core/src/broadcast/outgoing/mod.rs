@@ -277,6 +277,8 @@ impl Outgoing {
 
     pub fn get_backlog(&self, view: &View) -> Backlog {
         let item_count = self.control.len() + self.due_logs.len() + usize::from(!self.writer.is_aligned());
+        let count_body_bits =
+            |item: &NetItem| if let NetItem::Optional { bits, .. } = item { bits.bit_count } else { 0 };
         let name_count =
             self.unannounced_logs.len() + self.unnamed_logs.len() + usize::from(self.checkpoint_stations != 0);
         Backlog {
@@ -285,6 +287,7 @@ impl Outgoing {
                 + self.transfers.iter().map(Transfer::count_remaining_bits).sum::<usize>(),
             catch_up_bits: (name_count + self.requests_to_send.len()) * TYPICAL_ITEM_BITS
                 + self.copies.iter().map(|(_, message)| message.estimate_item_bits()).sum::<usize>()
+                + self.requests_to_send.iter().map(count_body_bits).sum::<usize>()
                 + self.count_backlog_items(view) * TYPICAL_MESSAGE_BITS
                 + self.count_requested_bits(view, !self.bulk.stations),
         }
