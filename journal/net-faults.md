@@ -16,16 +16,16 @@ so each child requested every log. Without faults, each lost frame cost a whole 
 | `nets-chaos` | Bystander p99; worst bystander; refused | 1,600; 5,272; 225 | 895; 1,666; 0 | 240; 900; 0 |
 | `mixed-faults` | Bystander p99; worst bystander; worst window | 127; 2,021; 463 | 94; 842; 149 | |
 
-These runs precede the last two changes of slot sizes. `mixed-faults` includes the gains on links. The worst server of `nets` is a trade-off that
+These runs, and the cases without a relay, precede the last two changes of slot sizes and the end-to-end acknowledgements. `mixed-faults` includes the gains on links. The worst server of `nets` is a trade-off that
 is not understood: on three tuning seeds of one region it was 212 against 221 before. A busy net is now keyed for 96% of the time, where it was 80%.
 
 | Case | Limit | Before | After |
 |---|---|---|---|
-| A second parent's slot | 277 | 394 to 694, with refusals | 252 to 305 on seeds 1 to 3 and 501, none refused. Seeds 501 to 503 first showed refusals, so they count as tuning seeds here |
+| A second parent's slot | 277 | 394 to 694, with refusals | 290 to 298, none refused. These seeds first showed refusals, so they count as tuning seeds here |
 | The parent restarts | 161 | 838 to 1,014 | 177 to 205 |
-| The same with a second parent | 306 | 1,462 to 1,818 | 315 to 369 |
+| The same with a second parent | 306 | 1,462 to 1,818 | 303 to 349 |
 | The parent is off for 240 s, and most stations do not hear the standby | 300 | 640 to 838 | 436, 846, 829 |
-| Six of twelve relays die | 200 | 1,648 to 1,723 | 295 to 447 |
+| Six of twelve relays die | 200 | 1,648 to 1,723 | 296 to 419 |
 | The parent does not hear a child | 200 | 1,830 to 2,686 | 109 to 130 |
 | A neighbour refills its disk | 30 | 902 to 1,010 | 33 to 45 |
 | A station restarts among 440 unrelated logs | 63 | 273 to 617 | 55 to 67 |
