@@ -24,7 +24,7 @@ half an hour after a cut. These are the control bits on links of at most 150 bps
 
 | Change | Its own gain |
 |---|---|
-| Messages for fewer than four servers start stripes only once one of them has a queue | The leaf's p99 in the case where four busy two-camp rooms pass it: 170 to 38 s. In the case where their stripes' names wait for it: 791 to 35 s. Neither case now has stripes, so they no longer test the ranges or the names |
+| Messages for fewer than four servers start stripes only once one of them has a queue | The leaf's p99 in the case where four busy two-camp rooms pass it: 170 to 38 s. In the case where their stripes' names wait for it: 791 to 35 s. On seeds 501 to 503, at a later commit, the two have 31 to 52 s and 41 to 65 s. Neither case now has stripes, so they no longer test the ranges or the names |
 | A stripe's ranges are deferred toward a subtree that has none of the origin's rooms | Under one bit for each of the origin's messages, in a chain of six; it was one item each |
 | `Unreachable` as changes | 42 to 46% fewer bits of it after a power loss. Whole lists were 10% of the links' control bits in `mixed-faults` with 300 servers |
 | A `Query` for an absent origin only if a message is known to be missing | It was 4% of the control bits of that run. A dead origin that has left nothing now causes none |
