@@ -43,12 +43,15 @@ its second column also has the lists of names and requests, which make a move ch
 | Figure, in s | 0.3.0 | With announcements | Target |
 |---|---|---|---|
 | `long-fades`: p99; worst server | 170; 391 | 138; 267 | 80; 230 |
+| The same, seed 502 | 147; 327 | 121; 273 | |
 | `flapping-links`: p99; worst server | 308; 1,758 | 331; 2,111 | 210 |
+| The same, seed 502 | 254; 1,466 | 265; 1,439 | |
 | `relay-death`, bystanders: worst window; worst server | 96; 303 | 81; 180 | 50 |
 | `peak`: p99; worst server | 35.9; 54 | 36.6; 58 | 30 |
 | `headquarters`: p99; worst server | 41.3; 187 | 42.1; 208 | |
+| `slow-links`: p99; worst server | 39.2; 102 | 38.7; 89 | |
 
-Every target is missed. `flapping-links` is no better, and its worst server is 20% worse. A stricter rule for short fades, of 70 s and only on links that have faded, did not change that: it gave 334 s there, and 142 s on `long-fades`.
+Every target is missed. `flapping-links` is no better, and its worst server is 20% worse on one seed of two. A stricter rule for short fades, of 70 s and only on links that have faded, did not change that: it gave 334 s there, and 142 s on `long-fades`.
 A looser one, with destinations on the thinnest links too, gave 124 against 122 s in a short run. No cluster of real processes has run `long-fades`, and `mixed-faults` and capacity were not measured.
 
 ## What gained nothing
