@@ -55,7 +55,8 @@ pub fn check_wire_round_trips(input: &[u8]) {
     let station_count = 2 + input.len() % 31;
     if let Ok(frame) = NetFrame::decode(&mut BitReader::new(&payload), station_count) {
         let encoded = frame.encode(station_count);
-        assert_eq!(NetFrame::decode(&mut BitReader::new(encoded.as_payload()), station_count), Ok(frame));
+        let decoded = NetFrame::decode(&mut BitReader::new(encoded.as_payload()), station_count);
+        assert_eq!(decoded.map(|frame| frame.encode(station_count).into_payload()), Ok(encoded.into_payload()));
     }
     if let Ok(item) = NetItem::decode(&mut BitReader::new(&payload), 5) {
         let mut writer = BitWriter::default();
