@@ -200,3 +200,20 @@ async fn topic_has_each_format_and_filter_and_refuses_bad_input() {
     assert_eq!(jean.call_api("POST /v1/me/alerts/test", json!({})).await["connected"], true);
     assert_eq!(stream.read_alert(false).await.unwrap()["title"], "Test alert");
 }
+
+#[tokio::test]
+#[should_panic(expected = "no alert has the restored text")]
+async fn known_issue_text_that_a_withdrawn_correction_restores_is_not_alerted() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let [amina, jean] = ["amina", "jean"].map(|name| Client::add_user(&server, name));
+    let order = amina.send_urgent_text("give 50 mg").await;
+    let correction =
+        amina.call_api(&format!("POST {MESSAGES_PATH}/{order}/corrections"), json!({"body": "give 5 mg"})).await;
+    let topic = enable_alerts(&jean).await;
+    let path = format!("POST {MESSAGES_PATH}/{}/withdrawal", get_string(&correction, "message_id"));
+    amina.call_api(&path, json!({})).await;
+    amina.send_urgent_text("next order").await;
+    let texts = poll_texts_until(&jean, &topic, &["next order"]).await;
+    assert_eq!(texts, ["give 50 mg", "next order"], "no alert has the restored text");
+}
