@@ -15,4 +15,7 @@ omitted, and no preview from the first of those on counts.
 
 **Cost.** While one preview is listed as omitted, a later one that the client has had can be repeated.
 
+**Still open.** A read that passes the deleted row while the feed's end is under 256 rows ahead adds no preview, and the next read trusts that position.
+The tester's readers that connected just as the burst was stored hit this in 2 of 4 runs. The cursor has to record such a row, as a Matrix token does.
+
 **Tests.** `reader_that_missed_the_preview_of_a_held_order_gets_one_ahead_of_backlog` and `limited_sync_previews_an_order_whose_first_preview_an_earlier_sync_skipped`.
