@@ -35,6 +35,7 @@ the cut may be the end of one holder. The alarm is avoided by a second count, of
 - **The rate of queries.** At 0.5% of the first hop, a relay with ten busy children spent 5% of its uplink on passing them on. It is now 0.1%.
 - **Copies on a net as requests.** A request for a number that the live range had yet to answer was answered by a filtered range. Copies now have a queue of their own.
 - **Urgent-only camps were no recipients.** The fuzzer's stricter oracle found that in its first 160 seeds (`--nets` 29).
+- **The backlog of a cut-off parent on a net.** It used to send all its unforwarded messages again after a restart. Without that, some stayed unforwarded (`--nets` 8009217). Repeating the lineage records alone did not fix the seed. The backlog now also takes the acknowledgements from the ledger.
 - **One pace for all queries that follow messages.** Behind a budget, replacing a gone holder then took two hours instead of one.
 
 ## Cost
@@ -60,5 +61,6 @@ at every running server, cut off or not, and that the count has reached 0 wherev
 - An origin learns of a distant holder's restart from its new log. When logs are scoped, the holders must stay in the origin's scope.
 - A holder whose retention period is shorter than the origin's deletes its copies unnoticed. Damage that a running holder finds is noticed only at its next acknowledgement or restart.
 - A station's query and report take about 300 bits of its net. One report from a parent for all its children would take less.
+- A stalled stream on a net keeps the records of requests that have timed out: one relay sent 414 in an hour after a restart. A new request should replace its origin's queued one.
 - A message whose holder is gone is never copied once 40% of an allowance is spent. It stays counted.
 - Freshness is still reported by warnings (`Lag`, `Backlog`, `Delays`), so silence reads as up to date: for 30 to 37 minutes on real processes, after an idle metered link had failed. A message on its way up a net is reported only after 3 minutes at that station. Positive reports should replace all three.

@@ -207,6 +207,11 @@ impl Backlog {
         records.chain(self.messages.iter().map(|(&(log, sequence), unsent)| (log, sequence, unsent.room)))
     }
 
+    /// Iterates over the lineage records that no neighbour is known to have stored.
+    pub fn list_lineage_records(&self) -> impl Iterator<Item = MessageKey> {
+        self.lineage_records.iter().copied()
+    }
+
     /// Does not count lineage records, unless they are unread.
     pub fn count_messages(&self) -> u64 {
         let unread = self.unread.values().filter(|_| !self.is_standalone).map(Range::len);

@@ -98,6 +98,11 @@ impl Durability {
         self.origin.ledger.count_unsent()
     }
 
+    /// Returns those of `sequences` of this server's log with `incarnation` that any other server has acknowledged.
+    pub fn find_acknowledged(&self, incarnation: u32, sequences: &RangeSet) -> RangeSet {
+        self.origin.ledger.logs.get(&incarnation).map(|copies| copies.find_acknowledged(sequences)).unwrap_or_default()
+    }
+
     /// Call it for each newly stored message.
     pub fn record_message(&mut self, logs: &Logs, store: &mut Store, log: LogIndex, message: &Message) {
         let LogId { origin, incarnation } = message.id.log;

@@ -11,14 +11,37 @@ use crate::wire::bits::DecodeResult;
 use crate::wire::control::Record;
 use crate::wire::durability::{DurabilityRecord, LINK_DURABILITY_KIND, NET_DURABILITY_KIND};
 
+/// The limit for one call of [`Engine::resend_lineage_records`].
+const MAX_RESENT_RECORDS: usize = 64;
+
 type ListRecipients<'a> = &'a mut dyn FnMut(&Message) -> BTreeSet<ServerId>;
 
 impl Engine {
     pub(super) fn review_copies(&mut self, now: Instant, store: &mut Store) {
+        // A start reads the backlog from its first unforwarded message on, which includes later ones that need no further query.
+        for log in self.logs.list_own_logs().to_vec() {
+            let (id, state) = (self.logs[log].id, &self.logs[log].state);
+            if state.forwarded_end < state.known_end {
+                let acknowledged =
+                    self.durability.find_acknowledged(id.incarnation, &(state.forwarded_end..state.known_end).into());
+                acknowledged.iter().for_each(|sequences| self.record_forwarded(log, sequences));
+            }
+        }
         let is_connected = self.is_connected(now);
         self.call_durability(now, store, |durability, view, store, list_recipients| {
             durability.review_copies(view, store, is_connected, list_recipients)
         });
+    }
+
+    /// A message is forwarded only after the lineage records of earlier logs, whose acknowledgement a restart may have lost. On a link
+    /// an `Offer` settles those, and a parent on a net requests them. A server that has only children sends them again.
+    pub(super) fn resend_lineage_records(&mut self, now: Instant, store: &mut Store) {
+        let peers = self.broadcaster.list_peers(&self.config);
+        let has_link = self.links.get_active().iter().any(|&link| self.is_link_up(now, link));
+        let Some(&(child, _)) = peers.first().filter(|_| !has_link && !self.forest.has_uplink()) else { return };
+        for (log, sequence) in self.admission.backlog.list_lineage_records().take(MAX_RESENT_RECORDS) {
+            self.broadcaster.send_copies(&build_view!(self, now, store), child, log, &(sequence..sequence + 1).into());
+        }
     }
 
     pub(super) fn handle_durability_record(

@@ -87,6 +87,7 @@ impl Engine {
             }
             Timer::Audit => {
                 self.logs.age_logs(store, timer.get_interval_s());
+                self.resend_lineage_records(now, store);
                 self.broadcaster.audit_logs(&build_view!(self, now, store));
                 let logs = Vec::from_iter(0..self.logs.count_logs());
                 self.call_replicator(now, store, |replicator, view| replicator.audit_requests(view, &logs));
