@@ -58,6 +58,7 @@ at every running server, cut off or not, and that the count has reached 0 wherev
 
 ## What stands in the way
 
+- A delivered message needs no present holder, so it is lost to a replaced recipient if its origin closes meanwhile, as real processes have shown. `find_safe` should require one holder that is not gone, as for a message without recipients.
 - An origin learns of a distant holder's restart from its new log. When logs are scoped, the holders must stay in the origin's scope.
 - A holder whose retention period is shorter than the origin's deletes its copies unnoticed. Damage that a running holder finds is noticed only at its next acknowledgement or restart.
 - A station's query and report take about 300 bits of its net. One report from a parent for all its children would take less.
