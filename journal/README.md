@@ -77,6 +77,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [scale.md](scale.md) | Growth to 3,000 servers, and a simulated week |
 | [subscriptions.md](subscriptions.md) | What a move, a rejoin and an absence cost, and what scoped logs need |
 | [simulator-speed.md](simulator-speed.md) | The CPU time of a simulated hour, and of a server |
+| [wire-8-combined.md](wire-8-combined.md) | The first changes of wire version 8 together, against 0.3.0 |
 | [time-at-full-size.md](time-at-full-size.md) | Where the time goes with 2,500 servers and several faults at once |
 | [parallel-simulator.md](parallel-simulator.md) | The simulator on all cores, with the same bytes for any thread count |
 | [fault-testing.md](fault-testing.md) | The bugs that fuzzing found |

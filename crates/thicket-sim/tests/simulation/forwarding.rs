@@ -656,3 +656,16 @@ fn fixed_fuzz_seeds_with_dead_recipient_pass() {
         assert_recorded_seeds_pass(seed..seed + 1, FuzzMode::Faults);
     }
 }
+
+#[test]
+#[should_panic(expected = "the only copy is not counted")]
+fn known_issue_only_copy_is_uncounted_after_its_recipient_is_destroyed() {
+    let mut scenario = build_chain(2, 1200);
+    scenario.add_message(SEND_S, 0, "order");
+    scenario.add_node_fault(SEND_S + 600.0, Some(3600.0), 1, NodeFault::Wipe);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, SEND_S + 599.0);
+    assert_eq!(get_unsent_count(&simulator, 0), 0);
+    run_until_second(&mut simulator, SEND_S + 2400.0);
+    assert_ne!(get_unsent_count(&simulator, 0), 0, "the only copy is not counted");
+}
