@@ -21,7 +21,7 @@ impl Engine {
         // A start reads the backlog from its first unforwarded message on, which includes later ones that need no further query.
         for log in self.logs.list_own_logs().to_vec() {
             let (id, state) = (self.logs[log].id, &self.logs[log].state);
-            if state.forwarded_end < state.known_end {
+            if !self.logs.is_current(log) && state.forwarded_end < state.known_end {
                 let acknowledged =
                     self.durability.find_acknowledged(id.incarnation, &(state.forwarded_end..state.known_end).into());
                 acknowledged.iter().for_each(|sequences| self.record_forwarded(log, sequences));
@@ -39,7 +39,9 @@ impl Engine {
         let peers = self.broadcaster.list_peers(&self.config);
         let has_link = self.links.get_active().iter().any(|&link| self.is_link_up(now, link));
         let Some(&(child, _)) = peers.first().filter(|_| !has_link && !self.forest.has_uplink()) else { return };
-        for (log, sequence) in self.admission.backlog.list_lineage_records().take(MAX_RESENT_RECORDS) {
+        let earlier_records =
+            self.admission.backlog.list_lineage_records().filter(|&(log, _)| !self.logs.is_current(log));
+        for (log, sequence) in Vec::from_iter(earlier_records.take(MAX_RESENT_RECORDS)) {
             self.broadcaster.send_copies(&build_view!(self, now, store), child, log, &(sequence..sequence + 1).into());
         }
     }
