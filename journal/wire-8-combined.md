@@ -31,3 +31,9 @@ The three bold figures are over 10% worse, and none is traced. They were accepte
 
 Six outside scripts wait for `unsent_count` to reach 0 while only one neighbour can hold the message, which no longer happens: three on second copies, two on long backlogs, and one on key replacement.
 They have to wait for `unforwarded_count` instead. Until then they show nothing.
+
+## Two late fixes that broke other tests
+
+- Resending a cut-off parent's lineage records raised the worst delay of the overloaded net's known issue above its bound, to 7,363 s. Only records of earlier logs can have lost their acknowledgement, so only those are resent.
+- Requesting an acknowledgement for every report of unreachable servers failed `members_are_not_up_to_date_while_message_waits_for_net_on_its_way_to_root`: the message arrived by 7,250 s, and its
+  recipients reported catching up until 11,250 s. The request is now made only where shared airtime or a budget makes probes rare, which leaves that scenario as it was. **Why the status lingers is not traced,** so other timing can show it again.

@@ -236,8 +236,10 @@ impl Engine {
         for peer in links.chain(self.list_supplied_nets().into_iter().map(ReportPeer::NetChildren)) {
             if let Some(report) = self.reachability.poll_report(now, peer) {
                 self.send_report(peer, HealthRecord::Unreachable(report));
-                // An idle link would notice the loss of an advisory record only at its next probe, up to 30 minutes later.
+                // An idle link notices the loss of an advisory record only at its next probe. If it shares its airtime or has a
+                // budget, that can be 30 minutes later.
                 if let ReportPeer::Link(link) = peer
+                    && !self.links[link].path.has_own_transmitter()
                     && !self.links[link].path.has_allowance_at_either_end()
                 {
                     self.links[link].session.iter_mut().for_each(|session| session.request_acknowledgement());
