@@ -168,7 +168,7 @@ impl Server {
             self.listener_tasks.shutdown().await;
         }
         self.background_tasks.shutdown().await;
-        self.context.node.request_stop().await;
+        self.context.node.request_stop();
         (&mut self.driver).await.context("the node's thread panicked")??;
         tracing::info!("server stopped");
         Ok(())
@@ -176,7 +176,9 @@ impl Server {
 }
 
 impl Drop for Server {
+    /// The runtime's shutdown waits for the node's thread, which therefore must not wait for the last [`NodeHandle`] to be dropped.
     fn drop(&mut self) {
         self.context.shutdown.cancel();
+        self.context.node.request_stop();
     }
 }

@@ -104,14 +104,14 @@ impl NodeHandle {
     }
 
     /// Makes the node's thread commit the inputs queued so far and exit.
-    pub(crate) async fn request_stop(&self) {
-        self.send_input(Input::Stop).await;
+    pub(crate) fn request_stop(&self) {
+        self.inputs.send_input(Input::Stop, None);
     }
 
     /// Drops `input` if the node's thread has exited.
     async fn send_input(&self, input: Input) {
         let permit = self.queue_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
-        self.inputs.send_input(input, permit);
+        self.inputs.send_input(input, Some(permit));
     }
 }
 

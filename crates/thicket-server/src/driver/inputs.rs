@@ -19,7 +19,7 @@ const MAX_BATCH_INPUTS: usize = 256;
 const MAX_BATCH_DATAGRAM_BYTES: usize = 12_000;
 const MAX_UDP_DATAGRAM_BYTES: usize = 65_536;
 
-type QueuedInput = (Input, OwnedSemaphorePermit);
+type QueuedInput = (Input, Option<OwnedSemaphorePermit>);
 
 pub(super) struct InputSender {
     queue: mpsc::Sender<QueuedInput>,
@@ -28,7 +28,7 @@ pub(super) struct InputSender {
 
 impl InputSender {
     /// Drops `input` if the node's thread has exited. `permit` is released when that thread takes `input`.
-    pub fn send_input(&self, input: Input, permit: OwnedSemaphorePermit) {
+    pub fn send_input(&self, input: Input, permit: Option<OwnedSemaphorePermit>) {
         drop(self.queue.send((input, permit)));
         // If the socket is full, its earlier bytes wake the thread.
         drop((&self.wake_socket).write_all(&[0]));
@@ -106,7 +106,7 @@ mod tests {
         let (sender, mut receiver) = create_input_channel(UdpSockets::default()).unwrap();
         let (permits, timeout) = (Arc::new(Semaphore::new(4 * MAX_BATCH_INPUTS)), Duration::from_secs(60));
         while let Ok(permit) = permits.clone().try_acquire_owned() {
-            sender.send_input(Input::Stop, permit);
+            sender.send_input(Input::Stop, Some(permit));
         }
         let start = std::time::Instant::now();
         for _ in 0..4 {

@@ -93,6 +93,14 @@ async fn stop_empties_write_ahead_log_while_reader_connection_is_open() {
 }
 
 #[tokio::test]
+async fn dropped_server_stops_its_node_although_a_handle_remains() {
+    let (_deployment, server) = start_single_server(|_| {}).await;
+    let node = server.get_context().node.clone();
+    drop(server);
+    wait_until("the node's stop", async || node.inspect(|_, _| ()).await.is_err()).await;
+}
+
+#[tokio::test]
 async fn server_refuses_database_of_other_server_or_federation() {
     let [deployment, other_deployment] = [(); 2].map(|()| Deployment::new(&build_chain("")));
     deployment.start_server("hq").await.stop().await.unwrap();
