@@ -52,22 +52,31 @@ async def drop_response(route):
     await route.abort()
 
 
+# A frozen page's copy of `localStorage` stays current, whereas a blocked page's needs a later task. So the response updates it.
+BLOCK_SCRIPTS = """() => void setTimeout(() => {
+  document.dispatchEvent(new Event("freeze"));
+  const request = new XMLHttpRequest();
+  request.open("GET", "/frozen", false);
+  request.send();
+  const items = JSON.parse(request.responseText) ?? { ...localStorage };
+  for (const key of Object.keys(localStorage)) if (!(key in items)) localStorage.removeItem(key);
+  Object.assign(localStorage, items);
+  document.dispatchEvent(new Event("resume"));
+})"""
+
+
 @asynccontextmanager
-async def freeze_page(page):
-    """`Page.setWebLifecycleState` has no effect under Playwright, so this pauses the page's scripts."""
-    debugger = await page.context.new_cdp_session(page)
-    is_paused = asyncio.Event()
-    debugger.on("Debugger.paused", lambda _event: is_paused.set())
-    await debugger.send("Debugger.enable")
-    script = """setTimeout(() => {
-      document.dispatchEvent(new Event("freeze"));
-      debugger;
-      document.dispatchEvent(new Event("resume"));
-    })"""
-    await debugger.send("Runtime.evaluate", {"expression": script})
-    await asyncio.wait_for(is_paused.wait(), TIMEOUT_S)
+async def freeze_page(page, active_page=None):
+    """Blocks the scripts of `page` with a synchronous request. `active_page` is a tab that changes `localStorage` meanwhile.
+
+    `Page.setWebLifecycleState` has no effect under Playwright, and Chromium can crash if a page reloads as a debugger resumes it.
+    """
+    request_route = asyncio.get_running_loop().create_future()
+    await page.route("**/frozen", lambda route: request_route.set_result(route), times=1)
+    await page.evaluate(BLOCK_SCRIPTS)
+    route = await asyncio.wait_for(request_route, TIMEOUT_S)
     yield
-    await debugger.send("Debugger.resume")
+    await route.fulfill(body=await active_page.evaluate("JSON.stringify(localStorage)") if active_page else "null")
 
 
 class DelayedResponse:

@@ -44,7 +44,7 @@ async def test_suspended_tab_does_not_show_the_draft_of_the_previous_user(start_
     await suspended_page.locator("#draft").fill("patient 12 is positive")
     page = await suspended_page.context.new_page()
     await page.goto(amina.url)
-    async with freeze_page(suspended_page):
+    async with freeze_page(suspended_page, active_page=page):
         await click_button(page, "Sign out")
         await sign_in(page, jean)
 
