@@ -52,7 +52,7 @@ async def drop_response(route):
     await route.abort()
 
 
-# A frozen page's copy of `localStorage` stays current, whereas a blocked page's needs a later task. So the response updates it.
+# A frozen page's copy of `localStorage` stays current, but a blocked page's does not. So the response updates it.
 BLOCK_SCRIPTS = """() => void setTimeout(() => {
   document.dispatchEvent(new Event("freeze"));
   const request = new XMLHttpRequest();
@@ -67,9 +67,9 @@ BLOCK_SCRIPTS = """() => void setTimeout(() => {
 
 @asynccontextmanager
 async def freeze_page(page, active_page=None):
-    """Blocks the scripts of `page` with a synchronous request. `active_page` is a tab that changes `localStorage` meanwhile.
+    """Blocks the scripts of `page` with a synchronous request. `active_page` may change `localStorage` meanwhile.
 
-    `Page.setWebLifecycleState` has no effect under Playwright, and Chromium can crash if a page reloads as a debugger resumes it.
+    `Page.setWebLifecycleState` has no effect under Playwright, and a reload after a debugger's pause can crash the tab.
     """
     request_route = asyncio.get_running_loop().create_future()
     await page.route("**/frozen", lambda route: request_route.set_result(route), times=1)
