@@ -15,7 +15,9 @@ omitted, and no preview from the first of those on counts.
 
 **Cost.** While one preview is listed as omitted, a later one that the client has had can be repeated.
 
-**Still open.** A read that passes the deleted row while the feed's end is under 256 rows ahead adds no preview, and the next read trusts that position.
-The tester's readers that connected just as the burst was stored hit this in 2 of 4 runs. The cursor has to record such a row, as a Matrix token does.
+**The rest of it.** A read that passed the deleted row while the feed's end was under 256 rows ahead added no preview, and the next read trusted that position.
+Readers that connected just as the burst was stored hit this in 2 of 4 runs. Recording such rows in the cursor would have needed a query for each read from memory.
+The invariant is now that a read which passes an urgent preview's position returns the preview or its message: `read_replaced_previews` rebuilds the deleted row.
 
-**Tests.** `reader_that_missed_the_preview_of_a_held_order_gets_one_ahead_of_backlog` and `limited_sync_previews_an_order_whose_first_preview_an_earlier_sync_skipped`.
+**Tests.** `reader_that_missed_the_preview_of_a_held_order_gets_one_ahead_of_backlog`, `limited_sync_previews_an_order_whose_first_preview_an_earlier_sync_skipped`
+and `reader_that_passes_a_replaced_preview_before_a_backlog_is_stored_gets_it_once`.

@@ -13,8 +13,8 @@ use utoipa_axum::routes;
 use super::{ErrorBody, RoomPath, Routes, ServiceState, parse_cursor, parse_history_cursor, select_room_cursor};
 use crate::http::extract::{JsonBody, Path, Query};
 use crate::service::{
-    AcknowledgementBatch, Entry, Error, GapView, HistoryRequest, Item, MessageView, PageQuery, PreviewedRows, ReadMark,
-    Result, Service, Session, StreamCursor, UnreadView, WithdrawalView,
+    AcknowledgementBatch, Entry, Error, FeedPosition, GapView, HistoryRequest, Item, MessageView, PageQuery,
+    PreviewedRows, ReadMark, Result, Service, Session, StreamCursor, UnreadView, WithdrawalView,
 };
 
 const DEFAULT_PAGE_LIMIT: usize = 100;
@@ -132,11 +132,20 @@ async fn read_entries(
             (Some(history.find_cursor(session, room, &message_id).await?), Some(limit / 2), Some(limit.div_ceil(2)))
         }
         (after, None, None, None) => {
-            let after = parse_history_cursor("after", after.as_deref().unwrap_or("0"))?;
-            let query = PageQuery::new(Some(history.convert_to_arrival(room, after).await?), false, limit);
-            let mut page = service.history.read_room_page(session, room, query).await?;
+            let start = parse_history_cursor("after", after.as_deref().unwrap_or("0"))?;
+            let (cursor, rooms) = (history.convert_to_arrival(room, start).await?, [room]);
+            let position = FeedPosition { cursor, previewed, ..FeedPosition::default() };
+            let mut page = tokio::select! {
+                biased;
+                page = service.history.read_room_page(session, room, PageQuery::new_following(cursor, limit)) => page?,
+                result = service.feed.wait_for_overtaking_previews(session, &rooms, position), if after.is_some() => {
+                    let (previews, previewed) = result?;
+                    let next = StreamCursor { cursor, previewed, ..Default::default() }.to_string();
+                    return Ok((previews, MessagePage { next, previous: cursor.to_string(), has_more: true, ..Default::default() }));
+                }
+            };
             let span = (page.start.position, page.end, service.feed.get_end().position);
-            let previewed = service.history.add_early_previews(session, vec![room], &mut page.entries, span, previewed);
+            let previewed = service.history.add_early_previews(session, &rooms, &mut page.entries, span, previewed);
             let next = StreamCursor { cursor: page.end, previewed: previewed.await?, ..Default::default() };
             let (next, previous) = (next.to_string(), page.start.to_string());
             return Ok((page.entries, MessagePage { next, previous, has_more: page.has_more, ..Default::default() }));

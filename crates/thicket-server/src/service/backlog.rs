@@ -8,15 +8,32 @@ use futures_util::{StreamExt, stream};
 use thicket_core::Message;
 use thicket_store::client::messages::{find_decoded_body, insert_decoded_body};
 use thicket_store::rusqlite::{self, Connection};
+use thicket_store::search::{get_block, list_source_rows, list_unindexed_blocks};
 use thicket_store::timeline::{self, TimelineItem, TimelineQuery};
 use tokio::sync::Semaphore;
 
 use super::coding::{BATCH_TEXT_COUNT, count_cores};
+use super::feed::MAX_DECODED_ROW_COUNT;
 use super::{Result, Service};
 
 /// Each write costs an fsync, so it takes this many batches.
 const BATCHES_PER_WRITE: usize = 16;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Returns the positions from the first undecoded text to the timeline's end, if a backlog was left when the server stopped.
+pub(super) fn find_stored_backlog(connection: &Connection) -> rusqlite::Result<Range<u64>> {
+    let end = timeline::get_last_position(connection)? + 1;
+    let mut undecoded_positions = Vec::new();
+    // No block is indexed before each of its texts has been decoded, or has failed to decode.
+    for block in list_unindexed_blocks(connection, get_block(end) + 1, false)?.into_iter().rev() {
+        let rows = list_source_rows(connection, block)?;
+        undecoded_positions.extend(rows.iter().filter(|row| row.body.is_none()).map(|row| row.position));
+        if undecoded_positions.len() as u64 > MAX_DECODED_ROW_COUNT {
+            return Ok(undecoded_positions[0]..end);
+        }
+    }
+    Ok(0..0)
+}
 
 /// Never returns.
 pub(super) async fn decode_backlogs(service: &Service) {

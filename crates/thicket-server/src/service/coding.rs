@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use futures_util::future::OptionFuture;
 use lru::LruCache;
 use thicket_codec::DecodeError;
-use thicket_core::{BusyReason, Message, MessageId, Payload, Priority, ServerId};
-use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit, Semaphore, SetOnce};
+use thicket_core::{BusyReason, Message, MessageId, Payload, Priority, RoomId, ServerId};
+use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit, Semaphore, SetOnce, watch};
 
 use super::{Error, Result, lock_mutex};
 use crate::text::{TextCodec, TextError};
@@ -73,6 +73,8 @@ pub(super) struct Coder {
     sender_locks: Mutex<HashMap<SenderKey, Weak<SenderLock>>>,
     batch_permits: Semaphore,
     bodies: Mutex<LruCache<MessageId, BodyCell>>,
+    /// The room of each long text that is not urgent, and that is being decoded or waits for that.
+    long_text_rooms: watch::Sender<Vec<RoomId>>,
 }
 
 impl Coder {
@@ -84,6 +86,7 @@ impl Coder {
             sender_locks: Mutex::default(),
             batch_permits: Semaphore::new(count_cores()),
             bodies: Mutex::new(LruCache::new(CACHED_BODY_COUNT)),
+            long_text_rooms: watch::Sender::default(),
         }
     }
 
@@ -183,6 +186,12 @@ impl Coder {
         bodies
     }
 
+    /// Returns while a long text of one of `rooms` is being decoded, unless that text is urgent.
+    pub async fn wait_for_long_text(&self, rooms: &[RoomId]) {
+        let has_room = |long_text_rooms: &Vec<RoomId>| long_text_rooms.iter().any(|room| rooms.contains(room));
+        self.long_text_rooms.subscribe().wait_for(has_room).await.expect("the coder has the sender");
+    }
+
     async fn run_batch(self: Arc<Self>, texts: Vec<(Arc<Message>, BodyCell)>) {
         let _permit = self.batch_permits.acquire().await.expect("the semaphore is never closed");
         let (codec, messages) = (self.codec.clone(), Vec::from_iter(texts.iter().map(|(message, _)| message.clone())));
@@ -207,7 +216,13 @@ impl Coder {
         };
         let mut result = decode_in_queue(Queue::Short, MAX_SHORT_LENGTH).await?;
         if is_too_long(&result) {
-            result = decode_in_queue(Queue::for_long_text(message.priority), usize::MAX).await?;
+            let room = Some(message.room).filter(|_| message.priority != Priority::Urgent);
+            self.long_text_rooms.send_modify(|rooms| rooms.extend(room));
+            let long_result = decode_in_queue(Queue::for_long_text(message.priority), usize::MAX).await;
+            self.long_text_rooms.send_modify(|rooms| {
+                rooms.iter().position(|&other| Some(other) == room).map(|index| rooms.swap_remove(index));
+            });
+            result = long_result?;
         }
         result.map_err(|error| error.to_string())
     }

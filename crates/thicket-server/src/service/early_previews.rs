@@ -1,7 +1,8 @@
 //! Lets urgent rows overtake the backlog of a client that reads in order of arrival.
 //!
 //! A fast link delivers hours of messages in seconds, and a client then needs minutes to read them. While it is that far behind, it
-//! gets each urgent message as a preview at once, and again in order. Its cursor records which rows were previewed.
+//! gets each urgent message as a preview at once, and again in order. So does a client that waits for long texts to be decoded.
+//! Its cursor records which rows were previewed.
 
 use std::fmt;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -9,8 +10,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use thicket_core::{Priority, RoomId};
+use thicket_store::client::previews::read_replaced_previews;
 use thicket_store::rusqlite::{self, Connection};
-use thicket_store::timeline::{self, Cursor, TimelineQuery};
+use thicket_store::timeline::{self, Cursor, TimelineQuery, TimelineRow};
 
 use super::{Entry, History, Item, MessageView, Result, Session, ViewCache, WithdrawalView};
 
@@ -67,6 +69,10 @@ impl fmt::Display for PreviewedRows {
     }
 }
 
+fn hash_rooms(rooms: &[RoomId]) -> u32 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(rooms) as u32
+}
+
 fn is_previewable(message: &MessageView) -> bool {
     message.priority == Priority::Urgent && !message.history && !message.withdrawn
 }
@@ -88,45 +94,85 @@ fn convert_to_preview(entry: Entry, has_preview: impl Fn(u64) -> bool) -> Option
 
 impl History {
     /// Takes `entries`, which a client has read of `rooms` up to `cursor`, and appends the previews of the urgent rows from there to
-    /// `end`. Earlier reads gave it all previews up to `complete_end`. Returns what replaces `previewed`.
+    /// `end` if that is a backlog. Earlier reads gave it all previews up to `complete_end`. Returns what replaces `previewed`.
     pub async fn add_early_previews(
         self: &Arc<Self>,
         session: &Session,
-        rooms: Vec<RoomId>,
+        rooms: &[RoomId],
         entries: &mut Vec<Arc<Entry>>,
         (complete_end, cursor, end): (u64, Cursor, u64),
         previewed: Option<PreviewedRows>,
     ) -> Result<Option<PreviewedRows>> {
-        let room_hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(&rooms) as u32;
-        let mut previewed = previewed.filter(|rows| rows.room_hash == room_hash);
-        if let Some(rows) = previewed {
-            let is_valid =
-                self.database.run_lookup(self, move |_, connection| timeline::is_cursor_valid(connection, rows.end));
-            previewed = is_valid.await?.then_some(rows);
-        }
+        let previewed = self.validate_previewed_rows(rooms, previewed).await?;
         previewed.inspect(|rows| rows.mark_entries(entries));
-        let previewed = previewed.filter(|rows| rows.end.position > cursor.position);
+        if end.saturating_sub(cursor.position) <= MAX_IGNORED_BACKLOG_ROWS {
+            return Ok(previewed.filter(|rows| rows.end.position > cursor.position));
+        }
+        self.append_previews(session, rooms, entries, (complete_end, cursor, end), previewed).await
+    }
+
+    /// Like [`Self::add_early_previews`], for a client that has read nothing and gets the previews however few rows precede them.
+    pub(super) async fn read_early_previews(
+        self: &Arc<Self>,
+        session: &Session,
+        rooms: &[RoomId],
+        span: (u64, Cursor, u64),
+        previewed: Option<PreviewedRows>,
+    ) -> Result<(Vec<Arc<Entry>>, Option<PreviewedRows>)> {
+        let (mut entries, previewed) = (Vec::new(), self.validate_previewed_rows(rooms, previewed).await?);
+        let previewed = self.append_previews(session, rooms, &mut entries, span, previewed).await?;
+        Ok((entries, previewed))
+    }
+
+    /// Returns `previewed` unless it is from other rooms than `rooms`, or from a lost disk.
+    async fn validate_previewed_rows(
+        self: &Arc<Self>,
+        rooms: &[RoomId],
+        previewed: Option<PreviewedRows>,
+    ) -> Result<Option<PreviewedRows>> {
+        let Some(rows) = previewed.filter(|rows| rows.room_hash == hash_rooms(rooms)) else { return Ok(None) };
+        let is_valid =
+            self.database.run_lookup(self, move |_, connection| timeline::is_cursor_valid(connection, rows.end));
+        Ok(is_valid.await?.then_some(rows))
+    }
+
+    async fn append_previews(
+        self: &Arc<Self>,
+        session: &Session,
+        rooms: &[RoomId],
+        entries: &mut Vec<Arc<Entry>>,
+        (complete_end, cursor, end): (u64, Cursor, u64),
+        earlier_rows: Option<PreviewedRows>,
+    ) -> Result<Option<PreviewedRows>> {
+        let previewed = earlier_rows.filter(|rows| rows.end.position > cursor.position);
         let start = previewed.map_or(cursor.position, |rows| rows.end.position);
-        if end.saturating_sub(cursor.position) <= MAX_IGNORED_BACKLOG_ROWS || end <= start {
+        if end <= start {
             return Ok(previewed);
         }
-        // A read omits the preview of a message that is already shown, so passing its position proves nothing.
-        let read_positions = Vec::from_iter(entries.iter().map(|entry| entry.cursor.position));
+        let (rooms, read_positions) =
+            (rooms.to_vec(), Vec::from_iter(entries.iter().map(|entry| entry.cursor.position)));
         let query = move |history: &History, connection: &Connection, cache: &mut ViewCache| {
             let has_preview = |position| {
                 position <= complete_end
                     || read_positions.contains(&position)
-                    || previewed.is_some_and(|rows| rows.contains(position))
+                    || earlier_rows.is_some_and(|rows| rows.contains(position))
             };
             let (positions, is_newest_first) = (start + 1..end.saturating_add(1), previewed.is_none());
             let query = TimelineQuery { rooms: Some(&rooms), positions, is_newest_first, limit: MAX_ROW_COUNT };
-            let (previews, examined) = history.query_previews(connection, cache, &query, has_preview)?;
-            let Some(examined) = examined else { return Ok((previews, previewed)) };
-            let start = previewed.map_or(examined.start - 1, |rows| rows.start);
-            Ok((
-                previews,
-                Some(PreviewedRows { start, end: timeline::get_cursor(connection, examined.end - 1)?, room_hash }),
-            ))
+            let mut rows = timeline::read_urgent_rows(connection, &query)?;
+            let positions = || rows.iter().map(|row| row.position);
+            let Some((first, last)) = positions().min().zip(positions().max()) else {
+                return Ok((Vec::new(), previewed));
+            };
+            // The new range also vouches for the deleted previews within it.
+            let examined_start = previewed.map_or(first, |_| start + 1);
+            let mut replaced = read_replaced_previews(connection, Some(&rooms), examined_start..last)?;
+            replaced.retain(|preview| rows.iter().all(|row| row.preview_position != Some(preview.position)));
+            rows.extend(replaced);
+            let (start, end) =
+                (previewed.map_or(first - 1, |rows| rows.start), timeline::get_cursor(connection, last)?);
+            let previews = history.build_previews(connection, cache, rows, has_preview)?;
+            Ok((previews, Some(PreviewedRows { start, end, room_hash: hash_rooms(&rooms) })))
         };
         let (mut previews, previewed) = self.read_views(query).await?;
         self.adapt_entries(session, &mut previews);
@@ -146,30 +192,28 @@ impl History {
         let query = move |history: &History, connection: &Connection, cache: &mut ViewCache| {
             let query =
                 TimelineQuery { rooms: Some(&[room]), positions: positions.clone(), is_newest_first: true, limit };
-            Ok(history.query_previews(connection, cache, &query, |position| position <= complete_end)?.0)
+            let rows = timeline::read_urgent_rows(connection, &query)?;
+            history.build_previews(connection, cache, rows, |position| position <= complete_end)
         };
         let mut previews = self.read_views(query).await?;
         self.adapt_entries(session, &mut previews);
         Ok(previews)
     }
 
-    /// Returns the previews of the urgent rows that match `query`, oldest first, and the positions that those rows span.
-    #[expect(clippy::type_complexity, reason = "both callers destructure it at once")]
-    fn query_previews(
+    /// Returns the previews of the urgent `rows`, oldest first.
+    fn build_previews(
         &self,
         connection: &Connection,
         cache: &mut ViewCache,
-        query: &TimelineQuery,
+        mut rows: Vec<TimelineRow>,
         has_preview: impl Fn(u64) -> bool,
-    ) -> rusqlite::Result<(Vec<Arc<Entry>>, Option<Range<u64>>)> {
-        let mut rows = timeline::read_urgent_rows(connection, query)?;
+    ) -> rusqlite::Result<Vec<Arc<Entry>>> {
         rows.sort_by_key(|row| row.position);
-        let examined = rows.first().zip(rows.last()).map(|(first, last)| first.position..last.position + 1);
         let mut previews = Vec::new();
         for row in rows {
             let entry = self.build_entry(connection, cache, row, None)?;
             previews.extend(entry.and_then(|entry| convert_to_preview(entry, &has_preview)));
         }
-        Ok((previews, examined))
+        Ok(previews)
     }
 }

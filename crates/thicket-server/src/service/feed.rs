@@ -5,6 +5,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use thicket_core::{MessageId, RoomId};
 use thicket_store::client::accounts::get_access_version;
@@ -15,7 +16,7 @@ use thicket_store::timeline::{Cursor, get_last_position};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
-use super::history::{DECODING_TIMEOUT, Page, cache_bodies};
+use super::history::{DECODING_TIMEOUT, Page, cache_bodies, remove_superseded_previews};
 use super::session::AccessVersion;
 use super::{
     Authenticator, Database, Entry, History, Item, MessageView, PageQuery, PresenceView, PreviewedRows, RecentMessages,
@@ -28,7 +29,9 @@ const NOTICE_CAPACITY: usize = 1024;
 /// The most messages that one read takes from the database.
 const BATCH_MESSAGE_COUNT: usize = 100;
 /// More new rows than this are a backlog.
-const MAX_DECODED_ROW_COUNT: u64 = 256;
+pub(super) const MAX_DECODED_ROW_COUNT: u64 = 256;
+/// A read that ends sooner than this needs no previews ahead of its long texts.
+const OVERTAKING_DELAY: Duration = Duration::from_millis(100);
 /// A send waits for the feed to publish at most this many rows.
 const MAX_AWAITED_ROW_COUNT: u64 = 8;
 
@@ -137,14 +140,6 @@ fn changes_earlier_message(entry: &Entry) -> bool {
     }
 }
 
-/// Removes each preview whose message is among `entries` too.
-fn remove_superseded_previews(entries: &mut Vec<Arc<Entry>>) {
-    let get_preview_position =
-        |entry: &Arc<Entry>| if let Item::Message(message) = &entry.item { message.preview_position } else { None };
-    let positions: BTreeSet<_> = entries.iter().filter_map(get_preview_position).collect();
-    entries.retain(|entry| !positions.contains(&entry.cursor.position));
-}
-
 /// What a client has read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct FeedPosition {
@@ -202,6 +197,7 @@ impl Feed {
         history: Arc<History>,
         recent_messages: Arc<RecentMessages>,
         end: Cursor,
+        backlog: Range<u64>,
     ) -> Self {
         Self {
             context,
@@ -211,7 +207,7 @@ impl Feed {
             recent_messages,
             state: watch::Sender::new(FeedState::new(end)),
             publishing_lock: tokio::sync::Mutex::default(),
-            backlog: watch::Sender::new(0..0),
+            backlog: watch::Sender::new(backlog),
             undecoded_signal: Notify::new(),
         }
     }
@@ -322,7 +318,7 @@ impl Feed {
                     get_last_position(connection)?.min(last_position) > end.position + MAX_DECODED_ROW_COUNT;
                 // The empty page at the end of the timeline passes all rows.
                 let query =
-                    if is_backlog { PageQuery::new(None, true, 0) } else { PageQuery::new(Some(end), false, limit) };
+                    if is_backlog { PageQuery::new(None, true, 0) } else { PageQuery::new_following(end, limit) };
                 let page = history.query_page(connection, cache, &query)?;
                 let page = page.map(|page| if is_backlog { Page { end: page.start, ..page } } else { page });
                 for room in page.iter().flat_map(|page| &page.entries).filter_map(|entry| entry.item.get_room()) {
@@ -400,8 +396,17 @@ impl Feed {
         let (mut entries, cursor) = match recent_entries.filter(is_usable) {
             Some(entries) => (entries, feed_end),
             None => {
-                let query = PageQuery::new(Some(position.cursor), false, BATCH_MESSAGE_COUNT);
-                let page = self.history.read_decoded_prefix(PageQuery { rooms: Some(rooms.clone()), ..query }).await?;
+                let query = PageQuery::new_following(position.cursor, BATCH_MESSAGE_COUNT);
+                let page = tokio::select! {
+                    biased;
+                    page = self.history.read_decoded_prefix(PageQuery { rooms: Some(rooms.clone()), ..query }) => page?,
+                    result = self.wait_for_overtaking_previews(session, &rooms, *position) => {
+                        let entries;
+                        (entries, position.previewed) = result?;
+                        let has_room_changes = session.access_version != previous_version;
+                        return Ok(Updates { entries, has_room_changes, ..Updates::default() });
+                    }
+                };
                 // Beyond the feed's end there may be messages of a room that `session` does not have yet.
                 let last = std::cmp::max_by_key(feed_end, position.cursor, |cursor| cursor.position);
                 (page.entries, std::cmp::min_by_key(page.end, last, |cursor| cursor.position))
@@ -412,7 +417,7 @@ impl Feed {
         remove_superseded_previews(&mut entries);
         let previewed = self.history.add_early_previews(
             session,
-            rooms,
+            &rooms,
             &mut entries,
             (position.get_complete_end(), cursor, feed_end.position),
             position.previewed,
@@ -431,6 +436,32 @@ impl Feed {
         *position = FeedPosition { cursor, notice_count: feed.notice_count, previewed, ..*position };
         let unreached_end = (cursor.position < feed_end.position).then_some(feed_end);
         Ok(Updates { entries, notices, has_room_changes: session.access_version != previous_version, unreached_end })
+    }
+
+    /// Runs beside a read of `rooms` from `position`. Returns, like [`History::add_early_previews`], the previews of the urgent rows
+    /// after `position`, once there are any while a long text of those rooms is being decoded.
+    pub async fn wait_for_overtaking_previews(
+        self: &Arc<Self>,
+        session: &Session,
+        rooms: &[RoomId],
+        position: FeedPosition,
+    ) -> Result<(Vec<Arc<Entry>>, Option<PreviewedRows>)> {
+        tokio::time::sleep(OVERTAKING_DELAY).await;
+        let (mut changes, mut session) = (self.subscribe_changes(), session.clone());
+        loop {
+            self.history.coder.wait_for_long_text(rooms).await;
+            let end = self.get_end().position;
+            self.refresh_session(&mut session).await?;
+            if rooms.iter().all(|&room| session.has_joined(room)) {
+                let span = (position.get_complete_end(), position.cursor, end);
+                let previews =
+                    Box::pin(self.history.read_early_previews(&session, rooms, span, position.previewed)).await?;
+                if !previews.0.is_empty() {
+                    return Ok(previews);
+                }
+            }
+            changes.changed().await.expect("the feed has the sender");
+        }
     }
 
     pub fn is_far_behind(&self, position: &FeedPosition) -> bool {

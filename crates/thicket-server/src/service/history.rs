@@ -1,12 +1,13 @@
 //! Reads the timeline in order of arrival.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use thicket_core::directory::{Membership, UserId};
 use thicket_core::{MessageId, Priority, RoomId};
-use thicket_store::client::previews::{OpenPreview, list_open_previews};
+use thicket_store::client::previews::{OpenPreview, list_open_previews, read_replaced_previews};
 use thicket_store::client::{accounts, messages};
 use thicket_store::rusqlite::{self, Connection};
 use thicket_store::timeline::{self, Cursor, GAP_ROOM, TimelineQuery, TimelineRow};
@@ -38,11 +39,19 @@ pub struct PageQuery {
     pub is_backward: bool,
     /// The most messages. Previews and gaps do not count.
     pub limit: usize,
+    /// Whether a forward page has the urgent previews that their messages have replaced since. A cursor beyond a preview
+    /// then proves that its client has had the preview or the message.
+    pub has_replaced_previews: bool,
 }
 
 impl PageQuery {
     pub fn new(from: Option<Cursor>, is_backward: bool, limit: usize) -> Self {
-        Self { rooms: None, reader: None, from, is_backward, limit }
+        Self { rooms: None, reader: None, from, is_backward, limit, has_replaced_previews: false }
+    }
+
+    /// Returns the query of a client that follows the timeline from `from`.
+    pub fn new_following(from: Cursor, limit: usize) -> Self {
+        Self { has_replaced_previews: true, ..Self::new(Some(from), false, limit) }
     }
 
     fn into_view_query(self) -> impl ViewQuery<Result<Page>> {
@@ -70,6 +79,14 @@ impl Page {
             (self.end, self.has_more) = (self.entries.last().map_or(self.start, |entry| entry.cursor), true);
         }
     }
+}
+
+/// Removes each preview whose message is among `entries` too.
+pub(super) fn remove_superseded_previews(entries: &mut Vec<Arc<Entry>>) {
+    let get_preview_position =
+        |entry: &Arc<Entry>| if let Item::Message(message) = &entry.item { message.preview_position } else { None };
+    let positions: BTreeSet<_> = entries.iter().filter_map(get_preview_position).collect();
+    entries.retain(|entry| !positions.contains(&entry.cursor.position));
 }
 
 /// Stores the decoded text of `entries`.
@@ -105,6 +122,7 @@ impl History {
         let mut page =
             self.read_page(PageQuery { rooms: Some(vec![room]), reader: Some(session.clone()), ..query }).await?;
         self.adapt_entries(session, &mut page.entries);
+        remove_superseded_previews(&mut page.entries);
         Ok(page)
     }
 
@@ -162,9 +180,11 @@ impl History {
                 is_newest_first: query.is_backward,
                 limit,
             };
-            let rows = timeline::read_rows(connection, &batch)?;
-            if rows.is_empty() {
-                return Ok(Page { entries, start, end, has_more: false });
+            let mut rows = timeline::read_rows(connection, &batch)?;
+            let Some(last_row) = rows.last() else { return Ok(Page { entries, start, end, has_more: false }) };
+            if query.has_replaced_previews {
+                rows.extend(read_replaced_previews(connection, batch.rooms, positions.start..last_row.position)?);
+                rows.sort_by_key(|row| row.position);
             }
             for row in rows {
                 let next_position = row.position - u64::from(query.is_backward);

@@ -135,13 +135,17 @@ impl Service {
         let known_users =
             Arc::new(KnownUsers::new(context.clone(), database.clone(), rooms.clone(), user_lists.clone()));
         let recent_messages = Arc::new(RecentMessages::new(context.server_id));
+        let read_start = database
+            .read(|connection| Ok((history::get_end_cursor(connection)?, backlog::find_stored_backlog(connection)?)));
+        let (end, backlog) = read_start.await?;
         let feed = Arc::new(Feed::new(
             context.clone(),
             database.clone(),
             authenticator.clone(),
             history.clone(),
             recent_messages.clone(),
-            database.read(history::get_end_cursor).await?,
+            end,
+            backlog,
         ));
         let service = Arc::new(Self {
             room_changes: Arc::new(RoomChanges::new(

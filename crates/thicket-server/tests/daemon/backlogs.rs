@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde_json::{Value, json};
 use thicket_core::{Delivery, Message, MessageId, Priority, Storage};
 use thicket_server::Server;
+use thicket_store::SqliteStorage;
 
 use crate::client::*;
 use crate::matrix::OPERATIONS;
@@ -35,6 +36,11 @@ async fn show_sequences(server: &Server, client: &Client, sequences: RangeInclus
     });
     write_rows.await.unwrap();
     wait_for_feed(client).await;
+}
+
+fn count_decoded_bodies(server: &Server) -> u32 {
+    let sql = "SELECT count(*) FROM decoded_bodies";
+    server.get_context().readers.read(|connection| connection.query_row(sql, [], |row| row.get(0))).unwrap()
 }
 
 fn get_sequence(message: &Value) -> u32 {
@@ -147,7 +153,38 @@ async fn backlog_that_no_client_reads_is_decoded_and_searchable_once_server_is_u
     let client = Client::add_user(&server, "amina");
     show_backlog(&server, &client).await;
     client.wait_for_reply("/v1/status", |status| status["catching_up"] == false).await;
-    let sql = "SELECT count(*) FROM decoded_bodies";
-    let body_count = server.get_context().readers.read(|connection| connection.query_row(sql, [], |row| row.get(0)));
-    assert_eq!(body_count, Ok(BACKLOG_COUNT));
+    assert_eq!(count_decoded_bodies(&server), BACKLOG_COUNT);
+}
+
+#[tokio::test]
+async fn reader_that_passes_a_replaced_preview_before_a_backlog_is_stored_gets_it_once() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let client = Client::add_user(&server, "amina");
+    hold_order(&server).await;
+    show_sequences(&server, &client, ORDER_SEQUENCE - 200..=ORDER_SEQUENCE).await;
+    let first = client.fetch_json("/v1/rooms/operations/messages?limit=10&after=0").await;
+    show_sequences(&server, &client, ORDER_SEQUENCE + 1..=ORDER_SEQUENCE + 300).await;
+    let path = format!("/v1/rooms/operations/messages?limit=10&after={}", get_string(&first, "next"));
+    let second = client.fetch_json(&path).await;
+    assert_eq!([&first, &second].map(|page| list_strings(&page["previews"], "/body")).concat(), ["evacuate"]);
+}
+
+#[tokio::test]
+async fn restarted_server_is_catching_up_until_it_has_decoded_the_rest_of_a_backlog() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let client = Client::add_user(&server, "amina");
+    client.wait_for_reply("/v1/status", |status| status["catching_up"] == false).await;
+    show_backlog(&server, &client).await;
+    server.stop().await.unwrap();
+    let mut storage = SqliteStorage::open(&deployment.load_config("hq").data_directory).unwrap();
+    storage.write(|connection| connection.execute("DELETE FROM decoded_bodies", [])).unwrap();
+    storage.commit().unwrap();
+    storage.close().unwrap();
+
+    let server = deployment.start_server("hq").await;
+    let client = Client::add_user(&server, "jean");
+    client.wait_for_reply("/v1/status", |status| status["catching_up"] == false).await;
+    assert_eq!(count_decoded_bodies(&server), BACKLOG_COUNT);
 }

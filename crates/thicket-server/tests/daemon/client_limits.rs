@@ -72,19 +72,32 @@ async fn stream_does_not_wait_for_the_long_texts_of_another_room() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the urgent message waited for a long text")]
-async fn known_issue_urgent_message_waits_for_the_long_texts_before_it_in_its_room() {
+async fn urgent_message_is_previewed_ahead_of_the_long_texts_before_it_in_its_room() {
     let deployment = Deployment::new(SINGLE_CAMP);
     let server = deployment.start_server("hq").await;
-    let mut stream = Client::add_user(&server, "jean").open_stream("", "").await;
-    show_long_texts(&server, RoomId::from_configured_index(0), 2).await;
-    show_message(&server, &build_message(&server, 3, Urgent, "evacuate")).await;
-    let mut message = json!({});
-    while message["body"] != "evacuate" {
-        message = stream.read_event("message").await.unwrap().1;
+    let client = Client::add_user(&server, "jean");
+    let since = get_string(&client.fetch_json("/_matrix/client/v3/sync").await, "next_batch");
+    let mut stream = client.open_stream("", "").await;
+    show_long_texts(&server, RoomId::from_configured_index(0), 100).await;
+    show_message(&server, &build_message(&server, 101, Urgent, "evacuate")).await;
+    let preview = tokio::time::timeout(TIMEOUT, stream.read_event("preview")).await.expect("the stream has no preview");
+    assert_eq!(preview.unwrap().1["body"], "evacuate");
+
+    let page = client.fetch_json("/v1/rooms/operations/messages?after=0").await;
+    assert_eq!((list_strings(&page["previews"], "/body"), &page["has_more"]), (vec!["evacuate"], &json!(true)));
+    let page =
+        client.fetch_json(&format!("/v1/rooms/operations/messages?limit=1&after={}", get_string(&page, "next"))).await;
+    assert_eq!((list_strings(&page["messages"], "/body"), &page["previews"]), (vec![&*build_long_text()], &json!([])));
+
+    let mut sync = json!({"next_batch": since});
+    for _ in 0..50 {
+        let path = format!("/_matrix/client/v3/sync?since={}", get_string(&sync, "next_batch"));
+        sync = client.fetch_json(&path).await;
+        if sync.to_string().contains("evacuate") {
+            break;
+        }
     }
-    // Only a preview may overtake its origin's earlier messages.
-    assert!(message["previewed"] == true, "the urgent message waited for a long text");
+    assert_contains(sync, &["evacuate", "thicket.preview_of"]);
 }
 
 #[tokio::test]

@@ -42,7 +42,11 @@ const MIGRATIONS: [&[&str]; 4] = [
         include_str!("version_4/repair.sql"),
         include_str!("version_4/restore.sql"),
     ],
-    &[include_str!("version_5/reactions.sql"), include_str!("version_5/alerts.sql")],
+    &[
+        include_str!("version_5/reactions.sql"),
+        include_str!("version_5/alerts.sql"),
+        include_str!("version_5/previews.sql"),
+    ],
 ];
 
 /// Stored in SQLite's `user_version`.
