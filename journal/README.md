@@ -81,5 +81,6 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [time-at-full-size.md](time-at-full-size.md) | Where the time goes with 2,500 servers and several faults at once |
 | [parallel-simulator.md](parallel-simulator.md) | The simulator on all cores, with the same bytes for any thread count |
 | [fault-testing.md](fault-testing.md) | The bugs that fuzzing found |
+| [intermittent-failures.md](intermittent-failures.md) | A suite that hung, and a browser that crashed |
 | [audit.md](audit.md) | The independent audit of the promises |
 | [design-review.md](design-review.md) | The independent review of the code |

@@ -1,0 +1,26 @@
+# Tests that hang or fail only now and then
+
+A run of `.ci/run` on d10050fb never ended, although another run of that commit had passed. One browser test failed in it too.
+
+## The hang
+
+The run printed nothing of the suite that hung, because each suite's output went through a pipe and was printed at its end. No test's temporary directory was left, so the hang came after a test's body.
+
+The node's thread was a blocking task of the runtime, and a dropped `Server` ended it only by dropping the last `NodeHandle`. A lookup that waited in `Database`'s queue held its service, which held
+the `Database` and so a handle. A test that ended at that moment left the cycle, and the runtime's shutdown waited for the thread for ever. The feed's new background lookups had made that moment likely enough.
+This was found by reading, twice independently. **The hang itself was not reproduced,** so another cause is not excluded.
+
+Dropping a `Server` now stops its node. `scripts/run-suite` gives each suite a timeout and an output file, so that a hang fails within 20 minutes and its output names the test.
+
+## The crashed page
+
+`freeze_page` paused a page in the debugger. A page that reloaded as it resumed crashed Chromium's renderer.
+
+| Way to freeze the page | Failures on a loaded machine |
+|---|---|
+| The debugger, then `Debugger.resume` | 5 of 120 |
+| The debugger, then `Debugger.disable` | 1 of 90 |
+| A synchronous request | 2 of 2: a blocked page keeps an outdated copy of `localStorage`, unlike a frozen one |
+| A synchronous request whose response updates that copy, which is kept | 0 of 120 |
+
+The test's assertions are unchanged, and it still fails if the page ignores `resume`.
