@@ -86,7 +86,12 @@ a simulated second, the idle run alone would take about 15 minutes on 32 cores. 
 
 The earlier floors ignored faults, so `mixed-faults` had a floor of 19 s beside a p99 of 2,086 s. The limit now floods each acknowledged message over the links that work, and adds a queue at each receiver:
 1,127 s for all pairs and 15 s for bystanders, with 300 servers. It goes through the checker's own aggregation, so every figure has a limit with the same definition.
-It still omits queues at cuts of several servers and turns on nets, so no real protocol can reach it on nets.
+
+Queues into thin cuts of several servers and turns on nets came later. With them, on seed 501, the bystanders' limit is 18 s, and the worst bystander's 148 s. On `nets` it is 10 s at the median and 22 s at p99.
+A turn is counted in a cycle of empty frames, so that is still as low as a scheduler that knows every queue reached in a separate model (11 and 23 s), and half of what one that has to poll did (17 and 45 s).
+A schedule that reserves airtime would be closer to what is possible, but it is no bound, and it would have to take the messages one after another.
+
+The split of the bystanders' slowest 1% used to count a camp behind a stopped relay as a bystander. That put the blame on links, although 78% of the slow deliveries of real bystanders had waited longest on a net.
 
 A message that an outage had destroyed counted as loss recovery until it arrived. The outage is now a cause of its own, and the wait after it is queueing.
 

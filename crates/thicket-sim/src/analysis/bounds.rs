@@ -10,8 +10,8 @@ use crate::latency::{LatencyHistogram, LatencySummary};
 use crate::scenario::{ActionKind, Budget, Fault, FaultKind, Link, Priority, Scenario, convert_us_to_seconds};
 
 /// The protocol's own bytes in each frame.
-const FRAME_HEADER_BYTES: u32 = 12;
-const CUT_GROWTH_STEPS: usize = 3;
+pub(super) const FRAME_HEADER_BYTES: u32 = 12;
+pub(super) const CUT_GROWTH_STEPS: usize = 3;
 const RELIEVED_UTILIZATION: f64 = 0.5;
 /// Above this utilization, queueing dominates the latency behind a cut.
 const CONGESTED_UTILIZATION: f64 = 0.8;

@@ -10,7 +10,7 @@ use petgraph::unionfind::UnionFind;
 use super::Network;
 
 /// Cuts with more capacity than this are not grown.
-const THIN_CUT_BPS: f64 = 2400.0;
+pub(super) const THIN_CUT_BPS: f64 = 2400.0;
 /// A node whose links sum to more than this does not start a search.
 const WELL_CONNECTED_BPS: f64 = 4.0 * THIN_CUT_BPS;
 const SATURATION_TOLERANCE_BPS: f64 = 1e-6;

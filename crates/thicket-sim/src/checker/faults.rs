@@ -15,7 +15,7 @@ const MIN_SEARCH_BPS: f64 = 75.0;
 /// A node has an outage while its rooms need more than this share of a cut that it is behind.
 const OUTAGE_UTILIZATION: f64 = 0.8;
 
-pub(super) struct FaultTimeline<'a> {
+pub(crate) struct FaultTimeline<'a> {
     scenario: &'a Scenario,
     /// The target of each node fault. `@busiest_relay` is `None` until the fault starts.
     targets: Vec<Option<usize>>,
@@ -23,7 +23,7 @@ pub(super) struct FaultTimeline<'a> {
 }
 
 impl<'a> FaultTimeline<'a> {
-    pub(super) fn new(scenario: &'a Scenario) -> Self {
+    pub(crate) fn new(scenario: &'a Scenario) -> Self {
         let targets = vec![None; scenario.faults.len()];
         let mut timeline = Self { scenario, targets, faults_by_node: vec![Vec::new(); scenario.nodes.len()] };
         for (index, fault) in scenario.faults.iter().enumerate() {
@@ -35,7 +35,7 @@ impl<'a> FaultTimeline<'a> {
     }
 
     /// Sets the target of fault `index`, unless it has one or is a link fault.
-    pub(super) fn resolve_target(&mut self, index: usize, node: usize) {
+    pub(crate) fn resolve_target(&mut self, index: usize, node: usize) {
         let fault = &self.scenario.faults[index];
         if let (FaultKind::Node { fault: node_fault, .. }, None) = (&fault.kind, self.targets[index]) {
             self.targets[index] = Some(node);
@@ -43,7 +43,7 @@ impl<'a> FaultTimeline<'a> {
         }
     }
 
-    pub(super) fn get_target(&self, index: usize) -> Option<usize> {
+    pub(crate) fn get_target(&self, index: usize) -> Option<usize> {
         self.targets[index]
     }
 
@@ -134,7 +134,7 @@ impl<'a> FaultTimeline<'a> {
     /// Returns, for each node, the intervals in seconds in which faults stop it, cut it off or leave it without
     /// enough capacity. A node that lacks capacity even without faults has outages only of the first two kinds.
     /// Without `demand`, capacity is ignored.
-    pub(super) fn compute_outages(&self, demand: Option<&Demand>) -> Vec<Vec<Range<f64>>> {
+    pub(crate) fn compute_outages(&self, demand: Option<&Demand>) -> Vec<Vec<Range<f64>>> {
         let mut outages: Vec<Vec<Range<f64>>> = vec![Vec::new(); self.scenario.nodes.len()];
         if self.scenario.faults.is_empty() {
             return outages;

@@ -26,7 +26,7 @@ use crate::history::{
 use crate::input::FileError;
 use crate::scenario::{Action, FaultKind, NodeFault, Scenario, convert_seconds_to_us, convert_us_to_seconds};
 use deliveries::{DeliveryChecker, PairStatus};
-use faults::FaultTimeline;
+pub(crate) use faults::FaultTimeline;
 pub use fragments::Fragment;
 use frames::{FrameChecker, Observation};
 use messages::{Content, MessageTable};

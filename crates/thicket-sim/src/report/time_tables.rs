@@ -61,7 +61,8 @@ fn build_latency_table(report: &Report) -> Table {
             }));
         }
     }
-    let note = "limit: ideal flooding and resends under the same faults, with a queue only at each receiver".to_owned();
+    let note = "limit: ideal flooding and resends under the same faults, with turns on nets and queues into thin cuts"
+        .to_owned();
     Table { rows, note }
 }
 

@@ -34,7 +34,7 @@ pub struct SimulatorFigures {
     pub tail_delay_s: Vec<NamedAmount>,
     /// The link directions on which the slowest 1% of deliveries spent the most time.
     pub tail_links: Vec<TailLink>,
-    /// The last two for the deliveries whose ends were neither stopped, partitioned nor catching up. Empty without faults.
+    /// The last two for the deliveries whose ends were neither stopped, cut off nor catching up. Empty without faults.
     pub bystander_tail_delay_s: Vec<NamedAmount>,
     pub bystander_tail_links: Vec<TailLink>,
     /// The mean seconds of the deliveries to the first 90% of each message's receivers, and to the others, by cause.

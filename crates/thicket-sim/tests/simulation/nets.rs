@@ -1,7 +1,7 @@
 //! Servers that share radio frequencies.
 
 mod access;
-mod fixtures;
+pub mod fixtures;
 mod gaps;
 mod operations;
 mod overload;

@@ -12,10 +12,10 @@ use super::delay_sums::{Delay, DelaySums, Hop};
 use super::healthy_path::{HealthyDelivery, HealthyPathChecker};
 use super::tree_history::{SETTLING_TIME_US, TreeHistory};
 use crate::analysis::LinkOutages;
-use crate::checker::find_rejoin_time;
+use crate::checker::{FaultTimeline, find_rejoin_time};
 use crate::latency::count_first_receivers;
 use crate::link_model::Arrival;
-use crate::scenario::{FaultKind, NodeFault, Scenario, convert_us_to_seconds};
+use crate::scenario::{Scenario, convert_us_to_seconds};
 
 /// The frames that have carried a message toward a node that does not have it yet.
 #[derive(Default)]
@@ -80,7 +80,8 @@ impl Trace {
 pub struct DelayTracer<'a> {
     scenario: &'a Scenario,
     link_outages: LinkOutages<'a>,
-    /// By node, the intervals in seconds in which faults have stopped it.
+    faults: FaultTimeline<'a>,
+    /// By node, the intervals in seconds in which faults stop it or cut it off.
     node_outages_s: Vec<Vec<Range<f64>>>,
     traces: FxHashMap<MessageId, Trace>,
     /// For each origin, when a client or a relay last sent any of its messages.
@@ -97,10 +98,12 @@ pub struct DelayTracer<'a> {
 
 impl<'a> DelayTracer<'a> {
     pub(super) fn new(scenario: &'a Scenario) -> Self {
+        let faults = FaultTimeline::new(scenario);
         Self {
             scenario,
             link_outages: LinkOutages::new(scenario),
-            node_outages_s: vec![Vec::new(); scenario.nodes.len()],
+            node_outages_s: faults.compute_outages(None),
+            faults,
             traces: FxHashMap::default(),
             last_sends_us: vec![0; scenario.nodes.len()],
             last_offers_us: vec![Vec::new(); scenario.nodes.len()],
@@ -113,14 +116,11 @@ impl<'a> DelayTracer<'a> {
 
     /// `target` is the node of a node fault.
     pub(super) fn record_fault(&mut self, index: usize, target: Option<usize>) {
-        let fault = &self.scenario.faults[index];
-        self.link_outages.add_fault(fault, target);
-        let nodes = match &fault.kind {
-            FaultKind::Partition { nodes } => nodes,
-            FaultKind::Node { fault: NodeFault::ClockJump { .. }, .. } => return,
-            _ => target.as_slice(),
-        };
-        nodes.iter().for_each(|&node| self.node_outages_s[node].push(fault.at_s..fault.get_end_s()));
+        self.link_outages.add_fault(&self.scenario.faults[index], target);
+        if let Some(node) = target.filter(|_| self.faults.get_target(index).is_none()) {
+            self.faults.resolve_target(index, node);
+            self.node_outages_s = self.faults.compute_outages(None);
+        }
     }
 
     pub(super) fn record_send(&mut self, id: MessageId, sent_us: u64, saved_us: u64, member_count: usize) {

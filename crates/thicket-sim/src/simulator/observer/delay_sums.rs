@@ -94,7 +94,7 @@ impl DeliveryGroup {
 #[derive(Default)]
 pub struct DelaySums {
     pub all: DeliveryGroup,
-    /// The deliveries whose ends were neither stopped, partitioned nor catching up. Empty without faults.
+    /// The deliveries whose ends were neither stopped, cut off nor catching up. Empty without faults.
     pub bystanders: DeliveryGroup,
     /// The deliveries to the first 90% of each message's receivers, and to the others.
     pub first: DelaySum,
