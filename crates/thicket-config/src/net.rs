@@ -141,7 +141,9 @@ impl NetConfig {
         let properties = self.resolve_properties()?;
         stations.sort_by_key(|station| station.server);
         Ok(thicket_core::NetConfig {
+            name: self.name.as_str().into(),
             stations,
+            is_mobile: false,
             bps: properties.bps.into(),
             latency: Duration::from_millis(properties.latency_ms.into()),
             jitter: properties.jitter,

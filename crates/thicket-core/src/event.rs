@@ -27,7 +27,8 @@ pub enum Event {
     Forwarded(MessageId),
     /// A message arrived that differs from the stored one with this ID, and was discarded.
     Conflict(MessageId),
-    /// The plaintext of what another server has passed to [`Node::send_server_message`](crate::Node::send_server_message).
+    /// The plaintext of what another server has passed to [`Node::send_server_message`](crate::Node::send_server_message), or a
+    /// roster update that names this server as a recipient.
     ServerMessage(Arc<Message>),
     /// A hint from another server.
     Hint(Hint),

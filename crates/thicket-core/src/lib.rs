@@ -43,7 +43,7 @@ pub use config_error::ConfigError;
 pub use engine::{NetTransmit, Transmit};
 pub use event::{Event, SendError};
 pub use federation::{DEFAULT_TREE_COUNT, Federation, Layout, MAX_REDUNDANCY, MAX_TREE_COUNT};
-pub use link::derive_public_key;
+pub use link::{compute_shared_secret, derive_public_key};
 pub use log::{ReplacedLogs, StateRepair, StateSnapshot, StoredLog};
 pub use message::*;
 pub use node::Node;

@@ -2,6 +2,7 @@
 
 mod roster;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -103,8 +104,12 @@ pub struct Station {
 /// a persistence of 1 and a slot time of 0.
 #[derive(Clone, Debug, PartialEq)]
 pub struct NetConfig {
-    /// All stations, this one included, in ascending order of server. Every station has the same list.
+    /// The same at every station. It is part of the keys, so two nets of the same stations stay apart.
+    pub name: Arc<str>,
+    /// All stations, this one included. The list only grows, at its end, so of any two stations' lists one is a prefix of the other.
     pub stations: Vec<Station>,
+    /// Whether the net shares one radio with this server's other mobile nets. The driver may pass that radio's datagrams to any of them.
+    pub is_mobile: bool,
     pub bps: f64,
     /// The mean delay from the last bit of a frame to its arrival.
     pub latency: Duration,
@@ -166,8 +171,8 @@ impl Config {
 
     fn validate_net(&self, net: &NetConfig) -> Result<(), ConfigError> {
         let servers = Vec::from_iter(net.stations.iter().map(|station| station.server.0));
-        let is_valid = servers.is_sorted_by(|left, right| left < right) && servers.contains(&self.server.0);
-        check_value(is_valid, "stations", format_args!("{servers:?}"), "ascending, distinct and include this server")?;
+        let is_valid = BTreeSet::from_iter(&servers).len() == servers.len() && servers.contains(&self.server.0);
+        check_value(is_valid, "stations", format_args!("{servers:?}"), "distinct and include this server")?;
         let requirement = format_args!("at most {MAX_NET_STATIONS}");
         check_value(servers.len() <= MAX_NET_STATIONS, "stations.count", servers.len(), requirement)?;
         check_value(net.bps >= 1.0, "bps", net.bps, "at least 1")?;

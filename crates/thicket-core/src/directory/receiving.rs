@@ -78,6 +78,9 @@ impl Directory {
         if !message.addressing.is_encrypted() {
             if message.kind == MessageKind::Directory {
                 return self.apply_unencrypted_record(now, store, message, pass);
+            } else if message.kind == MessageKind::Roster {
+                self.actions.push_back(Action::Report(message.clone()));
+                return Ok(());
             }
             let Some((plaintext, verdict)) = self.open_message(message) else { return Ok(()) };
             self.actions

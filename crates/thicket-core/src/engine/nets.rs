@@ -1,5 +1,7 @@
 //! Connects the nets to the logs and the trees, and carries out the actions of `broadcast`.
 
+use std::sync::Arc;
+
 use super::Engine;
 use super::start::NetProgress;
 use super::timers::Timer;
@@ -34,7 +36,12 @@ pub struct NetTransmit {
 
 impl Engine {
     pub fn update_net_stations(&mut self, now: Instant, config: &Config) {
+        Arc::make_mut(&mut self.config).nets.clone_from(&config.nets);
         self.nets.update_stations(now, config);
+    }
+
+    pub fn is_from_net(&self, net: NetId, datagram: &[u8]) -> bool {
+        self.nets.is_from_net(net, datagram)
     }
 
     pub fn continue_net_terms(&mut self, now: Instant, previous: Nets) {

@@ -72,6 +72,22 @@ impl Engine {
         Ok(id)
     }
 
+    /// Sends `draft`, which belongs to no room, without encryption.
+    pub fn send_addressed_draft(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        recipients: Vec<ServerId>,
+        draft: Draft,
+    ) -> Result<MessageId, SendError> {
+        self.publish_written(now, store);
+        self.admit_draft(now, &Draft { room: RoomId::FEDERATION, ..draft.clone() }, Vec::new())?;
+        let outgoing = Outgoing { real_room: draft.room, draft, target: None, recipients, encryption: None };
+        let id = self.append_outgoing(store, outgoing, None);
+        self.publish_written(now, store);
+        Ok(id)
+    }
+
     /// Makes the change that `plan_change` returns, unless the node is busy. Returns its room.
     pub fn change_room(
         &mut self,

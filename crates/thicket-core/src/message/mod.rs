@@ -166,9 +166,12 @@ impl MessageKind {
     /// Its recipients have been added to a seeded room, and the origin's later messages in that room are due at them.
     pub const MEMBER_START: Self = Self::Extension(128);
 
+    /// A question or an answer by which two servers find out whether a path joins them.
+    pub const PATH_CHECK: Self = Self::Extension(145);
+
     /// Returns whether messages of this kind go from one server to one other, and belong to no room.
     pub fn is_server_message(self) -> bool {
-        matches!(self, Self::USER_LIST_REQUEST | Self::USER_LIST)
+        matches!(self, Self::USER_LIST_REQUEST | Self::USER_LIST | Self::PATH_CHECK)
     }
 
     /// Returns whether retention deletes messages of this kind. The other kinds are records, which are kept for ever.

@@ -16,7 +16,7 @@ const STEP_SAMPLE_COUNT: usize = 6;
 /// The error of an honest timestamp.
 const TOLERANCE_S: f64 = 0.03;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct NetClock {
     /// The net's time minus the local one.
     offset_s: f64,

@@ -34,6 +34,7 @@ struct Source {
     orphaned_at: Instant,
 }
 
+#[derive(Clone)]
 pub struct Election {
     own: usize,
     pub capacity_class: u8,
@@ -85,6 +86,11 @@ impl Election {
             resumable_term: None,
             silent_until: now,
         }
+    }
+
+    /// The station follows the next plan that it hears, as after a start.
+    pub fn leave_term(&mut self, now: Instant) {
+        *self = Self::new(now, self.own, self.capacity_class);
     }
 
     pub fn is_coordinator(&self) -> bool {
@@ -346,6 +352,10 @@ impl Election {
         let beacon_s = medium.get_beacon_interval_s();
         if now < self.silent_until {
             return self.silent_until;
+        }
+        // A mobile station cannot tell a net without a coordinator from one that it is not tuned to.
+        if medium.config.is_mobile {
+            return Instant::NEVER;
         }
         let Some(term) = self.term else {
             if self.is_awaited {

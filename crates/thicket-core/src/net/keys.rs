@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use crate::config::{Key, Station};
+use crate::config::{Key, MAX_NET_STATIONS, NetConfig, Station};
 use crate::link::compute_shared_secret;
 
 pub const TAG_BYTES: usize = 8;
@@ -63,6 +63,8 @@ impl Cipher {
 pub struct Term {
     secret: [u8; SECRET_BYTES],
     pub coordinator: usize,
+    /// The length of the longest station list that the coordinator knows of. The term's frames and plans are for that many.
+    pub station_count: usize,
     /// How fast the coordinator's other links and nets are.
     pub capacity_class: u8,
     /// Above that of a working term that this one has replaced. Otherwise 1, or 0 if the coordinator has a small budget.
@@ -78,21 +80,30 @@ impl Term {
     }
 
     /// When two coordinators meet, the one with the greater rank stays.
-    pub fn get_rank(&self) -> (u32, u8, u8, Reverse<usize>) {
-        (self.excluded_stations.count_ones(), self.capacity_class, self.priority, Reverse(self.coordinator))
+    pub fn get_rank(&self) -> (u32, usize, u8, u8, Reverse<usize>) {
+        (
+            self.excluded_stations.count_ones(),
+            self.station_count,
+            self.capacity_class,
+            self.priority,
+            Reverse(self.coordinator),
+        )
     }
 
     fn to_bytes(self) -> Vec<u8> {
-        let fields = [self.coordinator as u8, self.capacity_class, self.priority];
-        [&self.secret[..], &fields, &self.excluded_stations.to_be_bytes()].concat()
+        let fields = (self.station_count << 10 | self.coordinator << 5) as u16 | u16::from(self.capacity_class.min(31));
+        [&self.secret[..], &fields.to_be_bytes(), &[self.priority], &self.excluded_stations.to_be_bytes()].concat()
     }
 
     fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let (&secret, &[coordinator, capacity_class, priority, ref excluded @ ..]) = bytes.split_first_chunk()? else {
+        let (&secret, &[high, low, priority, ref excluded @ ..]) = bytes.split_first_chunk()? else {
             return None;
         };
         let excluded_stations = u32::from_be_bytes(excluded.try_into().ok()?);
-        Some(Self { secret, coordinator: coordinator.into(), capacity_class, priority, excluded_stations })
+        let fields = usize::from(u16::from_be_bytes([high, low]));
+        let (station_count, coordinator, capacity_class) = (fields >> 10, fields >> 5 & 31, low & 31);
+        let term = Self { secret, coordinator, station_count, capacity_class, priority, excluded_stations };
+        (coordinator < station_count && station_count <= MAX_NET_STATIONS).then_some(term)
     }
 }
 
@@ -106,7 +117,7 @@ pub enum Opened {
     /// Grants, with the term of the one for this station.
     Grants(Option<Term>),
     KeyRequest(usize),
-    /// A request from a station that has the current key, and has heard noise or another term.
+    /// A request from a station that has the current key and has heard noise or another term, or that the current term has no slot for.
     RedundantKeyRequest,
     /// Noise, another network's frame, or a frame of a term that this station does not know.
     Unreadable,
@@ -116,6 +127,7 @@ pub struct KeyRing {
     /// For each station, a cipher for each of this server's private keys. There is none for a retired station.
     pair_ciphers: Vec<Vec<Cipher>>,
     key_requests: Vec<[u8; MIN_DATAGRAM_BYTES - FINGERPRINT_BYTES]>,
+    own: usize,
     retired_stations: u32,
     /// The most recently learned term is last.
     terms: VecDeque<(Term, Cipher)>,
@@ -123,39 +135,45 @@ pub struct KeyRing {
 }
 
 impl KeyRing {
-    pub fn new(stations: &[Station], private_keys: &[Key]) -> Self {
-        // Stations with different lists would misread each other's indexes, so they share no key.
-        let list = Vec::from_iter(stations.iter().flat_map(|station| station.server.0.to_be_bytes()));
-        let make_ciphers = |station: &Station| {
+    /// `own` is this station's index.
+    pub fn new(net: &NetConfig, own: usize, private_keys: &[Key]) -> Self {
+        // Two stations share a key only if they agree on both their indexes and all lower ones. Later additions do not matter.
+        let encode_prefix = |last_index: usize| {
+            let servers = net.stations[..=last_index].iter().flat_map(|station| station.server.0.to_be_bytes());
+            Vec::from_iter(blake3::hash(net.name.as_bytes()).as_bytes().iter().copied().chain(servers))
+        };
+        let make_ciphers = |(index, station): (usize, &Station)| {
             let keys = private_keys.iter().filter(|_| !station.is_retired);
             let secrets = keys.filter_map(|key| compute_shared_secret(key, &station.public_key));
-            secrets.map(|secret| Cipher::new(&[&secret[..], &list].concat())).collect()
+            secrets.map(|secret| Cipher::new(&[&secret[..], &encode_prefix(index.max(own))].concat())).collect()
         };
         let make_request = |index: usize| {
-            let hash = blake3::derive_key("thicket 2027-01 net key request", &[&[index as u8], &list[..]].concat());
+            let hash = blake3::derive_key("thicket 2027-01 net key request", &encode_prefix(index));
             *hash.first_chunk().expect("a hash has 32 bytes")
         };
         Self {
-            pair_ciphers: stations.iter().map(make_ciphers).collect(),
-            key_requests: (0..stations.len()).map(make_request).collect(),
-            retired_stations: find_retired_stations(stations),
+            pair_ciphers: net.stations.iter().enumerate().map(make_ciphers).collect(),
+            key_requests: (0..net.stations.len()).map(make_request).collect(),
+            own,
+            retired_stations: find_retired_stations(&net.stations),
             terms: VecDeque::new(),
             grant_count: 0,
         }
     }
 
-    /// Replaces the public keys and the retirements of the same `stations`, and keeps the known terms.
-    pub fn set_stations(&mut self, stations: &[Station], private_keys: &[Key]) {
-        *self = Self { terms: std::mem::take(&mut self.terms), ..Self::new(stations, private_keys) };
+    /// Applies new stations, public keys and retirements, and keeps the known terms.
+    pub fn set_stations(&mut self, net: &NetConfig, private_keys: &[Key]) {
+        *self = Self { terms: std::mem::take(&mut self.terms), ..Self::new(net, self.own, private_keys) };
     }
 
     pub fn start_term(
         &mut self,
         secret: [u8; SECRET_BYTES],
-        coordinator: usize,
+        (coordinator, station_count): (usize, usize),
         (capacity_class, priority): (u8, u8),
     ) -> Term {
-        let term = Term { secret, coordinator, capacity_class, priority, excluded_stations: self.retired_stations };
+        let excluded_stations = self.retired_stations;
+        let term = Term { secret, coordinator, station_count, capacity_class, priority, excluded_stations };
         self.add_term(term, None);
         term
     }
@@ -181,9 +199,10 @@ impl KeyRing {
             .concat()
     }
 
-    /// Returns nothing for a retired station. During a key rotation, grants use this server's private keys in turn.
+    /// Returns nothing for a retired station, or one that this station's list or `term` lacks. During a key rotation, grants use this server's private keys in turn.
     pub fn build_grant(&mut self, term: Term, station: usize) -> Vec<u8> {
-        let ciphers = &self.pair_ciphers[station];
+        let ciphers = self.pair_ciphers.get(station).filter(|_| station < term.station_count);
+        let ciphers = ciphers.map_or(&[][..], Vec::as_slice);
         if ciphers.is_empty() || term.excluded_stations >> station & 1 == 1 {
             return Vec::new();
         }
@@ -199,6 +218,14 @@ impl KeyRing {
 
     /// Stores the term of a grant to this station, without evicting the `current` one.
     pub fn open_datagram(&mut self, datagram: &[u8], current: Option<Term>) -> Opened {
+        let opened = self.read_datagram(datagram, current);
+        if let Opened::Grants(Some(term)) = opened {
+            self.add_term(term, current);
+        }
+        opened
+    }
+
+    pub fn read_datagram(&self, datagram: &[u8], current: Option<Term>) -> Opened {
         let decrypt = |(term, cipher): &(Term, Cipher)| Some(Opened::Frame(*term, cipher.decrypt(datagram)?));
         if let Some(frame) = self.terms.iter().rev().find_map(decrypt) {
             return frame;
@@ -206,17 +233,16 @@ impl KeyRing {
         if let Some((start, &fingerprint)) = datagram.split_last_chunk()
             && let Some(station) = self.key_requests.iter().position(|request| request == start)
         {
-            let is_known = current.map(Term::compute_fingerprint) == Some(fingerprint);
-            return if is_known { Opened::RedundantKeyRequest } else { Opened::KeyRequest(station) };
+            let is_redundant =
+                current.is_some_and(|term| term.compute_fingerprint() == fingerprint || station >= term.station_count);
+            return if is_redundant { Opened::RedundantKeyRequest } else { Opened::KeyRequest(station) };
         }
         if datagram.is_empty() || !datagram.len().is_multiple_of(GRANT_BYTES) {
             return Opened::Unreadable;
         }
         let open_grant = |grant| self.pair_ciphers.iter().flatten().find_map(|cipher| cipher.decrypt(grant));
         let term = datagram.chunks(GRANT_BYTES).find_map(open_grant).and_then(|bytes| Term::from_bytes(&bytes));
-        let term = term.filter(|term| term.coordinator < self.pair_ciphers.len());
-        term.into_iter().for_each(|term| self.add_term(term, current));
-        Opened::Grants(term)
+        Opened::Grants(term.filter(|term| self.own < term.station_count))
     }
 }
 
@@ -232,13 +258,14 @@ mod tests {
             public_key: derive_public_key(&[index + 1; 32]),
             is_retired: Some(index) == retired_index,
         };
-        KeyRing::new(&[0, 1, 2].map(make_station), &[[own_index + 1; 32]])
+        let net = NetConfig { stations: [0, 1, 2].map(make_station).into(), ..crate::net::tests::build_net_config() };
+        KeyRing::new(&net, own_index.into(), &[[own_index + 1; 32]])
     }
 
     #[test]
     fn opens_frame_only_after_own_grant_and_only_unchanged() {
         let (mut coordinator, mut station) = (make_ring(0, None), make_ring(1, None));
-        let term = coordinator.start_term([7; 16], 0, (3, 0));
+        let term = coordinator.start_term([7; 16], (0, 3), (3, 0));
         let mut datagram = coordinator.encrypt_frame(term, b"evacuate");
         assert!(!datagram.windows(8).any(|bytes| bytes == b"evacuate"));
         station.open_datagram(&coordinator.build_grant(term, 2), None);
@@ -250,9 +277,24 @@ mod tests {
     }
 
     #[test]
+    fn stations_share_a_key_only_if_their_lists_agree_up_to_the_later_one() {
+        let net = crate::net::tests::build_net_config();
+        let mut coordinator = KeyRing::new(&net, 0, &[[1; 32]]);
+        let term = coordinator.start_term([7; 16], (0, 4), (3, 0));
+        for (name, indexes, is_shared) in
+            [("net", &[0, 1, 2][..], true), ("net", &[0, 3, 2], false), ("other", &[0, 1, 2, 3], false)]
+        {
+            let stations = indexes.iter().map(|&index| net.stations[index]).collect();
+            let station = KeyRing::new(&NetConfig { name: name.into(), stations, ..net.clone() }, 2, &[[3; 32]]);
+            let opened = station.read_datagram(&coordinator.build_grant(term, 2), None);
+            assert_eq!(matches!(opened, Opened::Grants(Some(granted)) if granted == term), is_shared, "{indexes:?}");
+        }
+    }
+
+    #[test]
     fn grants_nothing_to_retired_station_even_from_station_with_outdated_roster() {
         let (mut coordinator, mut outdated) = (make_ring(0, Some(2)), make_ring(1, None));
-        let term = coordinator.start_term([7; 16], 0, (3, 0));
+        let term = coordinator.start_term([7; 16], (0, 3), (3, 0));
         outdated.open_datagram(&coordinator.build_grant(term, 1), None);
         assert!(coordinator.build_grant(term, 2).is_empty());
         assert!(outdated.build_grant(outdated.terms[0].0, 2).is_empty());

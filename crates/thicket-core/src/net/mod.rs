@@ -28,9 +28,10 @@ mod tuning;
 
 use std::ops::Range;
 
+use keys::Opened;
 use rand::Rng;
 use routing::Router;
-use station::NetStation;
+use station::{NetStation, select_mobile_nets};
 
 use crate::config::{Config, MAX_NET_STATIONS};
 use crate::message::{NetId, Payload, ServerId};
@@ -142,16 +143,16 @@ impl Nets {
         self.stations[net.0].remove_moved_child(now, station, &mut self.events);
     }
 
-    /// Applies the keys and the retirements in `config`, whose nets have the same servers as before.
+    /// Applies the stations, keys and retirements in `config`, whose nets continue the previous ones.
     pub fn update_stations(&mut self, now: Instant, config: &Config) {
         self.stations.iter_mut().for_each(|station| station.update_stations(now, config, &mut self.events));
         self.review_at = self.review_at.min(now);
     }
 
-    /// Continues the terms of `previous`, which ran before a restart, on each net that has the same servers in `config`.
+    /// Continues the terms of `previous`, which ran before a restart, on each net that `config` continues.
     pub fn continue_terms(&mut self, now: Instant, config: &Config, previous: Self) {
         for (station, mut previous) in self.stations.iter_mut().zip(previous.stations) {
-            if previous.medium.config.has_same_servers(&station.medium.config) {
+            if previous.is_continued_by(&station.medium.config) {
                 previous.restart_streams(config);
                 previous.update_stations(now, config, &mut self.events);
                 *station = previous;
@@ -176,7 +177,17 @@ impl Nets {
     pub fn handle_datagram(&mut self, now: Instant, net: NetId, datagram: &[u8], rng: &mut impl Rng) -> bool {
         let path = self.get_path();
         self.review_at = now;
+        if self.stations[net.0].medium.config.is_mobile {
+            let mut indexes = select_mobile_nets(now, &mut self.stations, datagram, &mut self.events).into_iter();
+            return indexes
+                .any(|index| self.stations[index].handle_datagram(now, datagram, path, rng, &mut self.events));
+        }
         self.stations[net.0].handle_datagram(now, datagram, path, rng, &mut self.events)
+    }
+
+    /// Returns whether `datagram` is a frame, a grant or a key request of `net`.
+    pub fn is_from_net(&self, net: NetId, datagram: &[u8]) -> bool {
+        !matches!(self.stations[net.0].keys.read_datagram(datagram, None), Opened::Unreadable | Opened::Grants(None))
     }
 
     /// Ends the session of the incoming `stream` from `station`, whose content was malformed.
@@ -210,6 +221,7 @@ impl Nets {
             return;
         }
         (self.local_path, self.review_at) = (local_path, now.add_seconds(REVIEW_INTERVAL_S));
+        self.stations.iter_mut().for_each(|station| station.leave_silent_mobile_net(now, &mut self.events));
         self.stations.iter_mut().for_each(|station| station.review_children(now, &mut self.events));
         self.router.update_route(now, &mut self.stations, (local_path, is_in_subtree), rng, &mut self.events);
     }
@@ -268,6 +280,7 @@ impl Nets {
             let timeout_s = intervals.overdue_s + tuning::CHILD_TIMEOUT_COUNT * intervals.poll_s;
             let reachable = present.filter(|&(station, neighbor)| {
                 own.election.term == Some(neighbor.term)
+                    && station < own.count_known_stations()
                     && own.is_heard(now, station)
                     && now.get_seconds_since(neighbor.heard_at) < timeout_s
             });
@@ -286,7 +299,7 @@ impl Nets {
                 is_heard: own.is_heard(now, station),
                 is_child: own.children.list_children().any(|child| child == station),
             };
-            let others = (0..own.medium.count_stations()).filter(|&station| station != own.neighbors.own);
+            let others = (0..own.count_known_stations()).filter(|&station| station != own.neighbors.own);
             let term = own.election.term.filter(|_| !own.election.is_orphan(now, &own.medium));
             NetStatus {
                 coordinator: term.map(|term| get_server(term.coordinator)),

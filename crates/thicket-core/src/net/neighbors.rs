@@ -70,8 +70,17 @@ impl Neighbors {
         }
     }
 
+    /// A smaller `station_count` forgets all stations, since their reports may name the removed ones.
+    pub fn set_station_count(&mut self, station_count: usize) {
+        if station_count < self.neighbors.len() {
+            *self = Self::new(self.own, station_count);
+        }
+        self.neighbors.resize(station_count, None);
+        self.demands.resize(station_count, None);
+    }
+
     pub fn get(&self, station: usize) -> Option<&Neighbor> {
-        self.neighbors[station].as_ref()
+        self.neighbors.get(station)?.as_ref()
     }
 
     pub fn forget_station(&mut self, station: usize) {

@@ -219,7 +219,7 @@ impl UserLists {
         let exchange = exchanges.entry(message.id.log.origin).or_default();
         if message.kind == MessageKind::USER_LIST_REQUEST {
             exchange.unanswered_request = Some((message, self.get_now()));
-        } else if exchange.request_expires_at.is_some() {
+        } else if message.kind == MessageKind::USER_LIST && exchange.request_expires_at.is_some() {
             exchange.unprocessed_answers.push(message);
         }
         self.message_signal.notify_one();

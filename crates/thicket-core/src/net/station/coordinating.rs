@@ -35,9 +35,13 @@ impl NetStation {
             return self.resume_term(now, term);
         }
         let own = self.neighbors.own;
+        let station_count = self.medium.count_stations().max(self.listed_stations.len());
+        self.set_station_count(station_count);
         self.grants.first_station = self.election.term.map_or(0, |term| term.coordinator);
-        self.election
-            .start_term(now, self.keys.start_term(rng.random(), own, self.election.get_claim_rank(now, &self.medium)));
+        self.election.start_term(
+            now,
+            self.keys.start_term(rng.random(), (own, station_count), self.election.get_claim_rank(now, &self.medium)),
+        );
         self.grants.cancel_request();
         self.grants.unconfirmed_stations =
             self.neighbors.get_other_stations() & !self.election.get_excluded_stations(&self.medium);

@@ -4,6 +4,7 @@ mod connectivity;
 mod coordinating;
 mod framing;
 mod inviting;
+mod mobile;
 mod peer_repair;
 mod receiving;
 mod reporting;
@@ -11,6 +12,7 @@ mod resuming;
 mod roster;
 mod sending;
 
+pub use mobile::select_mobile_nets;
 use rand::{Rng, RngExt};
 use reporting::Announcement;
 pub use resuming::SavedTerm;
@@ -27,7 +29,7 @@ use super::schedule::{Layout, Turn};
 use super::sessions::{ChildSessions, ParentSession};
 use super::transmitter::Transmitter;
 use super::tuning::MAX_SAVING_HEARTBEATS;
-use crate::config::{Budget, Config, get_min_net_mtu_bytes};
+use crate::config::{Budget, Config, Station, get_min_net_mtu_bytes};
 use crate::link::Pacer;
 use crate::message::NetId;
 use crate::status::NetCounters;
@@ -35,6 +37,8 @@ use crate::time::Instant;
 
 pub struct NetStation {
     id: NetId,
+    /// This server's own list. That of `medium` has the length of the current term.
+    listed_stations: Vec<Station>,
     pub medium: Medium,
     pub keys: KeyRing,
     grants: Grants,
@@ -73,7 +77,8 @@ impl NetStation {
         let capacity_class = compute_capacity_class(config, id, &medium);
         Self {
             id,
-            keys: KeyRing::new(&net.stations, &config.list_private_keys()),
+            listed_stations: net.stations.clone(),
+            keys: KeyRing::new(net, own, &config.list_private_keys()),
             grants: Grants::new(now.add_seconds((1 + own) as f64 * medium.estimate_transmission_s(0))),
             neighbors: Neighbors::new(own, net.stations.len()),
             election: Election::new(now, own, capacity_class),
@@ -121,7 +126,7 @@ impl NetStation {
     /// Iterates over the stations that are present, and over the parent until it has missed several frames with data too.
     pub fn list_possible_parents(&self, now: Instant) -> impl Iterator<Item = (usize, &Neighbor)> {
         let presence_timeout_s = self.medium.get_presence_timeout_s();
-        (0..self.medium.count_stations()).filter_map(move |station| {
+        (0..self.count_known_stations()).filter_map(move |station| {
             let timeout_s = match &self.parent {
                 Some(session) if session.parent == station => self.medium.get_parent_presence_timeout_s(),
                 _ => presence_timeout_s,

@@ -27,11 +27,11 @@ impl NetStation {
         let has_plans = self.election.has_plans(now, &self.medium);
         let (term, plaintext) = match self.keys.open_datagram(datagram, self.election.term) {
             Opened::Frame(term, plaintext) => (term, Payload::from(plaintext)),
-            Opened::KeyRequest(station) => {
+            Opened::KeyRequest(station) if station < self.medium.count_stations() => {
                 self.handle_key_request(now, station);
                 return false;
             }
-            Opened::RedundantKeyRequest => return false,
+            Opened::KeyRequest(_) | Opened::RedundantKeyRequest => return false,
             Opened::Grants(term) => {
                 term.into_iter().for_each(|term| self.election.handle_grant(now, &self.medium, term));
                 self.election.resumable_term.take_if(|resumable| term.is_some_and(|term| term != *resumable));
@@ -50,7 +50,7 @@ impl NetStation {
                 return false;
             }
         };
-        let Ok(frame) = NetFrame::decode(&mut BitReader::new(&plaintext), self.medium.count_stations()) else {
+        let Ok(frame) = NetFrame::decode(&mut BitReader::new(&plaintext), term.station_count) else {
             self.counters.unreadable_frames += 1;
             return false;
         };
@@ -59,6 +59,9 @@ impl NetStation {
             return false;
         }
         self.counters.received_frames += 1;
+        if term.station_count != self.medium.count_stations() && !self.change_station_count(now, term, &frame, events) {
+            return true;
+        }
         let was_orphan = self.neighbors.get(frame.sender).is_some_and(Neighbor::is_orphan);
         let is_first = self.neighbors.get(frame.sender).is_none();
         let was_feeding = self.neighbors.get(frame.sender).is_some_and(|neighbor| neighbor.is_feeding);
@@ -88,7 +91,9 @@ impl NetStation {
         } else {
             self.election.handle_overtaken_frame(now, &self.medium, term, &frame);
         }
-        self.handle_sessions(now, &frame, is_newest, datagram.len(), rng, events);
+        if frame.sender < self.count_known_stations() {
+            self.handle_sessions(now, &frame, is_newest, datagram.len(), rng, events);
+        }
         true
     }
 

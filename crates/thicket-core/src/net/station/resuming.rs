@@ -22,7 +22,7 @@ pub struct SavedTerm {
 impl NetStation {
     fn compute_roster_digest(&self) -> [u8; 16] {
         let mut hasher = blake3::Hasher::new();
-        for station in &self.medium.config.stations {
+        for station in &self.listed_stations {
             hasher
                 .update(&station.server.0.to_be_bytes())
                 .update(&station.public_key)
@@ -70,6 +70,7 @@ impl NetStation {
 
     /// Continues this station's term from before its restart, whose key the others still have.
     pub(super) fn resume_term(&mut self, now: Instant, term: Term) {
+        self.set_station_count(term.station_count);
         self.election.start_term(now, term);
         self.grants.cancel_request();
         self.planner = Planner::default();

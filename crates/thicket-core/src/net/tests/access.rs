@@ -19,8 +19,8 @@ use crate::wire::net_frame::{Acknowledgement, MAX_DEMAND_CLASS, NetFrame, Reply,
 
 /// Returns the keys of station 0, and a term that it has started.
 fn start_term() -> (KeyRing, Term) {
-    let mut keys = KeyRing::new(&build_net_config().stations, &[[1; 32]]);
-    let term = keys.start_term([7; 16], 0, (0, 0));
+    let mut keys = KeyRing::new(&build_net_config(), 0, &[[1; 32]]);
+    let term = keys.start_term([7; 16], (0, STATION_COUNT), (0, 0));
     (keys, term)
 }
 
@@ -107,7 +107,7 @@ fn slot_of_hidden_station_on_busy_net_starts_after_relayed_plan_has_arrived() {
 #[test]
 fn key_request_is_ignored_by_stations_that_follow_same_term() {
     let (mut keys, term) = start_term();
-    let other_term = keys.start_term([8; 16], 1, (0, 0));
+    let other_term = keys.start_term([8; 16], (1, STATION_COUNT), (0, 0));
     for (known_term, is_answered) in [(None, true), (Some(other_term), true), (Some(term), false)] {
         let opened = keys.open_datagram(&keys.build_key_request(3, known_term), Some(term));
         assert_eq!(matches!(opened, Opened::KeyRequest(3)), is_answered);
@@ -214,8 +214,8 @@ fn relay_with_one_symbol_asks_for_longer_slot_on_slow_net() {
 fn station_invites_one_of_inferior_term_although_neither_sends_plans() {
     let (config, now) = (build_config(1, &build_net_config()), Instant::default());
     let mut station = NetStation::new(now, &config, NetId(0));
-    let inferior_term = station.keys.start_term([8; 16], 3, (0, 0));
-    let term = station.keys.start_term([7; 16], 0, (0, 1));
+    let inferior_term = station.keys.start_term([8; 16], (3, STATION_COUNT), (0, 0));
+    let term = station.keys.start_term([7; 16], (0, STATION_COUNT), (0, 1));
     let layout = Layout { burst_s: 5.0, classes: vec![0; STATION_COUNT], ..Layout::default() };
     let plan = Some(Schedule::new(&station.medium, 0, 0.0, layout, true).build_plan(0.0, 0.0, None));
     station.handle_access(now, term, &NetFrame { plan, ..build_frame(0, 0, 0) }, false, false);
@@ -231,8 +231,8 @@ fn station_invites_one_of_inferior_term_although_neither_sends_plans() {
 fn plan_follows_grant_although_rival_coordinator_is_heard_in_every_cycle() {
     let (config, mut now) = (build_config(1, &NetConfig { bps: 200.0, ..build_net_config() }), Instant::default());
     let (mut station, mut rng) = (NetStation::new(now, &config, NetId(0)), ChaCha12Rng::seed_from_u64(1));
-    let rival_term = station.keys.start_term([8; 16], 2, (0, 0));
-    let term = station.keys.start_term([7; 16], 0, (0, 1));
+    let rival_term = station.keys.start_term([8; 16], (2, STATION_COUNT), (0, 0));
+    let term = station.keys.start_term([7; 16], (0, STATION_COUNT), (0, 1));
     let layout = Layout { burst_s: 5.0, classes: vec![0; STATION_COUNT], ..Layout::default() };
     let schedule = Schedule::new(&station.medium, 0, 0.0, layout, true);
     let build_plan_frame =

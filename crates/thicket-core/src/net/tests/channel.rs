@@ -123,6 +123,17 @@ impl Channel {
         }
     }
 
+    /// Gives `station` the first `station_count` entries of the list, in a start or else as an update.
+    pub fn set_station_count(&mut self, station: usize, station_count: usize, is_start: bool) {
+        let mut net = self.medium.config.clone();
+        net.stations.truncate(station_count);
+        let (config, end) = (build_config(station, &net), &mut self.ends[station]);
+        match is_start {
+            true => (end.nets, end.is_running) = (Nets::new(self.now, &config, end.local_path), true),
+            false => end.nets.update_stations(self.now, &config),
+        }
+    }
+
     pub fn get_status(&self, station: usize) -> NetStatus {
         self.ends[station].nets.get_status(self.now, |_| 0.0).remove(0)
     }

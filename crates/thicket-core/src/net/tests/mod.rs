@@ -1,6 +1,7 @@
 mod access;
 mod budgets;
 mod channel;
+mod membership;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +25,8 @@ pub fn build_net_config() -> NetConfig {
         is_retired: false,
     };
     NetConfig {
+        name: "net".into(),
+        is_mobile: false,
         stations: (0..STATION_COUNT as u8).map(build_station).collect(),
         bps: 1200.0,
         latency: Duration::from_millis(200),
