@@ -1,7 +1,10 @@
-//! Decides when the datagrams of broadband links wait for later ones, to share their commit.
+//! Decides when datagrams wait for later ones, to share their commit.
 //!
-//! Such a link delivers each message in a frame of its own, and each commit writes at least a page and its checksum. That wears out an
+//! A broadband link delivers each message in a frame of its own, and each commit writes at least a page and its checksum. That wears out an
 //! SD card. Nothing is shown, relayed or acknowledged before the commit, so the wait costs only time.
+//!
+//! A hub's commit can review every log for every peer, however few datagrams caused it. While hundreds of peers return, such commits
+//! would follow each other without a pause, so the hub collects datagrams for a multiple of the time that the last one took.
 
 use std::time::Duration;
 
@@ -13,9 +16,15 @@ const BURST: Duration = Duration::from_secs(5);
 /// A longer datagram, or more of them, are a bulk transfer, which fills its pages and needs its acknowledgements at once.
 const MAX_DATAGRAM_BYTES: usize = 1000;
 const MAX_WAITING_DATAGRAMS: usize = 32;
+/// A server with this many links is a hub.
+pub(super) const MIN_HUB_LINK_COUNT: usize = 32;
+/// A hub's next commit waits for this multiple of the last one's duration, up to the maximum.
+const HUB_PAUSE_FACTOR: u32 = 4;
+const MAX_HUB_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct GroupCommit {
+    hub_pause_end: Instant,
     /// When the recent commits would have ended at one in each interval.
     paid_until: Instant,
     /// The node's next timeout as of the last commit.
@@ -32,7 +41,16 @@ impl GroupCommit {
         }
     }
 
-    /// Returns until when the commit of the recorded datagrams may wait, unless it is due.
+    /// Returns until when a hub's datagrams and timers may wait for their commit, unless it is due.
+    pub fn get_hub_deadline(&self, now: Instant) -> Option<Instant> {
+        Some(self.hub_pause_end).filter(|&deadline| deadline > now)
+    }
+
+    pub fn start_hub_pause(&mut self, now: Instant, commit_duration: Duration) {
+        self.hub_pause_end = now + (HUB_PAUSE_FACTOR * commit_duration).min(MAX_HUB_PAUSE);
+    }
+
+    /// Returns until when the commit of the recorded datagrams of broadband links may wait, unless it is due.
     pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
         let deadline = (now + (self.paid_until - now).saturating_sub(BURST)).min(self.timeout_at);
         Some(deadline).filter(|&deadline| deadline > now && now >= self.is_bulk_until)
@@ -72,6 +90,17 @@ mod tests {
             }
         }
         (commit_count, max_wait_s)
+    }
+
+    #[test]
+    fn hub_pauses_in_proportion_to_its_last_commit_up_to_a_limit() {
+        let (mut group, now) = (GroupCommit::default(), Instant::default() + Duration::from_secs(1));
+        assert_eq!(group.get_hub_deadline(now), None);
+        for (commit_ms, expected_ms) in [(2, 8), (100, 400), (5000, 500)] {
+            group.start_hub_pause(now, Duration::from_millis(commit_ms));
+            let deadline = now + Duration::from_millis(expected_ms);
+            assert_eq!([now, deadline].map(|time| group.get_hub_deadline(time)), [Some(deadline), None]);
+        }
     }
 
     #[test]

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 pub use clock::Clock;
-use group_commit::GroupCommit;
+use group_commit::{GroupCommit, MIN_HUB_LINK_COUNT};
 use handle::Input;
 pub use handle::{CallError, NodeHandle};
 use inputs::{InputReceiver, create_input_channel};
@@ -165,7 +165,7 @@ impl Driver {
             self.report_lost_messages();
         }
         let mut completions = Vec::new();
-        let (mut is_stopping, mut may_defer) = (false, true);
+        let (mut is_stopping, mut may_defer, mut is_broadband) = (false, true, true);
         for input in batch {
             let now = self.clock.get_now();
             may_defer &= matches!(input, Input::UdpDatagram { .. });
@@ -175,7 +175,7 @@ impl Driver {
                 Input::UdpDatagram { socket, source, datagram } => {
                     let link_index = self.handle_udp_datagram(now, &socket, source, &datagram);
                     let link = link_index.and_then(|index| self.files.config.links.get(index));
-                    may_defer &= link.is_some_and(LinkConfig::is_broadband);
+                    is_broadband &= link.is_some_and(LinkConfig::is_broadband);
                     self.group_commit.record_datagram(now, datagram.len());
                 }
                 Input::Call(operation) => {
@@ -185,13 +185,19 @@ impl Driver {
             }
         }
         let (now, has_writes) = (self.clock.get_now(), self.node.get_storage().has_uncommitted_writes());
-        if let Some(deadline) = self.group_commit.get_deadline(now).filter(|_| may_defer && has_writes) {
+        let broadband_deadline = self.group_commit.get_deadline(now).filter(|_| is_broadband && has_writes);
+        if let Some(deadline) = broadband_deadline.max(self.group_commit.get_hub_deadline(now)).filter(|_| may_defer) {
             return BatchOutcome::Deferred(deadline);
         }
         if self.node.poll_timeout() <= now {
             self.node.handle_timeout(now);
         }
         let commit_result = self.rooms.commit_node(&mut self.node, now);
+        // The turns of a net allow no late timer.
+        if self.files.config.links.len() >= MIN_HUB_LINK_COUNT && self.files.config.nets.is_empty() {
+            let committed_at = self.clock.get_now();
+            self.group_commit.start_hub_pause(committed_at, committed_at - now);
+        }
         let final_rollback_count = self.node.get_storage().get_rollback_count();
         self.transmit_datagrams();
         self.publish_events();
