@@ -29,3 +29,4 @@
 - [A burst of urgent messages stopped at 67% of an allowance](urgent-burst-waits-for-announcement.md)
 - [Accepted urgent messages were over an hour late](urgent-messages-an-hour-late.md)
 - [A relay with a wrong clock hid its queue after an outage](wrong-clock-hides-queue.md)
+- [A courier left a camp with 4 of 5,000 messages](courier-leaves-messages-held.md)
