@@ -34,6 +34,17 @@ A wrong turn: the first timings used an incremental build, in which the codec's 
 | The hub could not attribute frames from a new NAT port, and the camp kept its session for 900 s | Recovery initiations | 953 s to 11 s |
 | The rooms without each child took quadratic time, and each commit took only 8 datagrams | Prefix and suffix unions; 12 kB a commit; a larger socket buffer | 75 to 44 CPU s with 500 camps, together |
 
+With 500 camps the hub's thread was then still saturated. About 70% of its profile is the loops of `review_logs` over every log and every peer, mostly cache misses in the peers' maps of
+channels and names; `take_actions` is about 4%. Each step of each returning peer (its `Graft`, `NameVerdict` and `Subscribe`) marks all logs as changed, and a commit took at most 12 kB of datagrams.
+A server with 32 or more links and no net now pauses between commits for four times the last one's duration, up to 0.5 s, and processes datagrams meanwhile. A client's request ends the pause.
+
+| Camps | Hub's CPU s, without and with the pause | First delivery, s | Backlog delivered, s |
+|---|---|---|---|
+| 500 on three cores, one run each | 42.9; 18.3 | 19.1; 16.0 | 56; 62 |
+| 100, seeds 1 to 3, alternately | 1.5 to 1.7; 1.2 to 1.6 | 11.4 to 11.6; the same | 14.8 to 15.1; 14.6 to 15.1 |
+
+These builds had no link-time optimization. The 500 camps starve each other, so their wall times say little about the hub.
+
 An ordinary initiation during a silence would have ended sessions that are only in a fade, and with them all their requests. Storing session keys
 would have cost forward secrecy. A stateless reset has no link whose budget could pay for it.
 
@@ -66,11 +77,11 @@ In the case that found this, the metered modem then carried 1,171 of its 12,000 
 
 ## What stands in the way
 
-1. **A hub's CPU time.** Each batch that changes a tree still reviews all its logs for all peers, and `take_actions` visits every peer after each record. Those loops are
-   over half of the profile. The 44 s predate `Subscribe` and `NameList`, so measure again first. Review only the edge that changed, and keep a list of the peers that have actions.
+1. **A hub's CPU time.** The pause only makes the quadratic review rarer. Scoping tree changes to their link is not enough, since `Action::Review` and `Action::RaiseEnd` from one session also
+   review the log for all peers. They need to carry their link, and to review only that channel and the log's suppliers. That changes the timing of deferred names, so it needs the fuzzer.
 2. **The first delivery after a restart** takes seven round trips: handshake, `Hello` and roots, graft, names, requests, and two hops of data.
 3. **The window** of 96 frames allows about 5,400 messages a second at 600 ms, and the ramp takes 4 round trips. More needs frame numbers of two bytes.
 4. **What is in flight when a rate falls** has to drain: 24 s under live traffic, and up to the modem's whole buffer under a bulk transfer.
 5. Exchanged devices of links to *different* peers are detected, but have no test. A device that is exchanged with a net's is not detected.
-6. After a restart, the rest of an undecoded backlog is decoded at half a core, and the status does not count it. Clients read it on demand.
-7. Bundles are not begun.
+6. **A limited Matrix sync** decodes the latest events of each room before it answers, long texts too. Each sync also scanned the whole backlog for replaced previews, which an index now finds; that gain is not measured by itself.
+7. Bundles are not begun. They and [couriers](bugs/replication/courier-leaves-messages-held.md) first need coverage for the rooms of the camps that they serve.
