@@ -8,7 +8,7 @@ mod udp;
 
 pub use link::*;
 pub use net::{AX25_ADDRESS_BYTES, AX25_HEADER_BYTES, ModemProfile, NetConfig, NetProperties};
-pub use text::decode_text;
+pub use text::{convert_digit, decode_text};
 pub use udp::{RemoteAddress, UdpConfig};
 
 /// For `skip_serializing_if`.

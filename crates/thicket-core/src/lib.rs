@@ -21,6 +21,7 @@ mod message;
 mod net;
 mod node;
 mod node_config;
+mod node_forms;
 mod node_rooms;
 mod range_set;
 mod receipts;
@@ -47,6 +48,7 @@ pub use link::{compute_shared_secret, derive_public_key};
 pub use log::{ReplacedLogs, StateRepair, StateSnapshot, StoredLog};
 pub use message::*;
 pub use node::Node;
+pub use node_forms::{MAX_FORM_ANSWER_RECIPIENTS, MAX_FORM_BYTES};
 pub use status::*;
 pub use storage::{
     AcknowledgementState, HistoryQuery, MemoryStorage, Order, Relation, SendOrder, StateEntry, Storage, StorageError,
@@ -54,6 +56,7 @@ pub use storage::{
 };
 pub use time::Instant;
 pub use tree::plan_layout;
+pub use wire::bits::{BitReader, BitWriter};
 pub use wire::descriptor::Placement;
 pub use wire::payload_length::count_payload_length_bits;
 pub use wire::receipt::Receipts;

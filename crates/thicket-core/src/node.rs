@@ -456,6 +456,8 @@ fn validate_draft(Draft { kind, user, payload, .. }: &Draft, has_target: bool) -
     let byte_count = payload.bytes.len();
     if matches!(*kind, MessageKind::Lineage | MessageKind::TOMBSTONE | MessageKind::ACKNOWLEDGEMENT_LIST) {
         Err(format!("kind {kind:?} is reserved for the transport"))
+    } else if kind.is_form() {
+        Err(format!("kind {kind:?} needs send_form_message"))
     } else if kind.has_target() != has_target {
         Err(format!("kind {kind:?} {} a target", if has_target { "cannot have" } else { "needs" }))
     } else if user.len() > MAX_USER_NAME_BYTES {

@@ -7,7 +7,7 @@ use std::path::Path;
 /// From the top. A module may import only those of later layers.
 const LAYERS: &[&[&str]] = &[
     &["lib", "fuzzing"],
-    &["node_config", "node_rooms"],
+    &["node_config", "node_forms", "node_rooms"],
     &["node"],
     &["engine"],
     &["event"],

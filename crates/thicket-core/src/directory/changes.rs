@@ -99,6 +99,8 @@ pub enum RoomError {
     NormalDirectRoom,
     #[error("a direct room cannot be signed, since only its two servers have the key that authenticates its messages")]
     SignedDirectRoom,
+    #[error("a form needs an open or seeded room, since every server gets its definition")]
+    PrivateFormRoom,
     #[error("the room would list more than {MAX_MEMBER_COUNT} users")]
     TooManyMembers,
     #[error("private rooms are closed until this server has recovered its own records or its operator opens them")]

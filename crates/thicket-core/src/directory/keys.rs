@@ -146,7 +146,7 @@ impl PairwiseKeys {
     }
 
     /// Wraps or unwraps `secret` for message `id`. The message's own tag authenticates the result.
-    fn apply_pad(&mut self, key_index: usize, peer_key: Key, id: MessageId, secret: &Secret) -> Secret {
+    pub fn apply_pad(&mut self, key_index: usize, peer_key: Key, id: MessageId, secret: &Secret) -> Secret {
         let compute_secret = || MontgomeryPoint(peer_key).mul_clamped(self.own_keys[key_index].0).to_bytes();
         let shared_secret = self.shared_secrets.entry((key_index, peer_key)).or_insert_with(compute_secret);
         let pad: Secret = derive_bytes(shared_secret, &[b"wrap", &encode_nonce(id)]);

@@ -20,6 +20,7 @@ mod confirmations;
 mod decryption;
 mod direct;
 mod enclosures;
+mod forms;
 mod frontier;
 mod grants;
 mod held;

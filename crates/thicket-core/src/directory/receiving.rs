@@ -43,6 +43,7 @@ impl Directory {
     pub fn is_relevant(&self, message: &Message) -> bool {
         message.addressing.is_encrypted()
             || message.kind == MessageKind::Directory
+            || message.kind.is_form()
             || !(message.room.get_configured_index().is_some() || message.room == RoomId::FEDERATION)
             || self.is_signed(message.room)
             || self.follows_removal(message)
@@ -75,7 +76,9 @@ impl Directory {
         pass: Pass,
     ) -> Result<(), Obstacle> {
         let delivery = pass.get_delivery();
-        if !message.addressing.is_encrypted() {
+        if message.kind.is_form() {
+            return self.process_form_message(message, delivery);
+        } else if !message.addressing.is_encrypted() {
             if message.kind == MessageKind::Directory {
                 return self.apply_unencrypted_record(now, store, message, pass);
             } else if message.kind == MessageKind::Roster {

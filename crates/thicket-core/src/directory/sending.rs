@@ -106,6 +106,8 @@ impl Directory {
         }
         if let Some(encryption) = &outgoing.encryption {
             encryption.encrypt_message(&mut self.pairwise_keys, message);
+        } else if message.kind == MessageKind::FORM_ANSWER {
+            self.encrypt_form_answer(message);
         }
         if is_signed && !has_mac {
             let secret = outgoing.encryption.as_ref().map(|encryption| &encryption.secret);

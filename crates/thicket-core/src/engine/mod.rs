@@ -23,6 +23,7 @@ mod collection;
 mod completeness;
 mod delays;
 mod durability;
+mod forms;
 mod health;
 mod maintenance;
 mod nets;

@@ -156,7 +156,7 @@ impl MessageKind {
 
     /// Returns whether the payload may end within a byte.
     pub(crate) fn has_bit_payload(self) -> bool {
-        matches!(self, Self::Text | Self::USER_LIST) || self.has_target()
+        matches!(self, Self::Text | Self::USER_LIST | Self::FORM_ANSWER) || self.has_target()
     }
 
     /// Asks a server for a list of its users.
@@ -168,6 +168,18 @@ impl MessageKind {
 
     /// A question or an answer by which two servers find out whether a path joins them.
     pub const PATH_CHECK: Self = Self::Extension(145);
+
+    /// A version of a [form](Message::get_form_definition), for every server.
+    pub const FORM: Self = Self::Extension(150);
+    /// Values for a form, which only the origin and the recipients can decrypt.
+    pub const FORM_ANSWER: Self = Self::Extension(24);
+    /// Tells its recipients that a collector lacks their answers.
+    pub const FORM_REMINDER: Self = Self::Extension(25);
+
+    /// Returns whether messages of this kind need [`Node::send_form_message`](crate::Node::send_form_message).
+    pub fn is_form(self) -> bool {
+        matches!(self, Self::FORM | Self::FORM_ANSWER | Self::FORM_REMINDER)
+    }
 
     /// Returns whether messages of this kind go from one server to one other, and belong to no room.
     pub fn is_server_message(self) -> bool {
@@ -181,7 +193,7 @@ impl MessageKind {
 
     /// Whether users cause messages of this kind. Those are priced, and precede others only if they are urgent.
     pub fn is_from_user(self) -> bool {
-        self.expires() || self == Self::Directory
+        self.expires() || matches!(self, Self::Directory | Self::FORM)
     }
 
     pub(crate) fn has_room_clock(self) -> bool {
@@ -266,6 +278,11 @@ impl Message {
     /// Returns the size on a link, assuming a typical header.
     pub(crate) fn estimate_item_bits(&self) -> usize {
         self.payload.estimate_item_bits() + self.addressing.signature.as_ref().map_or(0, |_| 8 * SIGNATURE_BYTES)
+    }
+
+    /// Returns the room and the content of a [`MessageKind::FORM`], or `None` if this is none or is malformed.
+    pub fn get_form_definition(&self) -> Option<(RoomId, &[u8])> {
+        postcard::take_from_bytes(&self.payload.bytes).ok().filter(|_| self.kind == MessageKind::FORM)
     }
 
     /// Returns whether `server` has written the message, or is among its named recipients.

@@ -106,7 +106,7 @@ impl From<RoomError> for Error {
         use RoomError::*;
         let (build_error, reason): (fn(String) -> Self, _) = match error {
             InvalidName(_) => (Self::Invalid, Some("invalid_name")),
-            OpenRoom | DirectRoom | SignedDirectRoom | TooManyMembers => (Self::Invalid, None),
+            OpenRoom | DirectRoom | SignedDirectRoom | PrivateFormRoom | TooManyMembers => (Self::Invalid, None),
             UnknownRoom => (Self::NotFound, None),
             UnknownServer(_) => (Self::NotFound, Some("unknown_server")),
             UnknownUser(_) => (Self::NotFound, Some("unknown_user")),

@@ -8,6 +8,7 @@ mod defective_nodes;
 mod disk_loss;
 mod fast_links;
 mod faults;
+mod forms;
 mod forwarding;
 mod fuzz_defaults;
 mod gaps;

@@ -2,16 +2,8 @@
 //!
 //! The index stores the result, so a release that changes it must also empty the table `search_blocks`.
 
+use thicket_config::convert_digit;
 use unicode_normalization::UnicodeNormalization;
-
-/// The digit zero of each script in Unicode 16, in ascending order. The other nine digits follow it.
-const ZERO_DIGITS: [u32; 67] = [
-    0x660, 0x6f0, 0x7c0, 0x966, 0x9e6, 0xa66, 0xae6, 0xb66, 0xbe6, 0xc66, 0xce6, 0xd66, 0xde6, 0xe50, 0xed0, 0xf20,
-    0x1040, 0x1090, 0x17e0, 0x1810, 0x1946, 0x19d0, 0x1a80, 0x1a90, 0x1b50, 0x1bb0, 0x1c40, 0x1c50, 0xa620, 0xa8d0,
-    0xa900, 0xa9d0, 0xa9f0, 0xaa50, 0xabf0, 0x104a0, 0x10d30, 0x10d40, 0x11066, 0x110f0, 0x11136, 0x111d0, 0x112f0,
-    0x11450, 0x114d0, 0x11650, 0x116c0, 0x116d0, 0x116da, 0x11730, 0x118e0, 0x11950, 0x11bf0, 0x11c50, 0x11d50,
-    0x11da0, 0x11f50, 0x16130, 0x16a60, 0x16ac0, 0x16b50, 0x16d70, 0x1e140, 0x1e2f0, 0x1e4f0, 0x1e5f1, 0x1e950,
-];
 
 /// Returns whether writers commonly omit `character`. The vowel signs of Indic scripts and Thai are part of the spelling.
 fn is_optional(character: char) -> bool {
@@ -24,7 +16,6 @@ fn is_optional(character: char) -> bool {
 }
 
 fn replace_variant(character: char) -> impl Iterator<Item = char> {
-    let find_digit = |zero: &u32| char::from_digit(u32::from(character).checked_sub(*zero)?, 10);
     let (first, second) = match character {
         ..='\u{7f}' => (character, None),
         'ß' => ('s', Some('s')),
@@ -48,8 +39,7 @@ fn replace_variant(character: char) -> impl Iterator<Item = char> {
         'ک' => ('ك', None),
         'ة' => ('ه', None),
         '\u{901}' => ('\u{902}', None),
-        _ if character.is_numeric() => (ZERO_DIGITS.iter().find_map(find_digit).unwrap_or(character), None),
-        _ => (character, None),
+        _ => (convert_digit(character), None),
     };
     std::iter::once(first).chain(second)
 }

@@ -1,0 +1,178 @@
+//! Groups the versions that a server has into forms, and their fields into columns.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+use thicket_core::directory::UserId;
+use thicket_core::{Message, MessageId, RoomId, ServerId};
+
+use crate::answer::{Answer, Key, VERSION_BITS};
+use crate::definition::{Definition, Field, FormError, Version, ensure};
+
+/// A version with a definition.
+#[derive(Debug)]
+pub struct StoredVersion {
+    pub id: MessageId,
+    pub author: UserId,
+    pub number: u32,
+    pub definition: Definition,
+    /// For each field, its index in [`Form::columns`].
+    pub column_indexes: Vec<usize>,
+}
+
+/// The fields of a form's versions that have one meaning: the same name and type, and no label that differs.
+#[derive(Debug)]
+pub struct Column {
+    /// It has the choices of all those fields. Its name has a suffix such as `.2` if a later column has the same.
+    pub field: Field,
+    name: String,
+}
+
+impl Column {
+    fn accepts_field(&self, field: &Field) -> bool {
+        let mut choice_pairs = field
+            .choices
+            .iter()
+            .filter_map(|choice| Some((choice, self.field.choices.iter().find(|other| other.name == choice.name)?)));
+        (&self.name, self.field.kind) == (&field.name, field.kind)
+            && self.field.label.is_compatible(&field.label)
+            && choice_pairs.all(|(choice, other)| choice.label.is_compatible(&other.label))
+    }
+}
+
+/// Returns the index of the column of `field`, which it adds or extends.
+fn add_column(columns: &mut Vec<Column>, field: &Field) -> usize {
+    if let Some(index) = columns.iter().position(|column| column.accepts_field(field)) {
+        let choices = &mut columns[index].field.choices;
+        let is_new = |name: &String| choices.iter().all(|choice| choice.name != *name);
+        choices.extend(Vec::from_iter(field.choices.iter().filter(|choice| is_new(&choice.name)).cloned()));
+        return index;
+    }
+    let name = match columns.iter().filter(|column| column.name == field.name).count() {
+        0 => field.name.clone(),
+        count => format!("{}.{}", field.name, count + 1),
+    };
+    columns.push(Column { field: Field { name, ..field.clone() }, name: field.name.clone() });
+    columns.len() - 1
+}
+
+#[derive(Debug)]
+pub struct Form {
+    pub room: RoomId,
+    pub name: String,
+    /// Newest first, and never empty. All have the same schedule.
+    pub versions: Vec<StoredVersion>,
+    /// Those of the newest version come first, in its order.
+    pub columns: Vec<Column>,
+    /// The author's clock at the first version, and at the closing if the form is closed. Both count from the Unix epoch.
+    pub created_minute: u32,
+    pub closed_minute: Option<u32>,
+    revision: u32,
+}
+
+impl Form {
+    /// `versions` is newest first. Returns `None` if none has a definition.
+    fn from_versions(room: RoomId, name: String, versions: Vec<(&Message, Version)>) -> Option<Self> {
+        let (newest_message, newest) = versions.first()?;
+        let (revision, closed_minute) =
+            (newest.revision, newest.definition.is_none().then_some(newest_message.sent_minute));
+        let created_minute = versions.last()?.0.sent_minute;
+        let schedule = versions.iter().find_map(|(_, version)| version.definition.as_ref())?.schedule;
+        let mut columns = Vec::new();
+        let build_version = |(message, version): (&Message, Version)| {
+            // Two camps that are cut off from each other can each create a form of one name.
+            let definition = version.definition.filter(|definition| definition.schedule == schedule)?;
+            let column_indexes = definition.fields.iter().map(|field| add_column(&mut columns, field)).collect();
+            let author = UserId { server: message.id.log.origin, name: message.user.clone() };
+            Some(StoredVersion { id: message.id, author, number: version.number, definition, column_indexes })
+        };
+        let versions = versions.into_iter().filter_map(build_version).collect();
+        Some(Self { room, name, versions, columns, created_minute, closed_minute, revision })
+    }
+
+    pub fn get_definition(&self) -> &Definition {
+        &self.versions[0].definition
+    }
+
+    /// Returns those of the servers `room_servers` of the form's room from which an answer is expected in each period.
+    pub fn list_expected_servers(&self, room_servers: &BTreeSet<ServerId>) -> BTreeSet<ServerId> {
+        room_servers - &self.get_definition().exempt_servers
+    }
+
+    /// Returns the index of the version of the plaintext answer `message`, and its content.
+    pub fn decode_answer(&self, message: &Message) -> Option<(usize, Answer)> {
+        let number = Key::decode(&message.payload.bytes)?.version;
+        let index = self.versions.iter().position(|version| version.number == number)?;
+        Some((index, Answer::decode(&message.payload, &self.versions[index].definition)?))
+    }
+}
+
+/// All forms that a server has.
+#[derive(Debug, Default)]
+pub struct Catalog {
+    forms: BTreeMap<(RoomId, String), Arc<Form>>,
+    /// How many different versions have each number.
+    number_counts: HashMap<u32, usize>,
+}
+
+impl Catalog {
+    /// `messages` are the shown definitions, in any order. Versions that share a number are left out, since an answer to one
+    /// could be read with the other.
+    pub fn new<'a>(messages: impl IntoIterator<Item = &'a Message>) -> Self {
+        let (mut groups, mut number_counts) = (BTreeMap::<_, Vec<(&Message, Version)>>::new(), HashMap::new());
+        for message in messages {
+            let Some((room, bytes)) = message.get_form_definition() else { continue };
+            let Some(version) = Version::decode(bytes) else { continue };
+            *number_counts.entry(version.number).or_default() += 1;
+            groups.entry((room, version.name.clone())).or_default().push((message, version));
+        }
+        let build_form = |((room, name), mut versions): ((RoomId, String), Vec<(&Message, Version)>)| {
+            versions.retain(|(_, version)| number_counts[&version.number] == 1);
+            versions.sort_by_key(|(_, version)| std::cmp::Reverse((version.revision, version.number)));
+            Some(((room, name.clone()), Arc::new(Form::from_versions(room, name, versions)?)))
+        };
+        Self { forms: groups.into_iter().filter_map(build_form).collect(), number_counts }
+    }
+
+    /// The result is sorted by room and name.
+    pub fn list_forms(&self) -> impl Iterator<Item = &Arc<Form>> {
+        self.forms.values()
+    }
+
+    pub fn find_form(&self, room: RoomId, name: &str) -> Option<&Arc<Form>> {
+        self.forms.get(&(room, name.to_lowercase()))
+    }
+
+    /// Returns the form that has the version `number`.
+    pub fn find_form_by_version(&self, number: u32) -> Option<&Arc<Form>> {
+        self.list_forms().find(|form| form.versions.iter().any(|version| version.number == number))
+    }
+
+    /// Returns the version that gives the form `name` of `room` the `definition`, or `None` if it has that already. A
+    /// `definition` of `None` closes it.
+    pub fn plan_version(
+        &self,
+        (room, name): (RoomId, &str),
+        definition: Option<Definition>,
+        random_bits: u32,
+    ) -> Result<Option<Version>, FormError> {
+        let form = self.find_form(room, name);
+        if form.filter(|form| form.closed_minute.is_none()).map(|form| form.get_definition()) == definition.as_ref() {
+            return Ok(None);
+        }
+        if let Some((form, definition)) = form.zip(definition.as_ref()) {
+            let description = form.get_definition().schedule.map_or("no period_hours".to_owned(), |schedule| {
+                format!("period_hours {} and utc_offset {}", schedule.period_hours, schedule.format_offset())
+            });
+            ensure!(
+                form.get_definition().schedule == definition.schedule,
+                "form {name:?} has {description}, which cannot change; give the new form another name"
+            );
+        }
+        let mut numbers = (0..1 << VERSION_BITS).map(|offset| random_bits.wrapping_add(offset) % (1 << VERSION_BITS));
+        let number = numbers.find(|number| !self.number_counts.contains_key(number));
+        let number = number.ok_or_else(|| FormError("every version number is in use".to_owned()))?;
+        let revision = form.map_or(0, |form| form.revision.saturating_add(1));
+        Ok(Some(Version { number, name: name.to_lowercase(), revision, definition }))
+    }
+}

@@ -1,0 +1,208 @@
+//! A form's definition as it crosses the links, and its limits.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use thicket_core::directory::UserId;
+use thicket_core::{MAX_FORM_ANSWER_RECIPIENTS, MAX_FORM_BYTES, Payload, ServerId};
+
+use crate::answer::VERSION_BITS;
+use crate::schedule::Schedule;
+
+const MAX_FIELD_COUNT: usize = 64;
+const MAX_CHOICE_COUNT: usize = 64;
+const MAX_COLLECTOR_COUNT: usize = 32;
+/// A record's state also goes to the record's own camp.
+const MAX_COLLECTOR_SERVER_COUNT: usize = MAX_FORM_ANSWER_RECIPIENTS - 1;
+const MAX_NAME_BYTES: usize = 48;
+const MAX_LABEL_BYTES: usize = 200;
+const MAX_LANGUAGE_BYTES: usize = 12;
+/// The language of a label that names none.
+pub(crate) const UNDETERMINED_LANGUAGE: &str = "und";
+
+/// Why a definition, or a period, is refused.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct FormError(pub String);
+
+macro_rules! ensure {
+    ($condition:expr, $($message:tt)*) => {
+        if !$condition {
+            return Err($crate::FormError(format!($($message)*)));
+        }
+    };
+}
+pub(crate) use ensure;
+
+/// A text by language tag.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label(pub BTreeMap<String, String>);
+
+impl Label {
+    /// Returns the language that a reader of `language` gets, and the text in it.
+    pub fn select_text(&self, language: &str) -> (&str, &str) {
+        let entry = [language, UNDETERMINED_LANGUAGE, "en"].into_iter().find_map(|key| self.0.get_key_value(key));
+        entry.or(self.0.first_key_value()).map_or(("", ""), |(language, text)| (language, text))
+    }
+
+    /// Returns whether the two share a language, and differ in no language that they share.
+    pub(crate) fn is_compatible(&self, other: &Self) -> bool {
+        let mut pairs = self.0.iter().filter_map(|(language, text)| Some((text, other.0.get(language)?))).peekable();
+        pairs.peek().is_some() && pairs.all(|(text, other_text)| text == other_text)
+    }
+
+    fn validate(&self, path: &str) -> Result<(), FormError> {
+        ensure!(!self.0.is_empty(), "{path} has no text");
+        for (language, text) in &self.0 {
+            let is_tag = (2..=MAX_LANGUAGE_BYTES).contains(&language.len())
+                && language.bytes().all(|byte| byte.is_ascii_lowercase() || byte == b'-');
+            ensure!(is_tag, "{path} has the language {language:?}, but a language is a tag such as en or pt-br");
+            let byte_count = text.len();
+            ensure!(
+                (1..=MAX_LABEL_BYTES).contains(&byte_count),
+                "{path} has {byte_count} bytes in the language {language}, but must have 1 to {MAX_LABEL_BYTES}"
+            );
+            ensure!(!text.contains(char::is_control), "{path} is {text:?}, but must be one line");
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FieldKind {
+    Count,
+    Choice,
+    Text,
+    Position,
+}
+
+/// One option of a field, or one state of a record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Choice {
+    pub name: String,
+    pub label: Label,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Field {
+    pub name: String,
+    #[serde(rename = "type")]
+    pub kind: FieldKind,
+    pub label: Label,
+    /// Whether the value may not be unknown.
+    #[serde(rename = "required")]
+    pub is_required: bool,
+    /// Empty unless `kind` is [`FieldKind::Choice`].
+    pub choices: Vec<Choice>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Definition {
+    pub title: Label,
+    /// Without one, each answer is a record of its own.
+    pub schedule: Option<Schedule>,
+    pub collectors: BTreeSet<UserId>,
+    /// The room's servers from which no answer is expected.
+    pub exempt_servers: BTreeSet<ServerId>,
+    pub fields: Vec<Field>,
+    /// A new record has the first one.
+    pub states: Vec<Choice>,
+}
+
+/// Checks each of `names`, and that they differ.
+fn validate_names<'a>(path: &str, names: impl IntoIterator<Item = &'a String>) -> Result<(), FormError> {
+    let mut earlier_names = BTreeSet::new();
+    for name in names {
+        let is_valid = name.len() <= MAX_NAME_BYTES
+            && name.starts_with(char::is_alphabetic)
+            && name.chars().all(|character| character.is_alphanumeric() || matches!(character, '_' | '-'));
+        ensure!(
+            is_valid,
+            "{path} has the name {name:?}, but a name starts with a letter, and has up to {MAX_NAME_BYTES} bytes of letters, digits, _ and -"
+        );
+        ensure!(earlier_names.insert(name.to_lowercase()), "{path} has the name {name:?} twice");
+    }
+    Ok(())
+}
+
+fn validate_choices(path: &str, choices: &[Choice]) -> Result<(), FormError> {
+    let count = choices.len();
+    ensure!(
+        (2..=MAX_CHOICE_COUNT).contains(&count),
+        "{path} has {count} entries, but must have 2 to {MAX_CHOICE_COUNT}"
+    );
+    validate_names(path, choices.iter().map(|choice| &choice.name))?;
+    choices.iter().try_for_each(|choice| choice.label.validate(&format!("the label of {:?} in {path}", choice.name)))
+}
+
+impl Definition {
+    pub fn list_collector_servers(&self) -> BTreeSet<ServerId> {
+        self.collectors.iter().map(|user| user.server).collect()
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), FormError> {
+        self.title.validate("title")?;
+        self.schedule.as_ref().map(Schedule::validate).transpose()?;
+        let (user_count, server_count) = (self.collectors.len(), self.list_collector_servers().len());
+        ensure!(
+            (1..=MAX_COLLECTOR_COUNT).contains(&user_count) && server_count <= MAX_COLLECTOR_SERVER_COUNT,
+            "collectors has {user_count} users at {server_count} camps, but must have 1 to {MAX_COLLECTOR_COUNT} at up to {MAX_COLLECTOR_SERVER_COUNT}"
+        );
+        let count = self.fields.len();
+        ensure!(
+            (1..=MAX_FIELD_COUNT).contains(&count),
+            "fields has {count} entries, but must have 1 to {MAX_FIELD_COUNT}"
+        );
+        validate_names("fields", self.fields.iter().map(|field| &field.name))?;
+        for Field { name, kind, label, choices, .. } in &self.fields {
+            label.validate(&format!("the label of field {name:?}"))?;
+            match kind {
+                FieldKind::Choice => validate_choices(&format!("choices of field {name:?}"), choices)?,
+                _ => ensure!(choices.is_empty(), "field {name:?} has choices, but its type is not \"choice\""),
+            }
+        }
+        if self.schedule.is_some() {
+            ensure!(self.states.is_empty(), "states is only for a form without period_hours");
+        } else {
+            ensure!(self.exempt_servers.is_empty(), "exempt_camps is only for a form with period_hours");
+        }
+        if self.states.is_empty() { Ok(()) } else { validate_choices("states", &self.states) }
+    }
+}
+
+/// The content of a [`MessageKind::FORM`](thicket_core::MessageKind::FORM). The room and `name` identify its form.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    /// What answers name. Its author knows of no other version, of any form, with this number.
+    pub number: u32,
+    pub name: String,
+    /// Above that of each version of the form that its author knows of.
+    pub revision: u32,
+    /// `None` closes the form.
+    pub definition: Option<Definition>,
+}
+
+impl Version {
+    fn validate(&self) -> Result<(), FormError> {
+        ensure!(self.number >> VERSION_BITS == 0, "number {} has over {VERSION_BITS} bits", self.number);
+        validate_names("the form", [&self.name])?;
+        self.definition.as_ref().map_or(Ok(()), Definition::validate)
+    }
+
+    pub fn encode(&self) -> Result<Payload, FormError> {
+        self.validate()?;
+        let bytes = postcard::to_stdvec(self).expect("postcard serializes a version");
+        let byte_count = bytes.len();
+        ensure!(
+            byte_count <= MAX_FORM_BYTES,
+            "the form has {byte_count} bytes with its labels, but the limit is {MAX_FORM_BYTES}"
+        );
+        Ok(bytes.into())
+    }
+
+    /// Returns `None` for what [`Self::encode`] would refuse. It ignores trailing bytes.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes::<Self>(bytes).ok().filter(|version| version.validate().is_ok())
+    }
+}

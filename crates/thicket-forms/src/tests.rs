@@ -1,0 +1,222 @@
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
+
+use proptest::prelude::*;
+use thicket_core::{Delivery, LogId, Message, MessageId, MessageKind, Payload, Priority, RoomId, ServerId};
+
+use crate::fuzzing::{parse_definition, run_parsers};
+use crate::*;
+
+const ROOM: RoomId = RoomId::from_configured_index(0);
+const PERIOD: u32 = 20_831;
+const STOCK: &str = r#"
+    name = "stock"
+    period_hours = 24
+    fields = [
+        { name = "water", type = "count", label = "Water (litres)" },
+        { name = "road", type = "choice", choices = ["open", "closed"] },
+    ]"#;
+
+fn build_message(origin: u16, incarnation: u32, sequence: u32, kind: MessageKind, payload: Payload) -> Message {
+    Message {
+        id: MessageId { log: LogId { origin: ServerId(origin), incarnation }, sequence },
+        room: RoomId::UNDISCLOSED,
+        kind,
+        priority: Priority::Normal,
+        user: "amina".into(),
+        sent_minute: 0,
+        room_clock: 0,
+        text_model: 1,
+        payload,
+        addressing: Default::default(),
+    }
+}
+
+fn build_definition_message(version: &Version) -> Message {
+    let bytes = postcard::to_stdvec(&ROOM).unwrap().into_iter().chain(version.encode().unwrap().bytes);
+    build_message(0, 1, version.revision + 1, MessageKind::FORM, Vec::from_iter(bytes).into())
+}
+
+/// Posts each of `files` as the next version of the form `stock`.
+fn build_catalog(files: &[&str]) -> Catalog {
+    let mut messages = Vec::new();
+    for file in files {
+        let version = Catalog::new(&messages).plan_version((ROOM, "stock"), Some(parse_definition(file).unwrap()), 7);
+        messages.push(build_definition_message(&version.unwrap().unwrap()));
+    }
+    Catalog::new(&messages)
+}
+
+fn build_values(version: &StoredVersion, input: &[(&str, &str)]) -> Body {
+    let input = BTreeMap::from_iter(input.iter().map(|&(name, text)| (name.to_owned(), text.to_owned())));
+    Body::Values { values: parse_values(&version.definition.fields, &input).unwrap().0, text: Payload::default() }
+}
+
+/// The answers of one server's timeline.
+struct Timeline<'a> {
+    form: &'a Form,
+    answers: Vec<Received>,
+}
+
+impl<'a> Timeline<'a> {
+    fn new(catalog: &'a Catalog) -> Self {
+        Self { form: catalog.find_form(ROOM, "Stock").unwrap(), answers: Vec::new() }
+    }
+
+    /// `id` is an origin, an incarnation and a sequence number.
+    fn add_answer(&mut self, id: (u16, u32, u32), delivery: Delivery, version: &StoredVersion, body: Body) {
+        let payload = Answer { version: version.number, slot: PERIOD, body }.encode(&version.definition);
+        let message = build_message(id.0, id.1, id.2, MessageKind::FORM_ANSWER, payload);
+        self.answers.push(Received::decode(self.form, &message, self.answers.len() as u64, delivery).unwrap());
+    }
+
+    fn add_water(&mut self, id: (u16, u32, u32), delivery: Delivery, water: &str) {
+        let version = &self.form.versions[0];
+        self.add_answer(id, delivery, version, build_values(version, &[("water", water), ("road", "open")]));
+    }
+
+    /// An origin's incarnations ascend in its send order.
+    fn summarize_period(&self) -> PeriodSummary {
+        PeriodSummary::new(self.form, &select_current(self.answers.clone(), |id, other| id.cmp(&other)))
+    }
+}
+
+#[test]
+fn ten_typical_counts_take_about_130_bits() {
+    let definition = parse_definition(TEMPLATES[0].1).unwrap();
+    let values = [412, 37, 0, 3, 12, 2, 1800, 950, 14, 60].map(|count| Some(Value::Count(count))).to_vec();
+    let answer = Answer { version: 1, slot: PERIOD, body: Body::Values { values, text: Payload::default() } };
+    let payload = answer.encode(&definition);
+    assert_eq!(payload.bit_count, 137);
+    assert_eq!(Key::decode(&payload.bytes), Some(Key { version: 1, period: PERIOD }));
+}
+
+#[test]
+fn templates_have_every_label_in_four_languages() {
+    for (name, text) in TEMPLATES {
+        assert_eq!(FormFile::parse_toml(text).unwrap().name, name);
+        let Definition { title, fields, states, .. } = parse_definition(text).unwrap();
+        let choices = fields.iter().flat_map(|field| &field.choices).chain(&states).map(|choice| &choice.label);
+        for label in fields.iter().map(|field| &field.label).chain(choices).chain([&title]) {
+            assert!(label.0.keys().eq(["ar", "en", "es", "fr"]), "{label:?}");
+        }
+    }
+}
+
+#[test]
+fn unknown_is_not_zero_and_a_withdrawal_does_not_restore_the_replaced_answer() {
+    let catalog = build_catalog(&[STOCK]);
+    let mut timeline = Timeline::new(&catalog);
+    for (id, water) in
+        [((1, 1, 1), "100"), ((2, 1, 1), "0"), ((3, 1, 1), "?"), ((1, 1, 2), "40"), ((4, 1, 1), "7"), ((4, 1, 2), "8")]
+    {
+        timeline.add_water(id, Delivery::InOrder, water);
+    }
+    timeline.add_answer((4, 1, 3), Delivery::InOrder, &timeline.form.versions[0], Body::Withdrawal);
+    let summary = timeline.summarize_period();
+    assert_eq!(summary.totals[0], Total { known_count: 2, sum: 40, choice_counts: Vec::new() });
+    assert_eq!(summary.totals[1].choice_counts, [3, 0]);
+    assert_eq!(summary.list_missing_servers(&BTreeSet::from_iter((0..5).map(ServerId))), [ServerId(0), ServerId(4)]);
+}
+
+#[test]
+fn send_order_decides_between_recovered_answers_in_either_order_of_arrival() {
+    let catalog = build_catalog(&[STOCK]);
+    for later_id in [(1, 1, 9), (1, 2, 1)] {
+        for is_reversed in [false, true] {
+            let (mut timeline, mut answers) = (Timeline::new(&catalog), [((1, 1, 5), "5"), (later_id, "9")]);
+            answers.rotate_left(is_reversed.into());
+            timeline.add_water(answers[0].0, Delivery::InOrder, answers[0].1);
+            timeline.add_water(answers[1].0, Delivery::Recovered, answers[1].1);
+            assert_eq!(timeline.summarize_period().totals[0].sum, 9, "later_id={later_id:?} is_reversed={is_reversed}");
+        }
+    }
+}
+
+#[test]
+fn changed_form_keeps_the_meaning_of_earlier_answers() {
+    let changed = r#"
+        name = "stock"
+        period_hours = 24
+        fields = [
+            { name = "road", type = "choice", choices = ["flooded", "closed"], label = { und = "road", fr = "Route" } },
+            { name = "water", type = "count", label = "Water (cubic metres)" },
+        ]"#;
+    let catalog = build_catalog(&[STOCK, changed]);
+    let mut timeline = Timeline::new(&catalog);
+    let [new, old] = &timeline.form.versions[..] else { panic!("the form has two versions") };
+    timeline.add_answer((1, 1, 1), Delivery::InOrder, old, build_values(old, &[("water", "900"), ("road", "open")]));
+    timeline.add_answer((2, 1, 1), Delivery::InOrder, old, build_values(old, &[("road", "closed")]));
+    timeline.add_answer((3, 1, 1), Delivery::InOrder, new, build_values(new, &[("water", "2"), ("road", "Closed")]));
+    assert!(timeline.form.columns.iter().map(|column| &column.field.name).eq(["road", "water", "water.2"]));
+    assert!(timeline.form.columns[0].field.choices.iter().map(|choice| &choice.name).eq(["flooded", "closed", "open"]));
+    let totals = timeline.summarize_period().totals;
+    assert_eq!((&totals[0].choice_counts[..], totals[1].sum, totals[2].sum), (&[0, 2, 1][..], 2, 900));
+}
+
+#[test]
+fn next_version_is_planned_only_for_a_change_that_keeps_the_schedule() {
+    let (catalog, key) = (build_catalog(&[STOCK]), (ROOM, "stock"));
+    assert_eq!(catalog.plan_version(key, parse_definition(STOCK).ok(), 7), Ok(None));
+    let closing = catalog.plan_version(key, None, 7).unwrap().unwrap();
+    assert_eq!((closing.number, closing.revision), (8, 1));
+    let error = catalog.plan_version(key, parse_definition(&STOCK.replace("24", "12")).ok(), 7).unwrap_err();
+    assert!(error.0.contains("cannot change"), "{error}");
+}
+
+#[test]
+fn versions_that_share_a_number_read_no_answer() {
+    let build_version = |name: &str| Version {
+        number: 5,
+        name: name.to_owned(),
+        revision: 0,
+        definition: parse_definition(STOCK).ok(),
+    };
+    let catalog = Catalog::new(&["stock", "other"].map(|name| build_definition_message(&build_version(name))));
+    assert!(catalog.find_form_by_version(5).is_none());
+}
+
+#[test]
+fn only_collectors_and_its_own_camp_set_the_state_of_a_record() {
+    let catalog = build_catalog(&[TEMPLATES[1].1]);
+    let mut timeline = Timeline::new(&catalog);
+    let version = &timeline.form.versions[0];
+    for origin in [1, 2] {
+        let values = build_values(version, &[("item", "tents"), ("quantity", "4"), ("needed", "Hoy")]);
+        timeline.add_answer((origin, 1, 1), Delivery::InOrder, version, values);
+    }
+    for (origin, revision, state) in [(1, 1, 3), (0, 0, 2), (2, 9, 4)] {
+        let body = Body::State { owner: ServerId(1), revision, state, text: Payload::default() };
+        timeline.add_answer((origin, 1, 2), Delivery::InOrder, version, body);
+    }
+    let records = list_records(timeline.form, select_current(timeline.answers, |_, _| Ordering::Equal));
+    assert!(records.iter().map(|record| &record.get_state(timeline.form).unwrap().name).eq(["requested", "received"]));
+    assert_eq!((records[1].changes.len(), records[1].get_next_revision()), (2, 2));
+}
+
+#[test]
+fn invalid_files_are_refused_with_their_cause() {
+    for (old, new, expected) in [
+        ("period_hours = 24", "period_hours = 5", "period_hours is 5"),
+        ("period_hours = 24", "period = 24", "unknown field `period`"),
+        ("period_hours = 24", "utc_offset = \"-05:00\"", "only for a form with period_hours"),
+        ("period_hours = 24", "collectors = [\"jean@south\"]", "the camp \"south\""),
+        ("\"road\"", "\"Water\"", "the name \"Water\" twice"),
+        ("\"road\"", "\"=road\"", "a name starts with a letter"),
+        ("type = \"count\"", "type = \"number\"", "unknown variant `number`"),
+        ("type = \"choice\"", "type = \"text\"", "its type is not \"choice\""),
+        ("\"Water (litres)\"", "{ English1 = \"Water\" }", "a language is a tag"),
+        ("\"Water (litres)\"", "5", "expected a text"),
+    ] {
+        let error = parse_definition(&STOCK.replace(old, new)).unwrap_err();
+        assert!(error.0.contains(expected), "{new:?} gives {error}");
+    }
+}
+
+proptest! {
+    #[test]
+    fn parsers_accept_any_bytes(bytes: Vec<u8>, text in "[0-9٠-٩ .,;NW°?\t\n\r-]{0,40}") {
+        run_parsers(&bytes);
+        run_parsers(text.as_bytes());
+    }
+}

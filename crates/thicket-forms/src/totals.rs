@@ -1,0 +1,202 @@
+//! Decides which answers are current, and adds them up.
+
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+use thicket_core::{Delivery, Message, MessageId, Payload, ServerId};
+
+use crate::answer::{Answer, Body, Value};
+use crate::catalog::Form;
+use crate::definition::Choice;
+
+/// An answer that a server has.
+#[derive(Clone, Debug)]
+pub struct Received {
+    pub id: MessageId,
+    pub user: Arc<str>,
+    pub sent_minute: u32,
+    pub text_model: u32,
+    /// Its index in [`Form::versions`].
+    pub version_index: usize,
+    pub answer: Answer,
+    position: u64,
+    delivery: Delivery,
+}
+
+impl Received {
+    /// `position` is that of the plaintext `message` in the timeline. Returns `None` unless it is a valid answer to `form`.
+    pub fn decode(form: &Form, message: &Message, position: u64, delivery: Delivery) -> Option<Self> {
+        let (version_index, answer) = form.decode_answer(message)?;
+        let &Message { id, sent_minute, text_model, .. } = message;
+        Some(Self {
+            id,
+            user: message.user.clone(),
+            sent_minute,
+            text_model,
+            version_index,
+            answer,
+            position,
+            delivery,
+        })
+    }
+
+    pub fn get_origin(&self) -> ServerId {
+        self.id.log.origin
+    }
+
+    /// Returns its values in the order of its version's fields. A withdrawal or a state has none.
+    pub fn get_values(&self) -> &[Option<Value>] {
+        if let Body::Values { values, .. } = &self.answer.body { values } else { &[] }
+    }
+
+    /// Returns each known value with the index of its column. A choice is an index into the choices of that column.
+    pub fn list_cells<'a>(&'a self, form: &'a Form) -> impl Iterator<Item = (usize, Value)> + 'a {
+        let version = &form.versions[self.version_index];
+        let cells = version.definition.fields.iter().zip(&version.column_indexes).zip(self.get_values());
+        cells.filter_map(|((field, &column), &value)| match value? {
+            Value::Choice(index) => {
+                let name = &field.choices[index as usize].name;
+                let index = form.columns[column].field.choices.iter().position(|choice| choice.name == *name)?;
+                Some((column, Value::Choice(index as u32)))
+            }
+            value => Some((column, value)),
+        })
+    }
+
+    /// Returns the coded text of its values, or the note of its state.
+    pub fn get_text(&self) -> Option<&Payload> {
+        let (Body::Values { text, .. } | Body::State { text, .. }) = &self.answer.body else { return None };
+        Some(text).filter(|text| text.bit_count > 0)
+    }
+
+    /// Returns the state that it sets, or for values the first state. `None` if the form has no states.
+    pub fn get_state<'a>(&self, form: &'a Form) -> Option<&'a Choice> {
+        let index = if let Body::State { state, .. } = self.answer.body { state } else { 0 };
+        let own_state = form.versions[self.version_index].definition.states.get(index as usize);
+        own_state.or(form.get_definition().states.first())
+    }
+
+    /// Answers with the same result replace each other. Nothing replaces a change of state.
+    fn get_replacement_key(&self) -> (u32, ServerId, Option<u64>) {
+        (self.answer.slot, self.get_origin(), matches!(self.answer.body, Body::State { .. }).then_some(self.position))
+    }
+
+    /// `previous` is from the same origin, and precedes this answer in the timeline.
+    fn replaces(&self, previous: &Self, compare_send_order: impl FnOnce(MessageId, MessageId) -> Ordering) -> bool {
+        if self.id.log == previous.id.log {
+            self.id.sequence > previous.id.sequence
+        } else if [self.delivery, previous.delivery] == [Delivery::InOrder; 2] {
+            true
+        } else {
+            // The clock decides only until the origin of a lost disk has learned of its earlier logs.
+            compare_send_order(self.id, previous.id).then(self.sent_minute.cmp(&previous.sent_minute)).is_ge()
+        }
+    }
+}
+
+/// Returns those of `answers` that their origins have not replaced, without withdrawals, sorted by slot and origin.
+/// `compare_send_order` is [`Node::compare_send_order`](thicket_core::Node::compare_send_order), and is rarely called.
+pub fn select_current(
+    mut answers: Vec<Received>,
+    mut compare_send_order: impl FnMut(MessageId, MessageId) -> Ordering,
+) -> Vec<Received> {
+    answers.sort_by_cached_key(|received| (received.get_replacement_key(), received.position));
+    answers.dedup_by(|received, current| {
+        let is_rival = received.get_replacement_key() == current.get_replacement_key();
+        if is_rival && received.replaces(current, &mut compare_send_order) {
+            std::mem::swap(received, current);
+        }
+        is_rival
+    });
+    answers.retain(|received| received.answer.body != Body::Withdrawal);
+    answers
+}
+
+/// The known values of one column.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Total {
+    /// The answers that have a value.
+    pub known_count: u32,
+    /// 0 unless the column has counts.
+    pub sum: u64,
+    /// How many answers have each of the column's choices.
+    pub choice_counts: Vec<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PeriodSummary {
+    /// In ascending order.
+    pub answered_servers: Vec<ServerId>,
+    /// One for each of [`Form::columns`].
+    pub totals: Vec<Total>,
+}
+
+impl PeriodSummary {
+    /// `current` is what [`select_current`] returns for the answers of one period.
+    pub fn new(form: &Form, current: &[Received]) -> Self {
+        let build_total = |choices: &[Choice]| Total { choice_counts: vec![0; choices.len()], ..Total::default() };
+        let mut totals = Vec::from_iter(form.columns.iter().map(|column| build_total(&column.field.choices)));
+        for (column, value) in current.iter().flat_map(|received| received.list_cells(form)) {
+            totals[column].known_count += 1;
+            match value {
+                Value::Count(count) => totals[column].sum += u64::from(count),
+                Value::Choice(index) => totals[column].choice_counts[index as usize] += 1,
+                Value::Text { .. } | Value::Position(_) => {}
+            }
+        }
+        Self { answered_servers: current.iter().map(Received::get_origin).collect(), totals }
+    }
+
+    /// Returns those of `expected_servers` that have no answer.
+    pub fn list_missing_servers(&self, expected_servers: &BTreeSet<ServerId>) -> Vec<ServerId> {
+        expected_servers.iter().copied().filter(|server| self.answered_servers.binary_search(server).is_err()).collect()
+    }
+}
+
+/// The current answer for one record of a form without periods.
+#[derive(Clone, Debug)]
+pub struct Record {
+    pub values: Received,
+    /// The changes of its state. The last one holds.
+    pub changes: Vec<Received>,
+}
+
+impl Record {
+    /// Returns `None` if the form has no states.
+    pub fn get_state<'a>(&self, form: &'a Form) -> Option<&'a Choice> {
+        self.changes.last().unwrap_or(&self.values).get_state(form)
+    }
+
+    /// Returns the revision with which a new state replaces the present one.
+    pub fn get_next_revision(&self) -> u32 {
+        match self.changes.last().map(|change| &change.answer.body) {
+            Some(&Body::State { revision, .. }) => revision.saturating_add(1),
+            _ => 0,
+        }
+    }
+}
+
+/// Returns the records in `current`, which is from [`select_current`], with the last to arrive first. Only a record's camp and the
+/// collectors set its state.
+pub fn list_records(form: &Form, current: Vec<Received>) -> Vec<Record> {
+    let (mut changes, mut answers) = (HashMap::<_, BTreeMap<_, _>>::new(), Vec::new());
+    for received in current {
+        let Body::State { owner, revision, .. } = received.answer.body else {
+            answers.push(received);
+            continue;
+        };
+        let (origin, collectors) =
+            (received.get_origin(), &form.versions[received.version_index].definition.collectors);
+        if origin == owner || collectors.iter().any(|user| user.server == origin) {
+            let order = (revision, origin, received.sent_minute, received.id);
+            changes.entry((received.answer.slot, owner)).or_default().insert(order, received);
+        }
+    }
+    answers.sort_by_key(|received| std::cmp::Reverse(received.position));
+    let build_record = |values: Received| {
+        let changes = changes.remove(&(values.answer.slot, values.get_origin())).unwrap_or_default();
+        Record { values, changes: changes.into_values().collect() }
+    };
+    answers.into_iter().map(build_record).collect()
+}
