@@ -64,7 +64,9 @@ pub struct Form {
     pub versions: Vec<StoredVersion>,
     /// Those of the newest version come first, in its order.
     pub columns: Vec<Column>,
-    /// The author's clock at the first version, and at the closing if the form is closed. Both count from the Unix epoch.
+    /// The message and the author of the last change, which may be the closing.
+    pub last_change: (MessageId, Arc<str>),
+    /// The authors' earliest clock at any version, and at the closing if the form is closed. Both count from the Unix epoch.
     pub created_minute: u32,
     pub closed_minute: Option<u32>,
     revision: u32,
@@ -76,7 +78,8 @@ impl Form {
         let (newest_message, newest) = versions.first()?;
         let (revision, closed_minute) =
             (newest.revision, newest.definition.is_none().then_some(newest_message.sent_minute));
-        let created_minute = versions.last()?.0.sent_minute;
+        let created_minute = versions.iter().map(|(message, _)| message.sent_minute).min()?;
+        let last_change = (newest_message.id, newest_message.user.clone());
         let schedule = versions.iter().find_map(|(_, version)| version.definition.as_ref())?.schedule;
         let mut columns = Vec::new();
         let build_version = |(message, version): (&Message, Version)| {
@@ -87,7 +90,7 @@ impl Form {
             Some(StoredVersion { id: message.id, author, number: version.number, definition, column_indexes })
         };
         let versions = versions.into_iter().filter_map(build_version).collect();
-        Some(Self { room, name, versions, columns, created_minute, closed_minute, revision })
+        Some(Self { room, name, versions, columns, last_change, created_minute, closed_minute, revision })
     }
 
     pub fn get_definition(&self) -> &Definition {

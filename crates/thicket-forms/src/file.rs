@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use thicket_core::ServerId;
 use thicket_core::directory::{UserId, normalize_user_name};
 
-use crate::definition::{Choice, Definition, Field, FieldKind, FormError, Label, UNDETERMINED_LANGUAGE, ensure};
+use crate::definition::{
+    Choice, Definition, Field, FieldKind, FormError, Label, UNDETERMINED_LANGUAGE, Version, ensure,
+};
 use crate::schedule::Schedule;
 
 pub const MAX_FILE_BYTES: usize = 48 * 1024;
@@ -108,6 +110,36 @@ impl FormFile {
         let byte_count = text.len();
         ensure!(byte_count <= MAX_FILE_BYTES, "the file has {byte_count} bytes, but the limit is {MAX_FILE_BYTES}");
         toml::from_str(text).map_err(|error| FormError(error.to_string().trim_end().to_owned()))
+    }
+
+    /// Checks all that needs no server, and returns the file with each label as a table and each default value.
+    pub fn normalize(self) -> Result<Self, FormError> {
+        let author = UserId { server: ServerId(0), name: "author".into() };
+        let definition = Some(self.clone().into_definition(&author, |_| Some(author.server))?);
+        let version = Version { number: 0, name: self.name.to_lowercase(), revision: 0, definition };
+        version.encode()?;
+        let Definition { title, schedule, fields, states, .. } =
+            version.definition.expect("the version has a definition");
+        let convert_label = |Label(texts)| Some(LabelEntry::Translations(texts));
+        let convert_choices = |choices: Vec<Choice>| {
+            let convert_choice = |Choice { name, label }| LabelledChoice { name, label: convert_label(label) };
+            choices.into_iter().map(convert_choice).map(ChoiceEntry::Labelled).collect()
+        };
+        let convert_field = |Field { name, kind, label, is_required, choices }| FieldEntry {
+            name,
+            kind,
+            label: convert_label(label),
+            required: is_required,
+            choices: convert_choices(choices),
+        };
+        Ok(Self {
+            name: version.name,
+            title: convert_label(title),
+            utc_offset: schedule.map(|schedule| schedule.format_offset()),
+            fields: fields.into_iter().map(convert_field).collect(),
+            states: convert_choices(states),
+            ..self
+        })
     }
 
     /// `author` is the collector if the file names none, and has the camp of a collector without one. `find_server` looks up a

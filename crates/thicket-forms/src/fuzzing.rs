@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use thicket_core::directory::UserId;
 use thicket_core::{Payload, ServerId};
 
-use crate::{Answer, Body, Definition, FormError, FormFile, TEMPLATES, Version, parse_values, split_texts};
+use crate::{Answer, Body, Definition, FormError, FormFile, TEMPLATES, Value, Version, parse_values, split_texts};
 
 /// Reads a form's file for the user `amina` of server 0. The room's camps are `hq` and `north`.
 pub fn parse_definition(text: &str) -> Result<Definition, FormError> {
@@ -26,8 +26,10 @@ fn check_values(definition: &Definition, text: &str) {
     let names = definition.fields.iter().map(|field| field.name.clone());
     let input = BTreeMap::from_iter(names.zip(text.split('\t').map(str::to_owned)));
     let Ok((values, joined_text)) = parse_values(&definition.fields, &input) else { return };
-    for (field, text) in definition.fields.iter().zip(split_texts(&values, &joined_text)) {
-        assert!(text.is_empty() || text.split('\n').eq(input[&field.name].trim().lines()), "field {}", field.name);
+    let text_fields =
+        definition.fields.iter().zip(&values).filter(|(_, value)| matches!(value, Some(Value::Text { .. })));
+    for ((field, _), text) in text_fields.zip(split_texts(&values, &joined_text)) {
+        assert!(text.split('\n').eq(input[&field.name].trim().lines()), "field {}", field.name);
     }
     let answer = Answer { version: 1, slot: 2, body: Body::Values { values, text: joined_text.into_bytes().into() } };
     assert_eq!(Answer::decode(&answer.encode(definition), definition), Some(answer));

@@ -2,7 +2,7 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::prelude::*;
-use thicket_core::{Delivery, LogId, Message, MessageId, MessageKind, Payload, Priority, RoomId, ServerId};
+use thicket_core::{Addressing, Delivery, LogId, Message, MessageId, MessageKind, Payload, Priority, RoomId, ServerId};
 
 use crate::fuzzing::{parse_definition, run_parsers};
 use crate::*;
@@ -28,7 +28,7 @@ fn build_message(origin: u16, incarnation: u32, sequence: u32, kind: MessageKind
         room_clock: 0,
         text_model: 1,
         payload,
-        addressing: Default::default(),
+        addressing: Addressing { key_selector: Some(0), ..Addressing::default() },
     }
 }
 
@@ -77,7 +77,7 @@ impl<'a> Timeline<'a> {
 
     /// An origin's incarnations ascend in its send order.
     fn summarize_period(&self) -> PeriodSummary {
-        PeriodSummary::new(self.form, &select_current(self.answers.clone(), |id, other| id.cmp(&other)))
+        PeriodSummary::new(self.form, &select_current(&self.answers, |id, other| id.cmp(&other)))
     }
 }
 
@@ -189,7 +189,7 @@ fn only_collectors_and_its_own_camp_set_the_state_of_a_record() {
         let body = Body::State { owner: ServerId(1), revision, state, text: Payload::default() };
         timeline.add_answer((origin, 1, 2), Delivery::InOrder, version, body);
     }
-    let records = list_records(timeline.form, select_current(timeline.answers, |_, _| Ordering::Equal));
+    let records = list_records(timeline.form, select_current(&timeline.answers, |_, _| Ordering::Equal));
     assert!(records.iter().map(|record| &record.get_state(timeline.form).unwrap().name).eq(["requested", "received"]));
     assert_eq!((records[1].changes.len(), records[1].get_next_revision()), (2, 2));
 }

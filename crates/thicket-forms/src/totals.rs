@@ -27,7 +27,8 @@ pub struct Received {
 impl Received {
     /// `position` is that of the plaintext `message` in the timeline. Returns `None` unless it is a valid answer to `form`.
     pub fn decode(form: &Form, message: &Message, position: u64, delivery: Delivery) -> Option<Self> {
-        let (version_index, answer) = form.decode_answer(message)?;
+        // Any server can make up an answer that is not encrypted.
+        let (version_index, answer) = form.decode_answer(message).filter(|_| message.addressing.is_encrypted())?;
         let &Message { id, sent_minute, text_model, .. } = message;
         Some(Self {
             id,
@@ -98,19 +99,21 @@ impl Received {
 /// Returns those of `answers` that their origins have not replaced, without withdrawals, sorted by slot and origin.
 /// `compare_send_order` is [`Node::compare_send_order`](thicket_core::Node::compare_send_order), and is rarely called.
 pub fn select_current(
-    mut answers: Vec<Received>,
+    answers: &[Received],
     mut compare_send_order: impl FnMut(MessageId, MessageId) -> Ordering,
 ) -> Vec<Received> {
+    let mut answers = Vec::from_iter(answers);
     answers.sort_by_cached_key(|received| (received.get_replacement_key(), received.position));
-    answers.dedup_by(|received, current| {
-        let is_rival = received.get_replacement_key() == current.get_replacement_key();
-        if is_rival && received.replaces(current, &mut compare_send_order) {
-            std::mem::swap(received, current);
-        }
-        is_rival
-    });
-    answers.retain(|received| received.answer.body != Body::Withdrawal);
+    let select_last = |rivals: &[&Received]| {
+        let last = rivals
+            .iter()
+            .reduce(|last, next| if next.replaces(last, &mut compare_send_order) { next } else { last })?;
+        (last.answer.body != Body::Withdrawal).then(|| Received::clone(last))
+    };
     answers
+        .chunk_by(|first, second| first.get_replacement_key() == second.get_replacement_key())
+        .filter_map(select_last)
+        .collect()
 }
 
 /// The known values of one column.

@@ -8,8 +8,8 @@ use crate::numbers::{MAX_COUNT, Position, normalize_digits, parse_count};
 
 /// For all texts of one answer together.
 pub const MAX_TEXT_BYTES: usize = 4000;
-/// An error repeats at most this many characters of a value.
-const MAX_QUOTED_LENGTH: usize = 40;
+/// An error repeats at most this many characters of a name or a value.
+const MAX_QUOTED_LENGTH: usize = 60;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ValueError {
@@ -40,6 +40,13 @@ pub struct FieldError {
     pub field: String,
     pub text: String,
     pub cause: ValueError,
+}
+
+impl FieldError {
+    pub fn new(field: &str, text: &str, cause: ValueError) -> Self {
+        let [field, text] = [field, text].map(|text| text.chars().take(MAX_QUOTED_LENGTH).collect());
+        Self { field, text, cause }
+    }
 }
 
 fn join_names<'a>(names: impl Iterator<Item = &'a String>) -> String {
@@ -87,10 +94,7 @@ pub fn parse_values(
     fields: &[Field],
     input: &BTreeMap<String, String>,
 ) -> Result<(Vec<Option<Value>>, String), FieldError> {
-    let build_error = |field: &str, cause| {
-        let text = input.get(field).into_iter().flat_map(|text| text.chars().take(MAX_QUOTED_LENGTH)).collect();
-        FieldError { field: field.chars().take(2 * MAX_QUOTED_LENGTH).collect(), text, cause }
-    };
+    let build_error = |field: &str, cause| FieldError::new(field, input.get(field).map_or("", String::as_str), cause);
     if let Some(name) = input.keys().find(|name| fields.iter().all(|field| field.name != **name)) {
         return Err(build_error(name, ValueError::UnknownField(join_names(fields.iter().map(|field| &field.name)))));
     }
@@ -106,12 +110,12 @@ pub fn parse_values(
     Ok((values, lines.join("\n")))
 }
 
-/// Returns, for each of `values`, its part of the `text` from [`parse_values`]. That is empty for a value that is no text.
+/// Returns the text of each of `values` that is one. `text` is from [`parse_values`].
 pub fn split_texts(values: &[Option<Value>], text: &str) -> Vec<String> {
     let mut lines = text.split('\n');
-    let take_lines = |value: &Option<Value>| match value {
-        &Some(Value::Text { line_count }) => Vec::from_iter(lines.by_ref().take(line_count as usize)).join("\n"),
-        _ => String::new(),
+    let take_lines = |value: &Value| {
+        let &Value::Text { line_count } = value else { return None };
+        Some(Vec::from_iter(lines.by_ref().take(line_count as usize)).join("\n"))
     };
-    values.iter().map(take_lines).collect()
+    values.iter().flatten().filter_map(take_lines).collect()
 }

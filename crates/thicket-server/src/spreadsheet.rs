@@ -181,8 +181,25 @@ pub enum Delimiter {
     Semicolon,
 }
 
+impl Delimiter {
+    pub fn get_decimal_mark(self) -> &'static str {
+        match self {
+            Self::Comma => ".",
+            Self::Semicolon => ",",
+        }
+    }
+}
+
 /// Returns one line of CSV.
 pub fn format_row(cells: impl IntoIterator<Item = impl AsRef<str>>, delimiter: Delimiter) -> String {
+    format_rows([cells], delimiter)
+}
+
+/// The rows have the same length.
+pub fn format_rows(
+    rows: impl IntoIterator<Item = impl IntoIterator<Item = impl AsRef<str>>>,
+    delimiter: Delimiter,
+) -> String {
     let mut builder = WriterBuilder::new();
     builder.quote_style(QuoteStyle::Always).terminator(Terminator::CRLF).buffer_capacity(512);
     builder.delimiter(match delimiter {
@@ -190,8 +207,10 @@ pub fn format_row(cells: impl IntoIterator<Item = impl AsRef<str>>, delimiter: D
         Delimiter::Semicolon => b';',
     });
     let mut writer = builder.from_writer(Vec::new());
-    cells.into_iter().try_for_each(|cell| writer.write_field(cell.as_ref())).expect("writing to a vector succeeds");
-    writer.write_record(None::<&str>).expect("writing to a vector succeeds");
+    for cells in rows {
+        cells.into_iter().try_for_each(|cell| writer.write_field(cell.as_ref())).expect("writing to a vector succeeds");
+        writer.write_record(None::<&str>).expect("the rows have the same length");
+    }
     String::from_utf8(writer.into_inner().expect("writing to a vector succeeds")).expect("the cells are UTF-8")
 }
 

@@ -11,6 +11,8 @@ use thicket_server::provision::{FederationFile, Room, build_founding_roster};
 use thicket_server::roster::Roster;
 use thicket_sim::scenario::Scenario;
 
+use super::accounts::select_user;
+use super::form::FORM_ROOM;
 use super::topology::build_scenario;
 use crate::cluster::config::build_roster;
 
@@ -34,6 +36,10 @@ impl DemoFederation {
         Ok(Self { scenario, file: Some(file) })
     }
 
+    pub(super) fn is_built_in(&self) -> bool {
+        self.file.is_none()
+    }
+
     /// Describes what must stay the same for a later run to continue from this one's databases. Links may change.
     pub(super) fn get_identity(&self) -> String {
         let node_count = self.scenario.nodes.len();
@@ -54,7 +60,16 @@ impl DemoFederation {
 
     /// `keys` and `configs` have one entry for each node of the scenario.
     pub(super) fn build_roster(&self, keys: &[ServerKey], configs: &[ServerConfig]) -> Result<Roster> {
-        let Some(file) = &self.file else { return Ok(build_roster(&self.scenario, keys)) };
+        let Some(file) = &self.file else {
+            let mut roster = build_roster(&self.scenario, keys);
+            let administrator = format!("{}@{}", select_user(&roster, &configs[0].name, 0), configs[0].name);
+            roster
+                .rooms
+                .iter_mut()
+                .filter(|room| room.name == FORM_ROOM)
+                .for_each(|room| room.administrators = vec![administrator.clone()]);
+            return Ok(roster);
+        };
         // A retired camp has no node, so nothing needs its private key.
         let get_public_key = |name: &str| match configs.iter().position(|config| config.name == name) {
             Some(node) => keys[node].get_public_key(),

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use itertools::Itertools;
 
-use super::{Demo, ManifestNode};
+use super::{Demo, ManifestNode, form};
 use thicket_sim::analysis::Resilience;
 use thicket_sim::scenario::{Link, Media};
 use thicket_sim::table::format_table;
@@ -48,13 +48,15 @@ Or, from other terminals:
   {thicket} tail --url {last_url} --token {last_token} {room_argument}
   {thicket} send --url {first_url} --token {first_token} {room_argument} 'Water arrives at 14:00'
 
-Cut a camp off, keep writing, then heal its links and watch it catch up:
+{form_instructions}Cut a camp off, keep writing, then heal its links and watch it catch up:
   {thicket} link --socket {socket} cut {last_name}
   {thicket} link --socket {socket} heal
   {status_command}
 
 {manifest_path} will list every camp's token, process ID and configuration file.
 ",
+            form_instructions =
+                if self.has_form { form::format_instructions(program, &nodes[0], last) } else { String::new() },
             camp_count = nodes.len(),
             rates = format_range(|link| link.bps.into()),
             latencies = format_range(|link| f64::from(link.latency_ms) / 1000.0),
@@ -81,7 +83,7 @@ impl ManifestNode {
     }
 }
 
-fn quote_path(path: &Path) -> String {
+pub(super) fn quote_path(path: &Path) -> String {
     quote_argument(&path.to_string_lossy())
 }
 

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod federation;
+mod form;
 mod instructions;
 mod topology;
 
@@ -65,6 +66,8 @@ pub struct Demo {
     manifest: Manifest,
     /// The room that `manifest` names.
     room: RosterRoom,
+    /// Whether the first camp collects a daily count.
+    has_form: bool,
     manifest_path: PathBuf,
     /// `None` after the process has exited.
     processes: Vec<Option<ServerProcess>>,
@@ -124,6 +127,7 @@ impl Demo {
             scenario,
             manifest: Manifest { room: room.name.clone(), link_socket, nodes },
             room,
+            has_form: federation.is_built_in(),
             manifest_path,
             processes,
             emulator,
@@ -145,7 +149,7 @@ impl Demo {
         Ok(())
     }
 
-    /// Waits until all servers agree on the root of every tree and have joined their net, and then writes `demo.json`.
+    /// Waits until all servers agree on the root of every tree and have joined their net, and then posts the form and writes `demo.json`.
     pub async fn wait_until_ready(&self) -> Result<()> {
         let (start_time, http_client) = (Instant::now(), create_http_client()?);
         let are_agreed = |roots: Vec<Option<_>>| roots.iter().all(Option::is_some) && roots.iter().all_equal();
@@ -153,6 +157,11 @@ impl Demo {
             && start_time.elapsed() < TREE_FORMATION_TIMEOUT
         {
             tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        if self.has_form
+            && let Err(error) = form::post_form(&http_client, &self.manifest.nodes[0]).await
+        {
+            eprintln!("cannot post the demo's form: {error:#}");
         }
         let temporary_path = self.manifest_path.with_added_extension("new");
         ignore_not_found(fs::remove_file(&temporary_path))?;

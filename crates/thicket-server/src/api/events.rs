@@ -26,7 +26,7 @@ pub(super) fn list_routes() -> Routes {
 struct StreamParameters {
     /// A cursor, or `0` for the start of the timeline. The default is its end.
     after: Option<String>,
-    /// Also sends `typing`, `presence`, `held`, `forwarded`, `read`, `rooms` and `status` events, which have no ID.
+    /// Also sends `typing`, `presence`, `held`, `forwarded`, `read`, `rooms`, `forms` and `status` events, which have no ID.
     #[serde(default)]
     notices: bool,
 }
@@ -83,6 +83,7 @@ fn format_notice(service: &Service, notice: &Notice) -> Option<EventResult> {
         Notice::Held { room, id } => ("held", json!({"room": format_room(room), "message_id": id.to_string()})),
         Notice::Forwarded { id, .. } => ("forwarded", json!({"message_id": id.to_string()})),
         Notice::Read { room, user } => ("read", json!({"room": format_room(room), "user": user})),
+        Notice::Forms => ("forms", json!({})),
         Notice::AccountData { .. } => return None,
         Notice::Status { is_catching_up } => ("status", json!({"catching_up": is_catching_up})),
     };

@@ -71,6 +71,14 @@ async fn send_message(
     save_message(&service, &session, &path.room, &headers, content).await
 }
 
+pub(super) fn read_idempotency_key(headers: &HeaderMap) -> Result<Option<String>> {
+    let key = headers.get("idempotency-key").map(|value| {
+        let key = str::from_utf8(value.as_bytes()).map(str::to_owned);
+        key.map_err(|_| Error::Invalid(format!("Idempotency-Key is {value:?}, but must be UTF-8")))
+    });
+    key.transpose()
+}
+
 pub(super) async fn save_message(
     service: &Service,
     session: &Session,
@@ -78,11 +86,7 @@ pub(super) async fn save_message(
     headers: &HeaderMap,
     content: Content,
 ) -> Result<(StatusCode, Json<MessageReference>)> {
-    let idempotency_key = headers.get("idempotency-key").map(|value| {
-        let key = str::from_utf8(value.as_bytes()).map(str::to_owned);
-        key.map_err(|_| Error::Invalid(format!("Idempotency-Key is {value:?}, but must be UTF-8")))
-    });
-    let idempotency_key = idempotency_key.transpose()?;
+    let idempotency_key = read_idempotency_key(headers)?;
     let key_mode = match headers.get("idempotency-mode") {
         None => KeyMode::Unknown,
         Some(value) if value == "new" => KeyMode::New,

@@ -3,6 +3,7 @@
 mod account;
 mod alerts;
 mod events;
+mod forms;
 mod history;
 mod messages;
 mod relations;
@@ -53,6 +54,7 @@ pub(crate) fn build_router(service: Arc<Service>) -> Router {
         rooms::list_routes(),
         messages::list_routes(),
         relations::list_routes(),
+        forms::list_routes(),
         history::list_routes(),
         search::list_routes(),
         events::list_routes(),
@@ -128,11 +130,14 @@ struct ErrorBody {
     /// The same as the `Retry-After` header.
     #[serde(skip_serializing_if = "Option::is_none")]
     retry_after_s: Option<u64>,
+    /// The field of a form whose value is refused.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    field: Option<String>,
 }
 
 fn format_error(error: &Error) -> ErrorBody {
     let code = match error {
-        Error::Invalid(_) => "invalid_request",
+        Error::Invalid(_) | Error::InvalidField { .. } => "invalid_request",
         Error::TooLarge(_) => "too_large",
         Error::MissingToken | Error::UnknownToken => "unauthorized",
         Error::IncorrectPassword | Error::Forbidden(_) => "forbidden",
@@ -149,7 +154,8 @@ fn format_error(error: &Error) -> ErrorBody {
         Error::IncorrectPassword => Some(json!("incorrect_password")),
         _ => None,
     };
-    ErrorBody { error: code, message: error.to_string(), reason, retry_after_s: error.get_retry_after_s() }
+    let field = if let Error::InvalidField { field, .. } = error { Some(field.clone()) } else { None };
+    ErrorBody { error: code, message: error.to_string(), reason, retry_after_s: error.get_retry_after_s(), field }
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::{Version, header};
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::fs::File;
@@ -122,10 +122,16 @@ async fn export_messages(
     let selection = selection.resolve(&service, &session)?;
     let chunks =
         service::export_messages(service, session, &selection, parameters.delimiter.unwrap_or_default()).await?;
-    let headers = [
-        (header::CONTENT_TYPE, "text/csv; charset=utf-8"),
-        (header::CONTENT_DISPOSITION, "attachment; filename=messages.csv"),
-    ];
+    build_csv_response(chunks, "attachment; filename=messages.csv", version).await
+}
+
+/// `version` is that of the request.
+pub(super) async fn build_csv_response(
+    chunks: impl Stream<Item = Result<String>> + Send + 'static,
+    disposition: &'static str,
+    version: Version,
+) -> Result<Response> {
+    let headers = [(header::CONTENT_TYPE, "text/csv; charset=utf-8"), (header::CONTENT_DISPOSITION, disposition)];
     if version > Version::HTTP_10 {
         return Ok((headers, Body::from_stream(chunks)).into_response());
     }

@@ -67,6 +67,7 @@ fn build_notification(alert: &Alert, Topic { language, base_url, .. }: &Topic) -
         AlertKind::Urgent => ("alert.urgent_title", 5, "rotating_light"),
         AlertKind::Direct => ("alert.direct_title", 4, "speech_balloon"),
         AlertKind::Mention => ("alert.mention_title", 4, "speech_balloon"),
+        AlertKind::Reminder => ("alert.reminder_title", 4, "clipboard"),
     };
     let get_text = |key| format_text(language, key, &[]);
     let room_name = alert.room.as_ref().map_or("", |room| &room.name);
@@ -80,7 +81,12 @@ fn build_notification(alert: &Alert, Topic { language, base_url, .. }: &Topic) -
     if let Some(count) = alert.unread_count {
         title_parts.insert(0, format_text(language, "alert.repeat_title", &[("number", &count.to_string())]));
     }
-    let other_text = || get_text(if alert.room.is_some() { "alert.invited_text" } else { "alert.test_text" });
+    let other_text = || match &alert.reminder {
+        Some((title, period)) => {
+            format_text(language, "form.reminder", &[("title", title.select_text(language).1), ("period", period)])
+        }
+        None => get_text(if alert.room.is_some() { "alert.invited_text" } else { "alert.test_text" }),
+    };
     let fragment = alert.room.as_ref().map(|room| {
         format!("#{}", form_urlencoded::Serializer::new(String::new()).append_pair("room", &room.room).finish())
     });

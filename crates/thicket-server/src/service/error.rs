@@ -15,6 +15,9 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error("{0}")]
     Invalid(String),
+    /// A value of a form's answer.
+    #[error("{message}")]
+    InvalidField { field: String, message: String },
     #[error("{0}")]
     TooLarge(String),
     #[error("the request has no `Authorization: Bearer TOKEN` header")]
@@ -63,7 +66,7 @@ impl Error {
 
     pub fn get_status_code(&self) -> StatusCode {
         match self {
-            Self::Invalid(_) => StatusCode::BAD_REQUEST,
+            Self::Invalid(_) | Self::InvalidField { .. } => StatusCode::BAD_REQUEST,
             Self::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
             Self::MissingToken | Self::UnknownToken => StatusCode::UNAUTHORIZED,
             Self::IncorrectPassword | Self::Forbidden(_) => StatusCode::FORBIDDEN,
@@ -78,8 +81,13 @@ impl Error {
 
     /// Returns the value of the `Retry-After` header, which is at least 1.
     pub fn get_retry_after_s(&self) -> Option<u64> {
-        let (Self::RateLimited { retry_after, .. } | Self::Busy { retry_after, .. }) = self else { return None };
-        Some((retry_after.as_secs_f64().ceil() as u64).max(1))
+        match self {
+            Self::RateLimited { retry_after, .. } | Self::Busy { retry_after, .. } => {
+                Some((retry_after.as_secs_f64().ceil() as u64).max(1))
+            }
+            Self::Specific { error, .. } => error.get_retry_after_s(),
+            _ => None,
+        }
     }
 }
 

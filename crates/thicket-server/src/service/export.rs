@@ -69,7 +69,7 @@ pub async fn export_messages(
     }))
 }
 
-fn format_time(unix_time_ms: u64, format: &str) -> String {
+pub(super) fn format_time(unix_time_ms: u64, format: &str) -> String {
     Timestamp::from_millisecond(unix_time_ms as i64).unwrap_or(Timestamp::MAX).strftime(format).to_string()
 }
 

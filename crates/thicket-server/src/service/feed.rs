@@ -56,6 +56,8 @@ pub enum Notice {
     AccountData {
         user: Arc<str>,
     },
+    /// A definition, an answer or a reminder has arrived.
+    Forms,
     /// The server started or stopped catching up, or the set of reachable servers changed.
     Status {
         is_catching_up: bool,
@@ -69,7 +71,7 @@ impl Notice {
             Self::Forwarded { user, .. } | Self::Read { user, .. } | Self::AccountData { user } => {
                 session.user.as_ref().is_none_or(|name| name == user)
             }
-            Self::Presence(_) | Self::Status { .. } => true,
+            Self::Presence(_) | Self::Forms | Self::Status { .. } => true,
         }
     }
 }

@@ -32,6 +32,8 @@ struct Follower {
     cached_position: u64,
     /// Whether the database may have changed since the feed last read it.
     is_feed_stale: bool,
+    /// Whether the next tick has to announce a change of a form or of its answers.
+    have_forms_changed: bool,
     /// The held messages that need a preview. `None` after a start and after a lag, when the node is asked for them.
     held_messages: Option<Vec<Arc<Message>>>,
     /// The state of the accounts and rooms for which no request of the operator is left.
@@ -46,6 +48,7 @@ pub(super) async fn follow_node(service: Arc<Service>, mut events: Receiver<Even
         scan_start: Some(MessageId::MIN),
         cached_position: 0,
         is_feed_stale: true,
+        have_forms_changed: false,
         held_messages: None,
         reconciled_version: None,
     };
@@ -89,6 +92,7 @@ impl Follower {
         self.is_feed_stale |= matches!(event, Event::Shown(..) | Event::Gap(_) | Event::Forwarded(_));
         match event {
             Event::Shown(message, _) if message.kind.has_text() => self.service.hints.clear_typing(&message),
+            Event::Shown(message, _) | Event::Held(message) if message.kind.is_form() => self.have_forms_changed = true,
             Event::Held(message) if message.kind.is_chat() => {
                 self.service.feed.publish_notice(Notice::Held { room: message.room, id: message.id });
                 if let Some(held) =
@@ -105,6 +109,7 @@ impl Follower {
     }
 
     fn handle_lag(&mut self) {
+        self.have_forms_changed = true;
         (self.is_feed_stale, self.scan_start, self.held_messages) = (true, Some(MessageId::MIN), None);
     }
 
@@ -131,6 +136,9 @@ impl Follower {
 
     async fn run_tick(&mut self) -> Result<()> {
         self.service.hints.expire_hints();
+        if std::mem::take(&mut self.have_forms_changed) {
+            self.service.feed.publish_notice(Notice::Forms);
+        }
         let is_catching_up = self.service.status.fetch_status().await?.catching_up;
         self.service.sender.update_retry_period().await?;
         if self.service.database.read(is_recovering).await?

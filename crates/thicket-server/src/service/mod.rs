@@ -18,6 +18,7 @@ mod event_stream;
 mod export;
 mod feed;
 mod follower;
+pub(crate) mod forms;
 mod hints;
 mod history;
 mod indexer;
@@ -62,6 +63,7 @@ pub(crate) use event_stream::{EventStream, StreamCursor};
 pub(crate) use export::export_messages;
 use feed::Feed;
 pub(crate) use feed::{FeedPosition, Notice, Updates};
+use forms::Forms;
 use hints::Hints;
 use history::History;
 pub(crate) use history::PageQuery;
@@ -105,11 +107,12 @@ pub(crate) struct Service {
     pub search: Search,
     pub previews: Previews,
     pub feed: Arc<Feed>,
-    pub status: ServerStatus,
+    pub status: Arc<ServerStatus>,
     pub room_changes: Arc<RoomChanges>,
     pub unread: Arc<Unread>,
     pub hints: Hints,
-    pub sender: Sender,
+    pub sender: Arc<Sender>,
+    pub forms: Arc<Forms>,
     pub deliveries: Deliveries,
     pub acknowledgements: Arc<Acknowledgements>,
     pub alerts: Arc<Alerts>,
@@ -147,6 +150,18 @@ impl Service {
             end,
             backlog,
         ));
+        let status = Arc::new(ServerStatus::new(context.clone(), database.clone(), rooms.clone(), feed.clone()));
+        let sender =
+            Arc::new(Sender::new(context.clone(), database.clone(), rooms.clone(), feed.clone(), coder.clone()));
+        let forms = Arc::new(Forms::new(
+            context.clone(),
+            database.clone(),
+            rooms.clone(),
+            authenticator.clone(),
+            status.clone(),
+            sender.clone(),
+            coder,
+        ));
         let service = Arc::new(Self {
             room_changes: Arc::new(RoomChanges::new(
                 context.clone(),
@@ -164,7 +179,6 @@ impl Service {
             )),
             search: Search::new(rooms.clone(), history.clone(), feed.clone()),
             previews: Previews::new(context.clone(), history.clone()),
-            status: ServerStatus::new(context.clone(), database.clone(), rooms.clone(), feed.clone()),
             unread: Arc::new(Unread::new(
                 context.server_id,
                 database.clone(),
@@ -174,7 +188,6 @@ impl Service {
                 recent_messages,
             )),
             hints: Hints::new(context.clone(), rooms.clone(), feed.clone()),
-            sender: Sender::new(context.clone(), database.clone(), rooms.clone(), feed.clone(), coder),
             deliveries: Deliveries::new(context.clone(), database.clone(), rooms.clone(), history.clone()),
             acknowledgements: Arc::new(Acknowledgements::new(
                 context.clone(),
@@ -189,9 +202,13 @@ impl Service {
                 authenticator.clone(),
                 history.clone(),
                 feed.clone(),
+                forms.clone(),
             )),
             account_data: AccountData::new(database.clone(), feed.clone()),
             profiles: Profiles::new(context.server_id, database.clone()),
+            status,
+            sender,
+            forms,
             user_lists,
             known_users,
             devices,

@@ -63,17 +63,23 @@ pub struct SendRequest {
     pub key_mode: KeyMode,
 }
 
+pub(super) fn check_idempotency_key(key: Option<&str>) -> Result<()> {
+    match key.map_or(1, str::len) {
+        1..=MAX_KEY_BYTES => Ok(()),
+        byte_count => Err(Error::Invalid(format!(
+            "the idempotency key has {byte_count} bytes, but must have 1 to {MAX_KEY_BYTES}"
+        ))),
+    }
+}
+
 impl SendRequest {
     fn validate(&self) -> Result<()> {
-        match (self.content.body.len(), self.idempotency_key.as_ref().map_or(1, String::len)) {
-            (0, _) if self.content.get_kind().has_text() => {
+        match self.content.body.len() {
+            0 if self.content.get_kind().has_text() => {
                 Err(Error::Invalid("body is \"\", but must not be empty".to_owned()))
             }
-            (..=MAX_TEXT_BYTES, 1..=MAX_KEY_BYTES) => Ok(()),
-            (..=MAX_TEXT_BYTES, byte_count) => Err(Error::Invalid(format!(
-                "the idempotency key has {byte_count} bytes, but must have 1 to {MAX_KEY_BYTES}"
-            ))),
-            (byte_count, _) => {
+            ..=MAX_TEXT_BYTES => check_idempotency_key(self.idempotency_key.as_deref()),
+            byte_count => {
                 Err(Error::TooLarge(format!("body has {byte_count} bytes, but the limit is {MAX_TEXT_BYTES}"))
                     .with_reason("body_too_long"))
             }

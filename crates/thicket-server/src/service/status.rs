@@ -68,7 +68,7 @@ impl ServerStatus {
     ) -> Result<BTreeMap<RoomId, MissingHistory>> {
         let status = self.fetch_status().await?;
         // The rooms of missing messages are unknown.
-        let is_behind = status.catching_up || status.missing_count > 0 || status.behind_s.is_some();
+        let is_behind = status.is_behind();
         // A message can also be held for its room's invitation or key.
         let held = match is_behind {
             true => Vec::new(),

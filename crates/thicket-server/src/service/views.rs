@@ -451,3 +451,10 @@ pub struct StatusView {
     /// The rooms of which this server receives only the urgent messages. Its users can still post there.
     pub urgent_only_rooms: Vec<String>,
 }
+
+impl StatusView {
+    /// Returns whether the server knows that messages are on their way to it.
+    pub fn is_behind(&self) -> bool {
+        self.catching_up || self.missing_count > 0 || self.behind_s.is_some()
+    }
+}

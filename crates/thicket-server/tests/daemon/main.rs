@@ -18,6 +18,7 @@ mod delivery_queries;
 mod early_images;
 mod federation;
 mod fixture;
+mod forms;
 mod forwarded;
 mod hidden_history;
 mod history;

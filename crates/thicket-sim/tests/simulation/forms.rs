@@ -29,6 +29,9 @@ const PERIOD: u32 = 20_831;
 /// The counts of an answer. A withdrawal has none.
 type Counts = Vec<Option<u32>>;
 
+/// The plaintext of each message of a form, by the node that has shown it and its ID.
+type ShownMessages = BTreeMap<(usize, MessageId), Arc<Message>>;
+
 fn get_user(node: usize) -> UserId {
     UserId { server: ServerId(node as u16), name: USER.into() }
 }
@@ -37,8 +40,7 @@ fn get_user(node: usize) -> UserId {
 #[derive(Clone)]
 struct Clients {
     room: RoomId,
-    /// The plaintext of each form message that a node has shown.
-    messages: Rc<RefCell<BTreeMap<(usize, MessageId), Arc<Message>>>>,
+    messages: Rc<RefCell<ShownMessages>>,
 }
 
 impl Clients {
@@ -147,8 +149,8 @@ impl Clients {
         let shown = self.list_shown(simulator, node, MessageKind::FORM_ANSWER).into_iter().zip(0..);
         let answers =
             shown.map(|((message, delivery), position)| Received::decode(&form, &message, position, delivery).unwrap());
-        let answers = answers.filter(|received| received.answer.slot == period).collect();
-        let current = select_current(answers, |id, other| {
+        let answers = Vec::from_iter(answers.filter(|received| received.answer.slot == period));
+        let current = select_current(&answers, |id, other| {
             simulator.call_node(node, |core, now| core.compare_send_order(now, id, other)).unwrap().unwrap()
         });
         PeriodSummary::new(&form, &current)

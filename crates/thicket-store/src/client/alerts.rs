@@ -84,21 +84,24 @@ pub struct Arrival {
     pub position: u64,
     pub room: RoomId,
     pub user: String,
+    /// Whether it is the reminder of a form, and no text. Its `room` is then undisclosed.
+    pub is_reminder: bool,
 }
 
 /// Lists the urgent or the normal arrivals after `start` and up to `end`. An urgent message arrives with its preview. That
 /// row is deleted once the message is shown, so for urgent arrivals `end` must be the end of the timeline.
 pub fn list_arrivals(connection: &Connection, start: u64, end: u64, is_urgent: bool) -> Result<Vec<Arrival>> {
     let mut statement = connection.prepare_cached(
-        "SELECT log, sequence, position, timeline.room, user FROM timeline CROSS JOIN messages ON messages.id = timeline.message
-         WHERE position > ?1 AND position <= ?2 AND +timeline.is_urgent = ?3 AND has_text AND delivery != 2
+        "SELECT log, sequence, position, timeline.room, user, NOT has_text
+         FROM timeline CROSS JOIN messages ON messages.id = timeline.message
+         WHERE position > ?1 AND position <= ?2 AND +timeline.is_urgent = ?3 AND (has_text OR kind = 29 AND NOT ?3) AND delivery != 2
              AND iif(?3, ifnull(preview_position, position) > ?1, delivery != 3)
              AND NOT EXISTS (SELECT 1 FROM refill WHERE sent_minute < start_minute AND position <= ifnull(end_position, position))
          ORDER BY position",
     )?;
     let decode_arrival = |row: &Row<'_>| {
         let (position, room) = (row.get::<_, i64>(2)? as u64, RoomId(row.get::<_, i64>(3)? as u64));
-        Ok(Arrival { id: decode_id(row)?, position, room, user: row.get(4)? })
+        Ok(Arrival { id: decode_id(row)?, position, room, user: row.get(4)?, is_reminder: row.get(5)? })
     };
     statement.query_map(params![clamp_integer(start), clamp_integer(end), is_urgent], decode_arrival)?.collect()
 }
@@ -143,6 +146,7 @@ pub enum AlertKind {
     Urgent = 1,
     Direct = 2,
     Mention = 3,
+    Reminder = 4,
 }
 
 /// Returns the highest ID ever assigned to an alert, or 0.
@@ -180,29 +184,32 @@ pub struct AlertRow {
     /// The room and the position of its message or of that message's preview. `None` for a test.
     pub target: Option<(RoomId, u64)>,
     pub original_clock: Option<u32>,
+    pub message_id: Option<MessageId>,
 }
 
-/// Selects the alerts of the topic `?1` that are tests, or whose message has its text and is unread for the user `?2`.
+/// Selects the alerts of the topic `?1` that are tests or reminders, or whose message has its text and is unread for the user `?2`.
 const PENDING_ALERTS: &str = "alerts INDEXED BY alerts_by_topic LEFT JOIN messages USING (log, sequence)
     LEFT JOIN timeline ON position = ifnull(timeline_position, (
         SELECT position FROM timeline INDEXED BY timeline_previews WHERE delivery = 3 AND message = messages.id))
-    WHERE topic_id = ?1 AND (alerts.log ISNULL OR has_text AND position >= ifnull((
+    WHERE topic_id = ?1 AND (alerts.log ISNULL OR messages.kind = 29 OR has_text AND position >= ifnull((
         SELECT end_position FROM read_ranges WHERE user = ?2 AND room = timeline.room AND start_position <= position
         ORDER BY start_position DESC LIMIT 1), 0))";
 
 /// Returns the first `limit` pending alerts of `topic` after `after_id`.
 pub fn list_pending_alerts(connection: &Connection, topic: &Topic, after_id: i64, limit: u32) -> Result<Vec<AlertRow>> {
     let mut statement = connection.prepare_cached(&format!(
-        "SELECT alerts.id, alerts.kind, created_at_ms, timeline.room, position, {ORIGINAL_CLOCK}
+        "SELECT alerts.log, alerts.sequence, alerts.id, alerts.kind, created_at_ms, timeline.room, position, {ORIGINAL_CLOCK}
          FROM {PENDING_ALERTS} AND alerts.id > ?3 ORDER BY alerts.id"
     ))?;
     let decode_alert = |row: &Row<'_>| {
-        let (id, code, created_at_ms, room, position, original_clock): (_, u8, i64, Option<i64>, Option<i64>, _) =
-            row.try_into()?;
-        let kinds = [AlertKind::Test, AlertKind::Urgent, AlertKind::Direct, AlertKind::Mention];
-        let kind = *kinds.get(usize::from(code)).ok_or(rusqlite::Error::IntegralValueOutOfRange(1, code.into()))?;
+        let message_id = row.get::<_, Option<i64>>(0)?.map(|_| decode_id(row)).transpose()?;
+        let (id, code, created_at_ms, original_clock) =
+            (row.get(2)?, row.get::<_, u8>(3)?, row.get::<_, i64>(4)?, row.get(7)?);
+        let (room, position): (Option<i64>, Option<i64>) = (row.get(5)?, row.get(6)?);
+        let kinds = [AlertKind::Test, AlertKind::Urgent, AlertKind::Direct, AlertKind::Mention, AlertKind::Reminder];
+        let kind = *kinds.get(usize::from(code)).ok_or(rusqlite::Error::IntegralValueOutOfRange(3, code.into()))?;
         let target = room.zip(position).map(|(room, position)| (RoomId(room as u64), position as u64));
-        Ok(AlertRow { id, kind, created_at_ms: created_at_ms as u64, target, original_clock })
+        Ok(AlertRow { id, kind, created_at_ms: created_at_ms as u64, target, original_clock, message_id })
     };
     statement.query_map(params![topic.id, topic.user, after_id], decode_alert)?.take(limit as usize).collect()
 }

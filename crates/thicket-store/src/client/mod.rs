@@ -3,6 +3,7 @@
 pub mod accounts;
 pub mod alerts;
 pub mod deliveries;
+pub mod forms;
 pub mod heard_servers;
 pub mod messages;
 pub mod previews;

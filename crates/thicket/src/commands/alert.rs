@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use qrcode::QrCode;
 use qrcode::render::unicode::Dense1x2;
 use serde_json::{Value, json};
+use ureq::http::Method;
 
 use super::api_client::{ApiArguments, format_field};
 use crate::output::print_line;
@@ -61,20 +62,15 @@ impl Command {
             Self::On { output, language, phone_url } => {
                 let api = &output.api;
                 let settings = json!({"language": language, "base_url": phone_url.as_deref().unwrap_or(api.get_url())});
-                let request = api.authorize_request(api.create_agent()?.put(api.build_url(&PATH)));
-                output.print_topic(&api.read_json(request.content_type("application/json").send(settings.to_string()))?)
+                output.print_topic(&api.send_json(Method::PUT, &PATH, Some(settings), None)?)
             }
             Self::Show(output) => output.print_topic(&output.api.fetch_json(&output.api.create_agent()?, &PATH, [])?),
             Self::Test(api) => {
-                let request = api.authorize_request(api.create_agent()?.post(api.build_url(&PATH) + "/test"));
-                let topic = api.read_json(request.send_empty())?;
+                let topic = api.send_json(Method::POST, &[&PATH[..], &["test"]].concat(), None, None)?;
                 ensure!(topic["connected"] == true, "no phone is connected to the topic; the test alert waits for one");
                 Ok(print_line!("The test alert was sent.")?)
             }
-            Self::Off(api) => {
-                let request = api.authorize_request(api.create_agent()?.delete(api.build_url(&PATH)));
-                api.check_response(request.call()).map(drop)
-            }
+            Self::Off(api) => api.send_json(Method::DELETE, &PATH, None, None).map(drop),
         }
     }
 }

@@ -6,11 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::Value;
-use ureq::http::Response;
+use ureq::http::{Method, Response};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::{Agent, Body, RequestBuilder};
 
-use crate::output::escape_controls;
+use crate::output::{escape_controls, print_stream};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -82,6 +82,37 @@ impl ApiArguments {
         query: impl IntoIterator<Item = (&'a str, String)>,
     ) -> Result<Value> {
         self.read_json(self.authorize_request(agent.get(self.build_url(segments))).query_pairs(query).call())
+    }
+
+    /// Sends a `POST`, `PUT` or `DELETE` request. The result is null if the reply has no body.
+    pub fn send_json(
+        &self,
+        method: Method,
+        segments: &[&str],
+        body: Option<Value>,
+        idempotency_key: Option<&str>,
+    ) -> Result<Value> {
+        let (agent, url) = (self.create_agent()?, self.build_url(segments));
+        let request = self.authorize_request(match method {
+            Method::POST => agent.post(url),
+            Method::PUT => agent.put(url),
+            _ => agent.delete(url).force_send_body(),
+        });
+        let request = idempotency_key.into_iter().fold(request, |request, key| request.header("Idempotency-Key", key));
+        let body = body.map(|body| body.to_string()).unwrap_or_default();
+        let text = self.check_response(request.content_type("application/json").send(body))?.read_to_string()?;
+        Ok(if text.is_empty() { Value::Null } else { text.parse()? })
+    }
+
+    /// Prints the reply to a `GET` request, which may take longer than the timeout of other requests.
+    pub fn print_export<'a>(
+        &self,
+        segments: &[&str],
+        query: impl IntoIterator<Item = (&'a str, String)>,
+    ) -> Result<()> {
+        let request = self.authorize_request(self.create_agent()?.get(self.build_url(segments))).query_pairs(query);
+        let body = self.check_response(request.config().timeout_global(None).build().call())?;
+        print_stream(body.into_reader()).context("the export is incomplete")
     }
 
     pub fn read_json(&self, response: Result<Response<Body>, ureq::Error>) -> Result<Value> {

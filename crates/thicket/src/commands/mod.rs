@@ -9,6 +9,8 @@ mod codec;
 mod config;
 mod demo;
 mod emulate;
+mod form;
+mod form_lines;
 mod key;
 mod link;
 mod message_lines;
@@ -64,6 +66,9 @@ pub enum Command {
     /// Set up and test the alerts that wake a phone
     #[command(subcommand)]
     Alert(alert::Command),
+    /// Define forms, answer them, and print their totals
+    #[command(subcommand)]
+    Form(form::Command),
     /// Add, disable and reset users, and manage their tokens
     #[command(subcommand)]
     User(user::Command),
@@ -111,6 +116,7 @@ impl Command {
             Self::Search(command) => command.run(),
             Self::Export(command) => command.run(),
             Self::Alert(command) => command.run(),
+            Self::Form(command) => command.run(),
             Self::User(command) => command.run(),
             Self::Room(command) => command.run(),
             Self::Plan(command) => command.run(),

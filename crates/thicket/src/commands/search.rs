@@ -8,7 +8,7 @@ use thicket_store::search::QUOTATION_MARKS;
 
 use super::api_client::ApiArguments;
 use super::message_lines::MessageFormatter;
-use crate::output::{print_line, print_stream};
+use crate::output::print_line;
 
 /// By the field of a search's reply.
 const MISSING_HISTORY_WARNINGS: [(&str, &str); 4] = [
@@ -124,11 +124,7 @@ pub struct ExportCommand {
 
 impl ExportCommand {
     pub fn run(self) -> Result<()> {
-        let request = self.api.authorize_request(self.api.create_agent()?.get(self.api.build_url(&["export"])));
         let delimiter = self.semicolons.then(|| ("delimiter", "semicolon".to_owned()));
-        let request = request.query_pairs(self.selection.list_parameters().chain(delimiter));
-        // A long history takes longer than the timeout of other requests.
-        let body = self.api.check_response(request.config().timeout_global(None).build().call())?;
-        print_stream(body.into_reader()).context("the export is incomplete")
+        self.api.print_export(&["export"], self.selection.list_parameters().chain(delimiter))
     }
 }

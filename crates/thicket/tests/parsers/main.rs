@@ -104,6 +104,11 @@ proptest! {
     }
 
     #[test]
+    fn mutated_form_file_causes_no_panic(text in mutate_sample(include_str!("samples/form.toml"))) {
+        thicket_forms::fuzzing::run_parsers(text.as_bytes());
+    }
+
+    #[test]
     fn mutated_run_files_cause_no_panic(texts in RUN_FILES.map(|(_, sample)| mutate_sample(sample))) {
         for (file_index, text) in texts.iter().enumerate() {
             parse_run_file(file_index, text.as_bytes());

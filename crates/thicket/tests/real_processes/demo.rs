@@ -22,6 +22,12 @@ fn delivers_to_manually_restarted_node_and_keeps_history() {
     request_messages(&manifest, 0, Some("Water at 14:00")).unwrap();
     let restarted_node = Program::spawn(manifest.nodes[1].config.parent().unwrap(), "serve --config thicket.toml");
     wait_until(|| has_message(&manifest));
+    let run_printed_command =
+        |start| Program::spawn(directory.path(), &find_printed_arguments(&demo, start)).expect_success();
+    let form_arguments = format!("form list --url {} --token {}", manifest.nodes[1].url, manifest.nodes[1].token);
+    wait_until(|| Program::spawn(directory.path(), &form_arguments).expect_success().contains("daily-count"));
+    run_printed_command("form answer");
+    wait_until(|| run_printed_command("form totals").contains("1 of 2 camps; people 412"));
     drop(restarted_node);
 
     demo.send_signal(Signal::SIGINT);

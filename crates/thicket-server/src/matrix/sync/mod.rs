@@ -132,7 +132,7 @@ async fn collect_updates(
     let mut updates = service.feed.read_updates(session, position).await?;
     while updates.entries.is_empty()
         && !updates.has_room_changes
-        && updates.notices.iter().all(|notice| matches!(notice, Notice::Presence(_)))
+        && updates.notices.iter().all(|notice| matches!(notice, Notice::Presence(_) | Notice::Forms))
     {
         if !updates.notices.is_empty() {
             deadline = deadline.min(Instant::now() + PRESENCE_BATCHING_TIME);

@@ -15,7 +15,7 @@ use thicket_store::timeline::{self, TimelineItem, get_last_position};
 
 use super::Alerts;
 use super::mentions::list_mentioned_users;
-use crate::service::{History, Result, ViewCache};
+use crate::service::{Forms, History, Result, ViewCache};
 
 const URGENT_READER: &str = "urgent";
 const NORMAL_READER: &str = "normal";
@@ -102,7 +102,7 @@ fn examine_urgent_rows(history: &History, connection: &Connection, position: Opt
 }
 
 fn examine_normal_rows(
-    history: &History,
+    (history, forms): (&History, &Forms),
     connection: &Connection,
     cache: &mut ViewCache,
     position: Option<u64>,
@@ -112,6 +112,12 @@ fn examine_normal_rows(
     let end = get_last_position(connection)?.min(start + NORMAL_BATCH_COUNT);
     let mut batch = Batch { start, end, alerts: Vec::new(), is_cursor_needed: false };
     for arrival in alerts::list_arrivals(connection, start, end, false)? {
+        if arrival.is_reminder {
+            let Some((form, _)) = forms.find_reminded_form(connection, arrival.id)? else { continue };
+            let topics = recipients.list_topics(&Arrival { room: form.room, ..arrival })?;
+            batch.alerts.extend(topics.iter().map(|topic| (topic.id, AlertKind::Reminder, arrival.id)));
+            continue;
+        }
         let access = recipients.table.get_room(arrival.room).and_then(|room| room.get_access());
         let topics = recipients.list_topics(&arrival)?;
         if topics.is_empty() {
@@ -147,8 +153,9 @@ impl Alerts {
     pub(super) async fn dispatch_normal_messages(self: &Arc<Self>) {
         let advance = |mut position| async move {
             loop {
+                let forms = self.forms.clone();
                 let query = move |history: &History, connection: &Connection, cache: &mut ViewCache| {
-                    examine_normal_rows(history, connection, cache, position)
+                    examine_normal_rows((history, &forms), connection, cache, position)
                 };
                 let batch = self.history.read_views(query).await?;
                 let has_more = batch.end - batch.start == NORMAL_BATCH_COUNT;

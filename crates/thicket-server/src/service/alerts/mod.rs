@@ -18,7 +18,7 @@ use thicket_store::client::alerts::{self, Topic};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::{Authenticator, Database, Error, Feed, History, Result, Rooms, Session, lock_mutex};
+use super::{Authenticator, Database, Error, Feed, Forms, History, Result, Rooms, Session, lock_mutex};
 use crate::ServerContext;
 use crate::accounts::hash_token;
 use crate::keys::generate_secret;
@@ -62,6 +62,7 @@ pub struct Alerts {
     authenticator: Arc<Authenticator>,
     history: Arc<History>,
     feed: Arc<Feed>,
+    forms: Arc<Forms>,
     /// By ID, the topics that have had a stream since the start.
     states: Mutex<HashMap<i64, TopicState>>,
 }
@@ -74,8 +75,9 @@ impl Alerts {
         authenticator: Arc<Authenticator>,
         history: Arc<History>,
         feed: Arc<Feed>,
+        forms: Arc<Forms>,
     ) -> Self {
-        Self { context, database, rooms, authenticator, history, feed, states: Mutex::default() }
+        Self { context, database, rooms, authenticator, history, feed, forms, states: Mutex::default() }
     }
 
     async fn load_topic(&self, session: &Session) -> Result<Topic> {

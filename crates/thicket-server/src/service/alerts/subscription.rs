@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use thicket_core::RoomId;
 use thicket_core::directory::Membership;
+use thicket_forms::Label;
 use thicket_store::client::alerts::{self, AlertKind, AlertRow, Topic};
 use thicket_store::rusqlite::Connection;
 use thicket_store::timeline::read_row;
@@ -42,6 +43,8 @@ pub struct Alert {
     pub message: Option<MessageView>,
     /// Set for a repeat, which has the last of the unread urgent messages.
     pub unread_count: Option<usize>,
+    /// For a reminder, the form's title and the period.
+    pub reminder: Option<(Label, String)>,
 }
 
 pub struct Subscription {
@@ -170,7 +173,7 @@ impl Subscription {
         self.session = self.alerts.authenticator.fetch_current_session(&self.session).await?;
         let rooms = self.session.list_rooms();
         rows.retain(|row| {
-            row.target.is_none_or(|(room, _)| {
+            row.target.filter(|_| row.kind != AlertKind::Reminder).is_none_or(|(room, _)| {
                 rooms.binary_search(&room).is_ok()
                     && self.session.get_readable_clocks(room).contains(row.original_clock)
             })
@@ -206,11 +209,39 @@ impl Subscription {
         if last_id.is_some() {
             self.session = self.alerts.authenticator.fetch_current_session(&self.session).await?;
         }
-        Ok((rows.into_iter().filter_map(|(row, item)| self.build_alert(row, item)).collect(), last_id))
+        let mut alerts = Vec::new();
+        for (row, item) in rows {
+            alerts.extend(if row.kind == AlertKind::Reminder {
+                self.build_reminder(row).await?
+            } else {
+                self.build_alert(row, item)
+            });
+        }
+        Ok((alerts, last_id))
+    }
+
+    /// Returns `None` once this camp has answered.
+    async fn build_reminder(
+        &self,
+        AlertRow { id, kind, created_at_ms, message_id, .. }: AlertRow,
+    ) -> Result<Option<Alert>> {
+        let Some(message_id) = message_id else { return Ok(None) };
+        let Some((form, period)) = self.alerts.forms.find_open_reminder(message_id).await? else { return Ok(None) };
+        let reminder = Some((form.get_definition().title.clone(), period));
+        let room = self.find_room(form.room).filter(|room| room.membership == Membership::Joined);
+        Ok(room.map(|room| Alert {
+            id,
+            kind,
+            created_at_ms,
+            room: Some(room),
+            message: None,
+            unread_count: None,
+            reminder,
+        }))
     }
 
     fn build_alert(&self, AlertRow { id, kind, created_at_ms, .. }: AlertRow, item: Option<Item>) -> Option<Alert> {
-        let alert = Alert { id, kind, created_at_ms, room: None, message: None, unread_count: None };
+        let alert = Alert { id, kind, created_at_ms, room: None, message: None, unread_count: None, reminder: None };
         match item {
             Some(Item::Message(message) | Item::Preview(message))
                 if !message.withdrawn && self.session.may_read_message(&message) =>

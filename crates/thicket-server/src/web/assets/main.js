@@ -2,6 +2,7 @@
 
 import { callApi } from "./api.js";
 import { render } from "./libraries.js";
+import { refreshForms, refreshFormViews } from "./model/forms.js";
 import { finishLoad, startLoad } from "./model/refresh.js";
 import * as rooms from "./model/rooms.js";
 import { getSender, isOwnAddress, requestRender, setRenderer, store } from "./model/store.js";
@@ -38,6 +39,7 @@ const EVENT_HANDLERS = {
     rooms.refreshHeldMessages();
     rooms.refreshStatus();
     rooms.refreshPresence();
+    refreshForms();
     timeline.loadNewMessages();
     timeline.refreshForwardedFlags();
     store.searchResults?.recordMissedChanges();
@@ -68,12 +70,22 @@ const EVENT_HANDLERS = {
     requestRender();
   },
   presence: (user) => rooms.updatePresence([user]),
-  forwarded: (message) => timeline.markForwarded(message.message_id),
+  forwarded(message) {
+    timeline.markForwarded(message.message_id);
+    refreshFormViews();
+  },
+  forms: refreshForms,
   gap: timeline.loadNewMessages,
   disk_loss: timeline.loadNewMessages,
   read: rooms.refreshRooms,
-  rooms: rooms.refreshRooms,
-  status: rooms.refreshStatus,
+  rooms() {
+    rooms.refreshRooms();
+    refreshForms();
+  },
+  status() {
+    rooms.refreshStatus();
+    refreshFormViews();
+  },
 };
 
 /** @param {(container: HTMLElement) => void} renderPage */

@@ -21,6 +21,16 @@ const locale = `${language}-u-nu-latn-hc-h23`;
 const numberFormat = new Intl.NumberFormat(locale);
 const timeFormat = new Intl.DateTimeFormat(locale, { hour: "2-digit", minute: "2-digit" });
 const dateFormat = new Intl.DateTimeFormat(locale, { month: "short", day: "numeric" });
+/** A period is a local time of its form, which no time zone may shift. */
+const periodDateFormat = new Intl.DateTimeFormat(locale, {
+  year: "numeric",
+  month: "short",
+  day: "numeric",
+  timeZone: "UTC",
+});
+
+/** A spreadsheet then expects semicolons between cells. */
+export const hasDecimalComma = (0.5).toLocaleString(navigator.language).includes(",");
 
 /** @param {string} code */
 export function setLanguage(code) {
@@ -57,4 +67,18 @@ export function formatTime(unixTimeMs) {
   const date = new Date(unixTimeMs);
   const isToday = date.toDateString() === new Date().toDateString();
   return isToday ? timeFormat.format(date) : `${dateFormat.format(date)} ${timeFormat.format(date)}`;
+}
+
+/** @param {string} period A date, and after a `T` possibly a time. */
+export function formatPeriod(period) {
+  const [date, ...time] = period.split("T");
+  return [periodDateFormat.format(new Date(date)), ...time].join(" ");
+}
+
+/**
+ * Narrow spaces group the digits, since a point or a comma is a decimal mark to some readers.
+ * @param {number} count
+ */
+export function formatCount(count) {
+  return count.toLocaleString("en").replaceAll(",", "\u202f");
 }

@@ -204,3 +204,85 @@ interface Draft {
     unansweredIn?: string;
   };
 }
+
+/** A text by language. */
+type Label = Record<string, string>;
+
+interface FormChoice {
+  name: string;
+  label: Label;
+}
+
+interface FormField extends FormChoice {
+  type: "count" | "choice" | "text" | "position";
+  required: boolean;
+  choices: FormChoice[];
+}
+
+interface FormDefinition {
+  name: string;
+  title: Label;
+  period_hours: number | null;
+  utc_offset: string | null;
+  collectors: string[];
+  exempt_camps: string[];
+  fields: FormField[];
+  states: FormChoice[];
+}
+
+interface Form extends FormDefinition {
+  room: string;
+  version: number;
+  columns: FormField[];
+  closed: boolean;
+  collector: boolean;
+  current_period: string | null;
+  answered: boolean;
+  reminded_periods: string[];
+}
+
+interface FormAnswer {
+  camp: string;
+  user: string;
+  sent_at_ms: number;
+  values: Record<string, number | string | number[]>;
+  forwarded?: boolean;
+}
+
+interface FormTotal {
+  known_count: number;
+  sum: number | null;
+  choices?: Record<string, number>;
+}
+
+interface FormTotals {
+  period: string;
+  answered_count: number;
+  missing_count: number;
+  totals: Record<string, FormTotal>;
+}
+
+interface FormPeriod {
+  period: string;
+  previous: string | null;
+  next: string | null;
+  answers: FormAnswer[];
+  summary: FormTotals | null;
+  missing: { camp: string; reachable: boolean }[] | null;
+  reminded_at_ms: number | null;
+  catching_up: boolean;
+}
+
+interface FormRecord extends FormAnswer {
+  record: string;
+  state: string | null;
+  changes: { state: string; note: string; camp: string; user: string; sent_at_ms: number }[];
+}
+
+interface FormRecords {
+  records: FormRecord[];
+  count: number;
+  state_counts: Record<string, number>;
+  unreachable_camps: string[];
+  catching_up: boolean;
+}

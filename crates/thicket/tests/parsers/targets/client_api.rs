@@ -11,8 +11,7 @@ use thicket_server::config::ServerConfig;
 use thicket_server::provision::provision_federation;
 use tokio::runtime::Runtime;
 
-const FEDERATION: &str =
-    "rooms = [{ name = 'ops' }]\ncamps = [{ name = 'hq', listen = '127.0.0.1:0' }, { name = 'camp' }]";
+const FEDERATION: &str = "rooms = [{ name = 'ops', administrators = ['amina@hq'] }]\ncamps = [{ name = 'hq', listen = '127.0.0.1:0' }, { name = 'camp' }]";
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long the target waits for a sync whose `timeout` is not 0.
 const LONG_POLL_TIMEOUT: Duration = Duration::from_millis(20);

@@ -15,6 +15,8 @@ export const store = {
   timeline: undefined,
   /** @type {MessageCache | undefined} The results of the open search dialog. */
   searchResults: undefined,
+  /** @type {Form[]} Those of the joined rooms. */
+  forms: [],
   /** @type {Map<string, Message>} By message ID. */
   heldMessages: new Map(),
   /** @type {Map<string, UserAddress[]>} By room ID. */

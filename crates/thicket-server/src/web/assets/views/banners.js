@@ -5,6 +5,7 @@ import { isPageOutdated } from "../model/refresh.js";
 import { getRoomLink, getSelectedRoom, store } from "../model/store.js";
 import { getText } from "../strings.js";
 import { formatUnreadCount } from "./common.js";
+import { renderReminders } from "./forms/list.js";
 
 /** @param {number} seconds */
 function countMinutes(seconds) {
@@ -48,7 +49,7 @@ function renderUrgentAlert() {
 
 export function renderBanners() {
   return html`<div id="banners">
-    ${renderUrgentAlert()}
+    ${renderUrgentAlert()} ${renderReminders()}
     <div id="status" role="status">${listWarnings().map((text) => html`<p>${text}</p>`)}</div>
   </div>`;
 }

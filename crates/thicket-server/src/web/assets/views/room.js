@@ -1,11 +1,13 @@
 // The selected room.
 
 import { html, nothing } from "../libraries.js";
+import { listForms } from "../model/forms.js";
 import { changeMembership } from "../model/rooms.js";
 import { formatAddress, runAction, store } from "../model/store.js";
 import { getText } from "../strings.js";
 import { renderError } from "./common.js";
 import { renderComposer } from "./composer.js";
+import { renderFormsButton } from "./forms/list.js";
 import { openDetailsDialog } from "./room_dialogs.js";
 import { renderTimeline } from "./timeline.js";
 
@@ -107,11 +109,12 @@ export function renderRoom(room) {
     room.urgent && getText("room.all_urgent"),
     room.signed && getText("room.signed"),
   ];
+  const formsButton = listForms(room.room).length > 0 ? renderFormsButton(room, "show-forms") : nothing;
   const detailsButton = html`<button id="show-details" @click=${() => openDetailsDialog(room)}>
     ${getText("room.details")}
   </button>`;
   return html`<section id="room">
-    ${renderHeader(room.name, summary.filter(Boolean).join(" · "), timeline ? detailsButton : nothing)}
+    ${renderHeader(room.name, summary.filter(Boolean).join(" · "), timeline ? [formsButton, detailsButton] : nothing)}
     ${timeline ? renderConversation(room, timeline) : renderJoinPanel(room)}
   </section>`;
 }

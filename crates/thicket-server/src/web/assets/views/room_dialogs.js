@@ -7,6 +7,7 @@ import { formatAddress, store } from "../model/store.js";
 import { getText } from "../strings.js";
 import { renderUser } from "./common.js";
 import { Dialog, renderNameSection } from "./dialog.js";
+import { renderFormsButton } from "./forms/list.js";
 import { promptForUser } from "./user_picker.js";
 
 export function openCreateDialog() {
@@ -135,6 +136,7 @@ function renderAdministratorButtons(room) {
   return [
     renderButton("add-poster", "details.add_poster", "roles", { poster: true }),
     renderButton("remove-user", "details.remove_user", "remove"),
+    renderFormsButton(room, "manage-forms"),
   ];
 }
 

@@ -5,7 +5,7 @@ import { html, nothing } from "../libraries.js";
 import { isMessage, MessageCache } from "../model/message_cache.js";
 import { getRoomLink, getSender, isActionRunning, requestRender, runAction, store } from "../model/store.js";
 import { openTimeline } from "../model/timeline.js";
-import { formatTime, getText } from "../strings.js";
+import { formatTime, getText, hasDecimalComma } from "../strings.js";
 import { readFields, renderError, renderUser } from "./common.js";
 import { Dialog } from "./dialog.js";
 import { renderTexts } from "./relations.js";
@@ -53,8 +53,6 @@ function openExportDialog(searchFields) {
     const nameParts = [store.rooms.get(fields.room)?.name ?? "thicket", fields.since, fields.until];
     return downloadFile(`export?${parameters}`, `${nameParts.filter(Boolean).join("_")}.csv`);
   };
-  // A spreadsheet expects semicolons where the decimal mark is the comma.
-  const hasDecimalComma = (0.5).toLocaleString(navigator.language).includes(",");
   const renderFields = () =>
     html`${renderSelectionFields(searchFields)}
       <label>

@@ -1,0 +1,319 @@
+//! Forms. `docs/manual/forms.md` describes them, and the crate `thicket-forms` has their logic.
+//!
+//! Everything is derived from the stored messages when it is read. Only the catalog and the totals of periods are cached, each
+//! with a fingerprint of its messages.
+
+mod export;
+mod periods;
+mod records;
+mod sending;
+mod views;
+
+use std::cmp::Ordering;
+use std::collections::{BTreeSet, HashMap};
+use std::num::NonZeroUsize;
+use std::ops::RangeInclusive;
+use std::sync::{Arc, Mutex};
+
+pub use export::ExportRequest;
+use lru::LruCache;
+pub use records::RecordQuery;
+pub use sending::{AnswerRequest, AnswerTarget};
+use thicket_core::{Message, MessageId, MessageKind, Priority, RoomId, ServerId};
+use thicket_forms::{Catalog, Form, FormError, Key, PeriodSummary, Received, Schedule, select_current};
+use thicket_store::client::forms::{self, ALL_PREFIXES, Fingerprint, PayloadPrefix};
+use thicket_store::rusqlite::{self, Connection};
+pub use views::*;
+
+use super::entries::MS_PER_MINUTE;
+use super::{Authenticator, Coder, Database, Error, Result, Rooms, Sender, ServerStatus, Session, lock_mutex};
+use crate::ServerContext;
+
+const CACHED_SUMMARY_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
+const ALL_PERIODS: RangeInclusive<u32> = 0..=Key::MAX_PERIOD;
+/// A reminder is shown for this long, unless its period is answered.
+const REMINDER_LIFETIME_MINUTES: u32 = 7 * 24 * 60;
+
+/// The newest version of a form, and a period.
+type SummaryKey = (u32, u32);
+/// It has the fingerprints of the period's answers to each version.
+type CachedSummary = (Vec<Fingerprint>, Arc<PeriodSummary>);
+
+pub struct Forms {
+    context: ServerContext,
+    database: Arc<Database>,
+    rooms: Arc<Rooms>,
+    authenticator: Arc<Authenticator>,
+    status: Arc<ServerStatus>,
+    sender: Arc<Sender>,
+    coder: Arc<Coder>,
+    catalog: Mutex<(Fingerprint, Arc<Catalog>)>,
+    summaries: Mutex<LruCache<SummaryKey, CachedSummary>>,
+    /// Held from reading what a send depends on, such as a revision, until it is saved.
+    sending_lock: tokio::sync::Mutex<()>,
+}
+
+/// A form that a client may use.
+#[derive(Clone)]
+pub struct FormAccess {
+    form: Arc<Form>,
+    session: Session,
+    /// Whether the client may read the answers of other camps.
+    is_collector: bool,
+}
+
+impl FormAccess {
+    /// Returns the only server whose answers the client may read, unless it may read all.
+    fn get_readable_origin(&self) -> Option<ServerId> {
+        (!self.is_collector).then_some(self.session.server)
+    }
+
+    fn check_collector(&self) -> Result<()> {
+        let message = || format!("only the collectors of form {:?} may do this", self.form.name);
+        if self.is_collector { Ok(()) } else { Err(Error::Forbidden(message()).with_reason("not_collector")) }
+    }
+
+    fn get_schedule(&self) -> Result<Schedule> {
+        let message = || format!("form {:?} has records, and no periods", self.form.name);
+        self.form.get_definition().schedule.ok_or_else(|| Error::Invalid(message()))
+    }
+
+    fn check_records(&self) -> Result<()> {
+        let message = || format!("form {:?} has periods, and no records", self.form.name);
+        self.form.get_definition().schedule.map_or(Ok(()), |_| Err(Error::Invalid(message())))
+    }
+}
+
+impl From<FormError> for Error {
+    fn from(FormError(message): FormError) -> Self {
+        Self::Invalid(message).with_reason("invalid_form")
+    }
+}
+
+/// Returns, for each version of `form`, the prefixes of its messages in `periods`.
+fn list_prefixes(form: &Form, periods: RangeInclusive<u32>) -> impl Iterator<Item = RangeInclusive<PayloadPrefix>> {
+    form.versions.iter().map(move |version| {
+        let encode_key = |&period| Key { version: version.number, period }.encode();
+        encode_key(periods.start())..=encode_key(periods.end())
+    })
+}
+
+/// Returns the answers to `form` whose [`Key::period`] is in `periods`, replaced ones too.
+fn read_answers(
+    connection: &Connection,
+    form: &Form,
+    periods: RangeInclusive<u32>,
+    origin: Option<ServerId>,
+) -> rusqlite::Result<Vec<Received>> {
+    let mut answers = Vec::new();
+    for prefixes in list_prefixes(form, periods) {
+        let rows = forms::list_messages(connection, MessageKind::FORM_ANSWER, prefixes, origin)?.into_iter();
+        answers.extend(rows.filter_map(|row| Received::decode(form, &row.message, row.position, row.delivery)));
+    }
+    Ok(answers)
+}
+
+/// Returns the collectors' reminders for `periods` of `form`, each with its period.
+fn read_reminders(
+    connection: &Connection,
+    form: &Form,
+    periods: RangeInclusive<u32>,
+) -> rusqlite::Result<Vec<(u32, Message)>> {
+    let mut reminders = Vec::new();
+    for (version, prefixes) in form.versions.iter().zip(list_prefixes(form, periods)) {
+        let collectors = version.definition.list_collector_servers();
+        let rows = forms::list_messages(connection, MessageKind::FORM_REMINDER, prefixes, None)?.into_iter();
+        let messages = rows.map(|row| row.message).filter(|message| collectors.contains(&message.id.log.origin));
+        reminders.extend(messages.filter_map(|message| Some((Key::decode(&message.payload.bytes)?.period, message))));
+    }
+    Ok(reminders)
+}
+
+impl Forms {
+    pub(super) fn new(
+        context: ServerContext,
+        database: Arc<Database>,
+        rooms: Arc<Rooms>,
+        authenticator: Arc<Authenticator>,
+        status: Arc<ServerStatus>,
+        sender: Arc<Sender>,
+        coder: Arc<Coder>,
+    ) -> Self {
+        let (catalog, sending_lock) = Default::default();
+        let summaries = Mutex::new(LruCache::new(CACHED_SUMMARY_COUNT));
+        Self { context, database, rooms, authenticator, status, sender, coder, catalog, summaries, sending_lock }
+    }
+
+    fn read_catalog(&self, connection: &Connection) -> rusqlite::Result<Arc<Catalog>> {
+        let fingerprint = forms::compute_fingerprint(connection, MessageKind::FORM, ALL_PREFIXES)?;
+        let mut cached = lock_mutex(&self.catalog);
+        if cached.0 != fingerprint {
+            let rows = forms::list_messages(connection, MessageKind::FORM, ALL_PREFIXES, None)?;
+            *cached = (fingerprint, Arc::new(Catalog::new(rows.iter().map(|row| &row.message))));
+        }
+        Ok(cached.1.clone())
+    }
+
+    async fn load_catalog(self: &Arc<Self>) -> Result<Arc<Catalog>> {
+        self.database.run_lookup(self, Self::read_catalog).await
+    }
+
+    /// At a collecting camp, the named collectors and the room's administrators read all answers, as does a service token alone.
+    fn build_access(&self, session: &Session, form: &Arc<Form>) -> FormAccess {
+        let (definition, room) = (form.get_definition(), session.table.get_room(form.room));
+        let is_reader =
+            |user| definition.collectors.contains(&user) || room.is_some_and(|room| room.is_administrator(&user));
+        let is_collector = definition.list_collector_servers().contains(&session.server)
+            && session.get_user_id().is_none_or(is_reader);
+        FormAccess { form: form.clone(), session: session.clone(), is_collector }
+    }
+
+    pub async fn open_form(self: &Arc<Self>, session: &Session, room: &str, name: &str) -> Result<FormAccess> {
+        let room = self.rooms.describe_joined_room(session, self.rooms.resolve_room(session, room)?)?;
+        let catalog = self.load_catalog().await?;
+        let form = catalog.find_form(room.id, name).ok_or_else(|| {
+            Error::NotFound(format!("room {:?} has no form {name:?} on this server", room.name))
+                .with_reason("unknown_form")
+        })?;
+        Ok(self.build_access(session, form))
+    }
+
+    /// Lists the forms of the rooms that the client has joined.
+    pub async fn list_forms(self: &Arc<Self>, session: &Session) -> Result<Vec<FormView>> {
+        let (catalog, mut views) = (self.load_catalog().await?, Vec::new());
+        for form in catalog.list_forms().filter(|form| session.has_joined(form.room)) {
+            views.push(self.describe_form(&self.build_access(session, form)).await?);
+        }
+        Ok(views)
+    }
+
+    fn get_minute(&self) -> u32 {
+        (self.context.node.get_clock().get_unix_time_ms() / MS_PER_MINUTE) as u32
+    }
+
+    /// Returns the servers of `room` that are not retired.
+    fn list_room_servers(&self, room: RoomId) -> BTreeSet<ServerId> {
+        let (table, roster) = (self.rooms.get_table().0, self.context.node.get_roster());
+        let mut servers = table.get_room(room).map(|room| room.list_servers()).unwrap_or_default();
+        servers.retain(|&server| roster.get_server(server).is_none_or(|entry| !entry.retired));
+        servers
+    }
+
+    fn list_expected_servers(&self, form: &Form) -> BTreeSet<ServerId> {
+        form.list_expected_servers(&self.list_room_servers(form.room))
+    }
+
+    /// Runs [`select_current`]. Also returns whether the result is final for these `answers`, which it is not if it depends on
+    /// lineage records.
+    async fn resolve_replacements(&self, answers: Vec<Received>) -> Result<(Vec<Received>, bool)> {
+        let (answers, mut orderings) = (Arc::new(answers), HashMap::<(MessageId, MessageId), Ordering>::new());
+        loop {
+            let (answers, known_orderings) = (answers.clone(), orderings.clone());
+            let select = move || {
+                let mut unknown_pairs = Vec::new();
+                let current = select_current(&answers, |id, other| {
+                    let ordering = known_orderings.get(&(id, other)).copied();
+                    unknown_pairs.extend(ordering.is_none().then_some((id, other)));
+                    ordering.unwrap_or(Ordering::Equal)
+                });
+                (current, unknown_pairs)
+            };
+            let (current, unknown_pairs) = tokio::task::spawn_blocking(select).await?;
+            if unknown_pairs.is_empty() {
+                return Ok((current, orderings.is_empty()));
+            }
+            for (id, other) in unknown_pairs {
+                let ordering = self.context.node.call(move |node, now| node.compare_send_order(now, id, other)).await?;
+                orderings.insert((id, other), ordering);
+            }
+        }
+    }
+
+    /// Takes the arguments of [`read_answers`], and returns the current ones.
+    async fn load_current_answers(
+        &self,
+        form: &Arc<Form>,
+        periods: RangeInclusive<u32>,
+        origin: Option<ServerId>,
+    ) -> Result<Vec<Received>> {
+        let form = form.clone();
+        let answers = self.database.read(move |connection| read_answers(connection, &form, periods, origin)).await?;
+        Ok(if answers.is_empty() { answers } else { self.resolve_replacements(answers).await?.0 })
+    }
+
+    async fn has_own_answer(&self, form: &Arc<Form>, period: u32) -> Result<bool> {
+        Ok(!self.load_current_answers(form, period..=period, Some(self.context.server_id)).await?.is_empty())
+    }
+
+    /// Returns the periods of which this camp has been reminded and that it has yet to answer, each with a reminder.
+    async fn list_open_reminders(&self, form: &Arc<Form>) -> Result<Vec<(u32, MessageId)>> {
+        let (own_form, now_minute, mut open_reminders) = (form.clone(), self.get_minute(), Vec::new());
+        if form.closed_minute.is_some() || form.get_definition().exempt_servers.contains(&self.context.server_id) {
+            return Ok(open_reminders);
+        }
+        let mut reminders =
+            self.database.read(move |connection| read_reminders(connection, &own_form, ALL_PERIODS)).await?;
+        reminders.retain(|(_, message)| now_minute.saturating_sub(message.sent_minute) < REMINDER_LIFETIME_MINUTES);
+        reminders.sort_by_key(|&(period, _)| period);
+        for group in reminders.chunk_by(|first, second| first.0 == second.0) {
+            if !self.has_own_answer(form, group[0].0).await? {
+                open_reminders.extend(group.iter().map(|(period, message)| (*period, message.id)));
+            }
+        }
+        Ok(open_reminders)
+    }
+
+    /// Returns the form and the period of the stored reminder `id`.
+    pub(super) fn find_reminded_form(
+        &self,
+        connection: &Connection,
+        id: MessageId,
+    ) -> rusqlite::Result<Option<(Arc<Form>, u32)>> {
+        let key = forms::find_message(connection, id)?.and_then(|message| Key::decode(&message.payload.bytes));
+        let catalog = self.read_catalog(connection)?;
+        Ok(key.and_then(|key| Some((catalog.find_form_by_version(key.version)?.clone(), key.period))))
+    }
+
+    /// Like [`Self::find_reminded_form`], with the period as text, but `None` unless this camp has yet to answer.
+    pub(super) async fn find_open_reminder(self: &Arc<Self>, id: MessageId) -> Result<Option<(Arc<Form>, String)>> {
+        let query = move |forms: &Self, connection: &Connection| forms.find_reminded_form(connection, id);
+        let Some((form, period)) = self.database.read_with(self, query).await? else { return Ok(None) };
+        let is_open = self.list_open_reminders(&form).await?.contains(&(period, id));
+        let schedule = form.get_definition().schedule.filter(|_| is_open);
+        Ok(schedule.map(|schedule| (form, schedule.format_period(period))))
+    }
+
+    /// Returns the text of each of `answers` that has one.
+    async fn decode_texts<'a>(&self, answers: impl Iterator<Item = &'a Received>) -> Texts {
+        let build_message = |received: &Received| {
+            Some(Arc::new(Message {
+                id: received.id,
+                room: RoomId::UNDISCLOSED,
+                kind: MessageKind::Text,
+                priority: Priority::Normal,
+                user: received.user.clone(),
+                sent_minute: received.sent_minute,
+                // Text without a clock has the model of the first release.
+                room_clock: 1,
+                text_model: received.text_model,
+                payload: received.get_text()?.clone(),
+                addressing: Default::default(),
+            }))
+        };
+        let (messages, mut texts) = (Vec::from_iter(answers.filter_map(build_message)), Texts::new());
+        for (message, body) in messages.iter().zip(self.coder.decode_short_texts(messages.clone()).await) {
+            let body = match body {
+                Some(body) => body,
+                None => self.coder.decode_text(message.clone()).await,
+            };
+            texts.insert(message.id, body);
+        }
+        texts
+    }
+
+    /// Returns whether answers may be on their way to this server, and the names of the servers that it cannot reach.
+    async fn fetch_connectivity(&self) -> Result<(bool, BTreeSet<String>)> {
+        let status = self.status.fetch_status().await?;
+        Ok((status.is_behind(), status.unreachable_servers.into_iter().collect()))
+    }
+}

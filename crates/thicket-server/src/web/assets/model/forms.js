@@ -1,0 +1,133 @@
+// The forms of the user's rooms, and the answers that the user is filling in.
+
+import { ApiError, callApi, getRoomPath } from "../api.js";
+import { DRAFT_KEY_PREFIX, isSessionCurrent } from "../session.js";
+import { language } from "../strings.js";
+import { createRefresher } from "./refresh.js";
+import { createIdempotencyKey } from "./relations.js";
+import { formatAddress, store } from "./store.js";
+
+/** @type {Set<() => void>} The refreshers of the open views. */
+export const formListeners = new Set();
+
+export async function loadForms() {
+  const requestNumber = ++requestCount;
+  const { forms } = await callApi("GET", "forms");
+  if (requestNumber > appliedRequestNumber) [store.forms, appliedRequestNumber] = [forms, requestNumber];
+}
+
+let requestCount = 0;
+/** That of the list in the store. The responses to earlier requests are ignored. */
+let appliedRequestNumber = 0;
+const refreshFormList = createRefresher(1000, loadForms);
+
+export function refreshFormViews() {
+  formListeners.forEach((refresh) => refresh());
+}
+
+export function refreshForms() {
+  refreshFormList();
+  refreshFormViews();
+}
+
+/** @param {string} roomId */
+export function listForms(roomId) {
+  return store.forms.filter((form) => form.room === roomId);
+}
+
+/**
+ * Returns the latest version of `form` that the page has.
+ * @param {Form} form
+ */
+export function getLatestForm(form) {
+  return listForms(form.room).find(({ name }) => name === form.name) ?? form;
+}
+
+/** @param {Form} form */
+export function getFormPath(form) {
+  return `${getRoomPath(form.room)}/forms/${encodeURIComponent(form.name)}`;
+}
+
+/** @param {Label} label */
+export function selectLabel(label) {
+  return label[language] ?? label.und ?? label.en ?? Object.values(label)[0] ?? "";
+}
+
+/**
+ * Returns the value of `field` in `answer` as the user would type it.
+ * @param {FormAnswer | undefined} answer
+ * @param {FormField} field
+ */
+export function getInputText(answer, { name }) {
+  const value = answer && Object.hasOwn(answer.values, name) ? answer.values[name] : "";
+  return Array.isArray(value) ? value.map((degrees) => degrees.toFixed(5)).join(", ") : String(value);
+}
+
+/** What the user has typed for one period or record. It is kept, across reloads too, until the server has saved it. */
+export class AnswerDraft {
+  /**
+   * @param {Form} form
+   * @param {string} target A path below the form's: that of a period or a record, or `records` for a new one.
+   */
+  constructor(form, target) {
+    this.form = form;
+    this.target = target;
+    // A changed form may give a field another meaning.
+    this.key = `${DRAFT_KEY_PREFIX}${formatAddress(store.identity)} ${form.room} ${form.version} ${target}`;
+    this.attemptKey = `${DRAFT_KEY_PREFIX}${formatAddress(store.identity)} ${form.room} ${form.name} attempt`;
+  }
+
+  /** @returns {Record<string, string> | null} */
+  loadValues() {
+    return JSON.parse(localStorage.getItem(this.key) ?? "null");
+  }
+
+  /** @param {Record<string, string>} values */
+  storeValues(values) {
+    if (isSessionCurrent()) localStorage.setItem(this.key, JSON.stringify(values));
+  }
+
+  discard() {
+    [this.key, this.attemptKey].forEach((key) => localStorage.removeItem(key));
+  }
+
+  /** Whether the server may have saved a new record without the page having learned of it. */
+  get hasUnansweredAttempt() {
+    return this.target === "records" && localStorage.getItem(this.attemptKey) !== null;
+  }
+
+  /**
+   * Sends `body` as a new record, unless an earlier attempt had no answer. It then repeats that one, and corrects its record.
+   * @param {object} body
+   */
+  async addRecord(body) {
+    const path = `${getFormPath(this.form)}/records`;
+    const earlier = JSON.parse(localStorage.getItem(this.attemptKey) ?? "null");
+    const attempt = earlier ?? { body, idempotencyKey: createIdempotencyKey() };
+    const isChanged = JSON.stringify(attempt.body) !== JSON.stringify(body);
+    if (isSessionCurrent()) localStorage.setItem(this.attemptKey, JSON.stringify(attempt));
+    let record;
+    try {
+      ({ record } = await callApi("POST", path, attempt.body, { "Idempotency-Key": attempt.idempotencyKey }));
+    } catch (error) {
+      // The server looks the key up before it gives one of these refusals.
+      const isRefused = error instanceof ApiError && ["invalid_request", "busy", "conflict"].includes(error.code);
+      if (isRefused) localStorage.removeItem(this.attemptKey);
+      if (!isRefused || !isChanged) throw error;
+      await this.addRecord(body);
+      return;
+    }
+    if (isChanged) await callApi("PUT", `${path}/${record}`, body);
+  }
+
+  /** @param {Record<string, string>} values */
+  async send(values) {
+    const body = { version: this.form.version, values };
+    if (this.target === "records") {
+      await this.addRecord(body);
+      localStorage.removeItem(this.attemptKey);
+    } else await callApi("PUT", `${getFormPath(this.form)}/${this.target}`, body);
+    localStorage.removeItem(this.key);
+    refreshForms();
+  }
+}

@@ -1,0 +1,351 @@
+//! Forms through the HTTP API.
+
+use serde_json::{Value, json};
+use thicket_server::Server;
+use thicket_server::testing::InjectedFaults;
+
+use crate::alert_client::{enable_alerts, poll_alerts};
+use crate::client::*;
+use crate::federation::{build_chain, start_chain_servers};
+use crate::support::*;
+
+const STOCK: &str = "/v1/rooms/operations/forms/stock";
+const REQUESTS: &str = "/v1/rooms/operations/forms/supply-request";
+
+/// Makes `amina@hq` the administrator of the room of `federation_text`.
+fn create_deployment(federation_text: &str) -> Deployment {
+    Deployment::new(
+        &federation_text.replace("name = 'operations'", "name = 'operations', administrators = ['amina@hq']"),
+    )
+}
+
+/// Returns a daily form in whose time zone it is about noon, so that no test crosses the end of a period.
+fn build_stock_form() -> Value {
+    let hour = (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 3600 % 24) as i64;
+    json!({
+        "name": "stock", "title": {"en": "Stock", "fr": "Réserves"}, "period_hours": 24, "utc_offset": format!("{:+}", 12 - hour),
+        "fields": [
+            {"name": "water", "type": "count", "label": "Water (litres)"},
+            {"name": "road", "type": "choice", "choices": ["open", "closed"]},
+            {"name": "camp", "type": "text"},
+            {"name": "well", "type": "position"},
+        ],
+    })
+}
+
+async fn post_form(client: &Client, definition: Value) -> Value {
+    client.call_api("POST /v1/rooms/operations/forms", definition).await
+}
+
+async fn post_supply_request_form(client: &Client) {
+    post_form(client, client.fetch_json("/v1/forms/templates").await["templates"][1].clone()).await;
+}
+
+async fn send_answer(client: &Client, values: Value) -> (u16, Value) {
+    client.send_request(&format!("PUT {STOCK}/periods/current"), json!({"values": values})).await
+}
+
+async fn answer_water(client: &Client, water: u32) {
+    assert_eq!(send_answer(client, json!({"water": water})).await.0, 201);
+}
+
+/// Returns the current period once it has the sum `water` and lacks `missing_camps`.
+async fn wait_for_total(client: &Client, water: u32, missing_camps: &[&str]) -> Value {
+    let is_expected = |reply: &Value| {
+        reply["summary"]["totals"]["water"]["sum"] == water && list_strings(&reply["missing"], "/camp") == missing_camps
+    };
+    client.wait_for_reply(&format!("{STOCK}/periods/current"), is_expected).await
+}
+
+async fn wait_for_form(client: &Client, path: &str) -> Value {
+    client.wait_for_reply(path, |form| form["version"].is_number()).await
+}
+
+/// Returns the rows of an export, without the notes on catching up.
+async fn fetch_export(client: &Client, path_and_query: &str) -> Vec<String> {
+    let text = client.build_request(&format!("GET {path_and_query}")).send().await.unwrap().text().await.unwrap();
+    let lines = text.trim_start_matches('\u{feff}').split_terminator("\r\n");
+    lines.filter(|line| !line.contains("incomplete:")).map(|line| line.replace('"', "")).collect()
+}
+
+/// Starts `hq`, `relay` and `field`, each with one user.
+async fn start_camps(deployment: &Deployment) -> ([Server; 3], [Client; 3]) {
+    let servers = start_chain_servers(deployment).await;
+    let clients = [(0, "amina"), (1, "kofi"), (2, "jean")].map(|(index, name)| Client::add_user(&servers[index], name));
+    (servers, clients)
+}
+
+#[tokio::test]
+async fn collector_gets_totals_and_missing_camps_and_a_relay_reads_nothing() {
+    let deployment = create_deployment(&build_chain(""));
+    let ([hq, relay, _field], [amina, kofi, jean]) = start_camps(&deployment).await;
+    let period = get_string(&post_form(&amina, build_stock_form()).await, "current_period");
+    let announcement =
+        "📋 New form: Stock\nWater (litres); road; camp; well\nAnswer it under Forms on your camp's page.";
+    jean.wait_for_bodies("operations", &[announcement]).await;
+    let mut events = amina.open_stream("notices=true", "").await;
+    answer_water(&jean, 5).await;
+    let values = json!({"water": "١ ٢٠٠", "road": "Closed", "camp": "=low\nfuel", "well": "18,5392; -72,335"});
+    assert_eq!(send_answer(&jean, values).await.1["period"], period);
+    assert_eq!(send_answer(&amina, json!({"water": "?", "road": "closed"})).await.0, 201);
+    events.read_event("forms").await.unwrap();
+
+    let reply = wait_for_total(&amina, 1200, &["relay"]).await;
+    assert_eq!(
+        reply["answers"][0]["values"],
+        json!({"water": 1200, "road": "closed", "camp": "=low\nfuel", "well": [18.5392, -72.335]})
+    );
+    let totals = &reply["summary"]["totals"];
+    assert_eq!(
+        (&totals["water"]["unknown_count"], &totals["road"]["choices"]),
+        (&json!(1), &json!({"open": 0, "closed": 2}))
+    );
+    assert_eq!(amina.fetch_json(&format!("{STOCK}/periods")).await["periods"], json!([reply["summary"]]));
+    let rows = fetch_export(&amina, &format!("{STOCK}/export?delimiter=semicolon")).await;
+    assert_eq!(
+        rows[0],
+        "period;camp;status;water;road;camp.field;well.latitude;well.longitude;user;sent_utc;message_id"
+    );
+    assert!(
+        rows[1].starts_with(&format!("{period};field;answered;1200;closed;'=low\nfuel;18,53920;-72,33500;jean;")),
+        "{rows:?}"
+    );
+    assert!(rows[2].starts_with(&format!("{period};hq;answered;;closed;;;;amina;")), "{rows:?}");
+    assert_eq!(rows[3..], [format!("{period};relay;missing;;;;;;;;")]);
+
+    assert!(!has_bytes_on_disk(&relay, b"jean") && has_bytes_on_disk(&hq, b"jean"));
+    for (client, own_camps) in [(&kofi, &[][..]), (&Client::add_user(&hq, "chen"), &["hq"]), (&jean, &["field"])] {
+        let reply = client.fetch_json(&format!("{STOCK}/periods/current")).await;
+        assert_eq!((list_strings(&reply["answers"], "/camp"), &reply["summary"]), (own_camps.to_vec(), &Value::Null));
+        assert_eq!(fetch_export(client, &format!("{STOCK}/export")).await.len(), 2);
+        for request in [
+            format!("GET {STOCK}/periods"),
+            format!("POST {STOCK}/periods/current/reminders"),
+            format!("DELETE {STOCK}"),
+        ] {
+            assert_eq!(client.fetch_status_code(&request).await, 403, "{request}");
+        }
+    }
+
+    answer_water(&kofi, 0).await;
+    jean.call_api(&format!("DELETE {STOCK}/periods/{period}"), json!({})).await;
+    let reply = wait_for_total(&amina, 0, &["field"]).await;
+    assert_eq!(amina.fetch_json(&format!("{STOCK}/periods")).await["periods"], json!([reply["summary"]]));
+}
+
+#[tokio::test]
+async fn reminder_alerts_only_the_missing_camps_until_they_answer() {
+    let deployment = create_deployment(&build_chain(""));
+    let (_servers, [amina, kofi, jean]) = start_camps(&deployment).await;
+    let mut definition = build_stock_form();
+    definition["exempt_camps"] = json!(["hq"]);
+    let period = get_string(&post_form(&amina, definition).await, "current_period");
+    let topic = enable_alerts(&jean).await;
+    jean.call_api("PUT /v1/me/alerts", json!({"language": "fr"})).await;
+    wait_for_form(&kofi, STOCK).await;
+    answer_water(&kofi, 7).await;
+    wait_for_total(&amina, 7, &["field"]).await;
+    let reminder_request = format!("POST {STOCK}/periods/current/reminders");
+    assert_eq!(amina.call_api(&reminder_request, json!({})).await, json!({"camp_count": 1}));
+
+    jean.wait_for_reply(STOCK, |form| form["reminded_periods"] == json!([period])).await;
+    let expected = format!("À remplir : Réserves, {period}");
+    wait_until("the alert", async || list_strings(&poll_alerts(&jean, &topic, "").await, "/message") == [&expected])
+        .await;
+    for client in [&amina, &kofi] {
+        assert_eq!(client.fetch_json(STOCK).await["reminded_periods"], json!([]));
+    }
+    answer_water(&jean, 1).await;
+    assert_eq!(jean.fetch_json(STOCK).await["reminded_periods"], json!([]));
+    assert_eq!(poll_alerts(&jean, &topic, "").await, json!([]));
+}
+
+#[tokio::test]
+async fn totals_return_after_lost_disks_of_the_collector_and_of_a_camp() {
+    let deployment = create_deployment(&build_chain(""));
+    let ([hq, _relay, field], [amina, _, jean]) = start_camps(&deployment).await;
+    post_form(&amina, build_stock_form()).await;
+    wait_for_form(&jean, STOCK).await;
+    answer_water(&jean, 5).await;
+    answer_water(&jean, 6).await;
+    wait_for_total(&amina, 6, &["hq", "relay"]).await;
+    let replace_disk = async |server: Server, camp: &str, user: &str| {
+        server.stop().await.unwrap();
+        std::fs::remove_dir_all(deployment.load_config(camp).data_directory).unwrap();
+        let server = deployment.start_server(camp).await;
+        let client = Client::add_user(&server, user);
+        (server, client)
+    };
+
+    let (field, jean) = replace_disk(field, "field", "jean").await;
+    inject_faults(&field, InjectedFaults { clock_offset_s: -3600.0, ..Default::default() }).await;
+    wait_for_form(&jean, STOCK).await;
+    answer_water(&jean, 7).await;
+    wait_for_total(&amina, 7, &["hq", "relay"]).await;
+    let (_hq, amina) = replace_disk(hq, "hq", "amina").await;
+    wait_for_total(&amina, 7, &["hq", "relay"]).await;
+    assert_eq!(jean.fetch_json(&format!("{STOCK}/periods/current")).await["answers"][0]["values"], json!({"water": 7}));
+}
+
+#[tokio::test]
+async fn sender_sees_its_form_and_its_answer_while_they_are_held() {
+    let mut deployment = create_deployment(&build_chain(""));
+    deployment.time_scale = 1.0;
+    let hq = deployment.start_server("hq").await;
+    let amina = Client::add_user(&hq, "amina");
+    post_form(&amina, build_stock_form()).await;
+    for water in [5, 6] {
+        answer_water(&amina, water).await;
+        let reply = amina.fetch_json(&format!("{STOCK}/periods/current")).await;
+        assert_eq!(
+            (&reply["summary"]["totals"]["water"]["sum"], &reply["answers"][0]["forwarded"]),
+            (&json!(water), &json!(false))
+        );
+        assert_eq!(
+            reply["missing"],
+            json!([{"camp": "field", "reachable": false}, {"camp": "relay", "reachable": false}])
+        );
+    }
+    let request = format!("POST {STOCK}/periods/current/reminders");
+    assert_eq!(amina.call_api(&request, json!({})).await["camp_count"], 2);
+    let (status, error) = amina.send_request(&request, json!({})).await;
+    assert_eq!((status, &error["reason"], error["retry_after_s"].is_u64()), (429, &json!("recent_reminder"), true));
+}
+
+#[tokio::test]
+async fn each_request_is_a_record_whose_state_both_ends_set() {
+    let deployment = create_deployment(&build_chain(""));
+    let (_servers, [amina, kofi, jean]) = start_camps(&deployment).await;
+    post_supply_request_form(&amina).await;
+    wait_for_form(&jean, REQUESTS).await;
+    let build_body = |item: &str| json!({"values": {"item": item, "quantity": 40, "needed": "today"}});
+    let add_record = async |key: &str, item: &str| {
+        read_reply(
+            jean.build_request(&format!("POST {REQUESTS}/records"))
+                .header("Idempotency-Key", key)
+                .json(&build_body(item)),
+        )
+        .await
+    };
+    let (first, second) = (add_record("a", "tents").await, add_record("b", "tents").await);
+    assert_eq!(
+        (add_record("a", "tents").await, add_record("a", "tarps").await.1["reason"].clone()),
+        (first.clone(), json!("key_reused"))
+    );
+    let [first, second] =
+        [first, second].map(|(_, reply)| format!("{REQUESTS}/records/{}", get_string(&reply, "record")));
+    amina
+        .wait_for_reply(&format!("{REQUESTS}/records"), |reply| reply["state_counts"] == json!({"requested": 2}))
+        .await;
+
+    amina.call_api(&format!("POST {first}/states"), json!({"state": "dispatched", "note": "Truck 4, at 14:00"})).await;
+    assert_eq!(
+        jean.wait_for_reply(&first, |record| record["state"] == "dispatched").await["changes"][0]["note"],
+        "Truck 4, at 14:00"
+    );
+    jean.call_api(&format!("POST {first}/states"), json!({"state": "received"})).await;
+    jean.call_api(&format!("PUT {first}"), build_body("family tents")).await;
+    jean.call_api(&format!("DELETE {second}"), json!({})).await;
+    let reply = amina.wait_for_reply(&format!("{REQUESTS}/records"), |reply| reply["count"] == 1).await;
+    assert_eq!(
+        (&reply["state_counts"], &reply["records"][0]["values"]["item"]),
+        (&json!({"received": 1}), &json!("family tents"))
+    );
+    assert_contains(
+        &fetch_export(&amina, &format!("{REQUESTS}/export")).await[1],
+        &[",field,received,Truck 4, at 14:00,family tents,40,today,,,,jean,"],
+    );
+    assert_eq!(amina.fetch_json(&format!("{REQUESTS}/records?state=requested")).await["records"], json!([]));
+    assert_eq!(amina.fetch_status_code(&format!("DELETE {first}")).await, 403);
+    assert_eq!(
+        (
+            kofi.fetch_json(&format!("{REQUESTS}/records")).await["count"].clone(),
+            kofi.fetch_status_code(&format!("GET {first}")).await
+        ),
+        (json!(0), 404)
+    );
+}
+
+#[tokio::test]
+async fn changed_form_reads_each_answer_with_its_own_version_and_closed_form_takes_none() {
+    let deployment = create_deployment(SINGLE_CAMP);
+    let hq = deployment.start_server("hq").await;
+    let (amina, mut definition) = (Client::add_user(&hq, "amina"), build_stock_form());
+    let version = post_form(&amina, definition.clone()).await["version"].clone();
+    assert_eq!(post_form(&amina, definition.clone()).await["version"], version);
+    definition["fields"][0]["label"] = json!("Water (cubic metres)");
+    post_form(&amina, definition.clone()).await;
+    amina
+        .call_api(&format!("PUT {STOCK}/periods/current"), json!({"version": version, "values": {"water": 900}}))
+        .await;
+    let totals = &amina.fetch_json(&format!("{STOCK}/periods/current")).await["summary"]["totals"];
+    assert_eq!((&totals["water"]["sum"], &totals["water.2"]["sum"]), (&Value::Null, &json!(900)));
+
+    amina.call_api(&format!("DELETE {STOCK}"), json!({})).await;
+    assert_eq!(send_answer(&amina, json!({"water": 1})).await.1["reason"], "closed_form");
+    assert_eq!(post_form(&amina, definition).await["closed"], false);
+    let page = amina.wait_for_reply("/v1/rooms/operations/messages", |page| page["messages"][3].is_object()).await;
+    let headings = list_strings(&page["messages"], "/body").into_iter().filter_map(|body| body.split(':').next());
+    assert_eq!(Vec::from_iter(headings), ["📋 New form", "📋 Changed form", "📋 Closed form", "📋 Changed form"]);
+    let sync = amina.fetch_json("/_matrix/client/v3/sync").await.to_string();
+    assert_contains(sync, &["📋 New form: Stock\\nWater (litres); road"]);
+}
+
+#[tokio::test]
+async fn bad_input_is_refused_with_its_cause_and_saves_nothing() {
+    let deployment = create_deployment(SINGLE_CAMP);
+    let hq = deployment.start_server("hq").await;
+    let [amina, jean] = ["amina", "jean"].map(|name| Client::add_user(&hq, name));
+    post_form(&amina, build_stock_form()).await;
+    for (values, field, reason) in [
+        (json!({"water": "1.200"}), "water", "ambiguous_number"),
+        (json!({"water": 1.2}), "water", "invalid_count"),
+        (json!({"water": -1}), "water", "invalid_count"),
+        (json!({"water": 1, "well": "18.5"}), "well", "invalid_position"),
+        (json!({"road": "ajar"}), "road", "unknown_choice"),
+        (json!({"Water": 1}), "Water", "unknown_field"),
+        (json!({"camp": "x".repeat(4001)}), "camp", "long_answer"),
+        (json!({"water": null}), "water", "empty_answer"),
+    ] {
+        let (status, error) = send_answer(&jean, values).await;
+        assert_eq!((status, &error["field"], &error["reason"]), (400, &json!(field), &json!(reason)), "{error}");
+    }
+    for (request, expected) in [
+        (format!("PUT {STOCK}/periods/2007-01-10"), "by the form's age and this server's clock"),
+        (format!("PUT {STOCK}/periods/2207-01-10"), "by the form's age and this server's clock"),
+        (format!("PUT {STOCK}/periods/10.01.2027"), "must be a local date"),
+        (format!("POST {STOCK}/records"), "has periods, and no records"),
+        (format!("DELETE {STOCK}/periods/current"), "has no answer"),
+        (format!("GET {STOCK}/periods?limit=0"), "limit is 0"),
+        (format!("GET {STOCK}/export?since=1980-01-01"), "must select 1 to 10000 periods"),
+        (format!("GET {REQUESTS}"), "has no form \"supply-request\""),
+    ] {
+        assert_contains(
+            get_string(&amina.send_request(&request, json!({"values": {"water": 1}})).await.1, "message"),
+            &[expected],
+        );
+    }
+    assert_eq!(jean.fetch_json(STOCK).await["answered"], false);
+
+    let private_room =
+        get_string(&amina.call_api("POST /v1/rooms", json!({"name": "ward", "access": "invite_only"})).await, "room");
+    for (client, room, key, value, expected) in [
+        (&jean, "operations", "name", json!("other"), "not an administrator"),
+        (&amina, &private_room, "name", json!("other"), "needs an open or seeded room"),
+        (&amina, "operations", "period_hours", json!(12), "cannot change"),
+        (&amina, "operations", "collectors", json!(["amina@south"]), "the camp \"south\""),
+        (&amina, "operations", "period", json!(24), "unknown field `period`"),
+    ] {
+        let mut definition = build_stock_form();
+        definition[key] = value;
+        assert_contains(
+            get_string(&client.send_request(&format!("POST /v1/rooms/{room}/forms"), definition).await.1, "message"),
+            &[expected],
+        );
+    }
+    jean.call_api("POST /v1/rooms/operations/leave", json!({})).await;
+    assert_eq!(
+        (jean.fetch_json("/v1/forms").await, jean.fetch_status_code(&format!("GET {STOCK}")).await),
+        (json!({"forms": []}), 403)
+    );
+}
