@@ -41,10 +41,10 @@ class Camp:
     def matrix_id(self):
         return f"@{self.user}:{self.name}"
 
-    def call_api(self, path, body=None):
-        """Send a GET request, or a POST request if there is a `body`."""
+    def call_api(self, path, body=None, method=None):
+        """The default `method` is GET, or POST if there is a `body`."""
         data = None if body is None else json.dumps(body).encode()
-        request = Request(f"{self.url}/v1/{path}", data, {"Authorization": f"Bearer {self.token}"})
+        request = Request(f"{self.url}/v1/{path}", data, {"Authorization": f"Bearer {self.token}"}, method=method)
         with urlopen(request, timeout=TIMEOUT_S) as response:
             return json.loads(response.read() or "null")
 

@@ -80,8 +80,7 @@ async fn collector_gets_totals_and_missing_camps_and_a_relay_reads_nothing() {
     let deployment = create_deployment(&build_chain(""));
     let ([hq, relay, _field], [amina, kofi, jean]) = start_camps(&deployment).await;
     let period = get_string(&post_form(&amina, build_stock_form()).await, "current_period");
-    let announcement =
-        "📋 New form: Stock\nWater (litres); road; camp; well\nAnswer it under Forms on your camp's page.";
+    let announcement = "New form: Stock\nWater (litres); road; camp; well\nAnswer it under Forms on your camp's page.";
     jean.wait_for_bodies("operations", &[announcement]).await;
     let mut events = amina.open_stream("notices=true", "").await;
     answer_water(&jean, 5).await;
@@ -286,9 +285,9 @@ async fn changed_form_reads_each_answer_with_its_own_version_and_closed_form_tak
     assert_eq!(post_form(&amina, definition).await["closed"], false);
     let page = amina.wait_for_reply("/v1/rooms/operations/messages", |page| page["messages"][3].is_object()).await;
     let headings = list_strings(&page["messages"], "/body").into_iter().filter_map(|body| body.split(':').next());
-    assert_eq!(Vec::from_iter(headings), ["📋 New form", "📋 Changed form", "📋 Closed form", "📋 Changed form"]);
+    assert_eq!(Vec::from_iter(headings), ["New form", "Changed form", "Closed form", "Changed form"]);
     let sync = amina.fetch_json("/_matrix/client/v3/sync").await.to_string();
-    assert_contains(sync, &["📋 New form: Stock\\nWater (litres); road"]);
+    assert_contains(sync, &["New form: Stock\\nWater (litres); road"]);
 }
 
 #[tokio::test]

@@ -50,6 +50,7 @@ function renderInput({ name, type, required, choices }, text, isInvalid) {
 class AnswerEditor {
   /** @type {ApiError | undefined} The server's refusal of one value. */
   fieldError;
+  needsFocus = false;
 
   /**
    * @param {import("../dialog.js").Dialog} dialog
@@ -78,7 +79,7 @@ class AnswerEditor {
     } catch (error) {
       if (!(error instanceof ApiError && error.field)) throw error;
       this.fieldError = error;
-      if (this.dialog.isOpen) document.getElementsByName(INPUT_PREFIX + error.field)[0]?.focus();
+      this.needsFocus = true;
       return;
     }
     if (this.dialog.isOpen) this.handleSaved();
@@ -87,7 +88,8 @@ class AnswerEditor {
   /** @param {FormField} field */
   renderField(field) {
     const error = this.fieldError?.field === field.name ? this.fieldError.message : "";
-    return html`<label class=${field.type}>
+    // What was typed during a send would be neither sent nor kept.
+    return html`<label class=${field.type} ?inert=${isActionRunning(this.dialog.actionName)}>
       <span
         >${renderLabel(field.label)}
         ${field.required ? html`<small>${getText("form.required")}</small>` : nothing}</span
@@ -101,6 +103,10 @@ class AnswerEditor {
   render(buttons = nothing) {
     const { dialog, draft } = this;
     const isRunning = isActionRunning(dialog.actionName);
+    if (this.needsFocus && !isRunning) {
+      this.needsFocus = false;
+      queueMicrotask(() => document.getElementsByName(INPUT_PREFIX + this.fieldError?.field)[0]?.focus());
+    }
     const storeDraft = (/** @type {{currentTarget: HTMLFormElement}} */ event) =>
       draft.storeValues(this.selectValues(readFields(event.currentTarget)));
     const discardDraft = () => {

@@ -94,6 +94,7 @@ export function describePeriod(form, period) {
 }
 
 /**
+ * Time runs from left to right, as in the plot.
  * @param {Form} form
  * @param {FormPeriod} reply
  * @param {(period: string) => void} selectPeriod
@@ -108,10 +109,10 @@ export function renderPeriodNavigation(form, { period, previous, next }, selectP
     >
       ${direction === "earlier" ? "‹" : "›"}
     </button>`;
-  return html`<div id="period-navigation">
+  return html`<div id="period-navigation" dir="ltr">
     ${renderButton(previous, "earlier")}
     <p>
-      <strong>${describePeriod(form, period)}</strong>
+      <strong dir="auto">${describePeriod(form, period)}</strong>
       <small><bdi dir="ltr">UTC${form.utc_offset}</bdi></small>
     </p>
     ${renderButton(next, "later")}
@@ -143,7 +144,7 @@ export function renderValues(form, answer) {
     };
     const unknown = html`<span class="muted">${column.type === "text" ? "–" : getText("form.unknown")}</span>`;
     return html`<dt>${renderLabel(column.label)}</dt>
-      <dd><bdi>${text === "" ? unknown : content[column.type]()}</bdi></dd>`;
+      <dd class=${text === "" ? "" : column.type}><bdi>${text === "" ? unknown : content[column.type]()}</bdi></dd>`;
   };
   return html`<dl class="values">${form.columns.map(renderValue)}</dl>`;
 }

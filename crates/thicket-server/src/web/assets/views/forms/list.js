@@ -55,8 +55,12 @@ function renderForm(dialog, form) {
       </button>
       ${renderButton(form.period_hours && form.collector, "form.totals", () => openTotalsDialog(form))}
       ${renderButton(!form.period_hours, "form.answers", () => openRecordsDialog(form))}
-      ${renderButton(room?.administrator, "form.change", () => room && openEditorDialog(room, form, () => openFormsDialog(form.room)))}
-      ${renderButton(room?.administrator && !form.closed, "form.close", closeForm)}
+    </div>
+    <div class="member-controls" ?hidden=${!room?.administrator}>
+      <button class="link" @click=${() => room && openEditorDialog(room, form, () => openFormsDialog(form.room))}>
+        ${getText("form.change")}
+      </button>
+      <button class="link" ?hidden=${form.closed} @click=${closeForm}>${getText("form.close")}</button>
     </div>
   </li>`;
 }

@@ -41,7 +41,9 @@ function renderTotal(column, total, answers) {
   </details>`;
   const value = total.sum === null ? lines : html`<bdi dir="ltr">${formatCount(total.sum)}</bdi>`;
   return html`<tr data-name=${column.name}>
-    <th scope="row">${renderLabel(column.label)} ${unknownCamps.length > 0 ? unknownList : nothing}</th>
+    <th scope="row">
+      ${renderLabel(column.label)} ${unknownCamps.length > 0 && total.known_count > 0 ? unknownList : nothing}
+    </th>
     <td>${total.known_count === 0 ? html`<span class="muted">${getText("form.unknown")}</span>` : value}</td>
   </tr>`;
 }
