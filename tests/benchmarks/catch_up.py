@@ -60,7 +60,7 @@ def fill_relay(federation: Federation, message_count: int, texts: list[str]) -> 
 
     with ThreadPoolExecutor(FILL_THREAD_COUNT) as executor:
         list(executor.map(post_texts, range(FILL_THREAD_COUNT)))
-    federation.wait_for_status(ORIGINS, lambda status: status["unsent_count"] == 0, 300)
+    federation.wait_for_status(ORIGINS, lambda status: status["unforwarded_count"] == 0, 300)
     federation.wait_for_catch_up(["relay"], 900)
     federation.stop_processes(*ORIGINS, "relay")
 

@@ -41,7 +41,7 @@ def measure_contact(federation: Federation, texts: list[str], options: argparse.
     federation.change_link("heal", "fast")
     wait_until(lambda: count_sent_messages(federation, "fast") > start_count, 300, "the fast link carries a message")
     first_message_s = time.monotonic() - start_time
-    federation.wait_for_status(["sender"], lambda status: status["unsent_count"] == 0, 900)
+    federation.wait_for_status(["sender"], lambda status: status["unforwarded_count"] == 0, 900)
     return {"first_message_s": first_message_s, "all_sent_s": time.monotonic() - start_time}
 
 
@@ -67,7 +67,7 @@ def measure_swing(federation: Federation, texts: list[str], options: argparse.Na
     time.sleep(options.period_s)
     federation.change_link("set", "fast", "bps=10000000")
     start_time, orders = time.monotonic(), dict(send_times)
-    federation.wait_for_status(["sender"], lambda status: status["unsent_count"] < 100, 900)
+    federation.wait_for_status(["sender"], lambda status: status["unforwarded_count"] < 100, 900)
     recovery_s = time.monotonic() - start_time
     wait_until(lambda: orders.keys() <= arrival_times.keys(), 300, "all urgent messages have arrived")
     delays_s = sorted(arrival_times[body] - send_time for body, send_time in orders.items())
