@@ -73,7 +73,7 @@ async def test_reminded_camp_answers_in_arabic_and_the_collector_sees_the_total(
 
     page = await open_page(omar, **PHONE, locale="ar")
     await page.locator(".reminder").click()
-    await find_input(page, "people").fill("١.٢٠٠")
+    await find_input(page, "people").fill("١.٢٠٠")  # noqa: RUF001
     await page.locator("#send-answer").click()
     await expect(page.locator("label", has=find_input(page, "people")).get_by_role("alert")).to_contain_text("1200")
     await expect(find_input(page, "people")).to_be_focused()
