@@ -537,11 +537,12 @@ impl Storage for SqliteStorage {
             // A rank with a clock names its origin, so the index alone excludes the rows of other origins.
             let mut statement = connection.prepare_cached(&format!(
                 "SELECT {MESSAGE_COLUMNS} FROM timeline INDEXED BY timeline_by_rank CROSS JOIN messages ON messages.id = message
-                 WHERE timeline.room = ?1 AND rank >= ?2 AND delivery != {PREVIEW_DELIVERY} AND {kinds}
+                 WHERE timeline.room = ?1 AND rank >= ?2 AND rank < ?4 AND delivery != {PREVIEW_DELIVERY} AND {kinds}
                  AND (?3 ISNULL OR rank >> {RANK_CLOCK_SHIFT} = 0 OR rank >> {RANK_ORIGIN_SHIFT} & 65535 = ?3)
                  AND (?3 ISNULL OR log >> 32 = ?3) ORDER BY rank DESC, position DESC"
             ))?;
-            let parameters = params![room.0 as i64, crate::timeline::clamp_integer(query.min_rank), query.origin.map(|origin| origin.0)];
+            let [min_rank, end_rank] = [query.min_rank, query.end_rank].map(crate::timeline::clamp_integer);
+            let parameters = params![room.0 as i64, min_rank, query.origin.map(|origin| origin.0), end_rank];
             let rows = statement.query_map(parameters, decode_wire_message)?;
             rows.take(query.limit).map(|message| message.map(Arc::new)).collect()
         })

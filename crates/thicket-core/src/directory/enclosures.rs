@@ -1,7 +1,7 @@
 //! Passes messages of a private room to servers that were not their recipients. An *enclosure* is the message of the kind
 //! [`MessageKind::ROOM_HISTORY`] that holds them, as their origins sent them. Its payload is their list and a [`Trailer`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -38,31 +38,6 @@ struct Trailer {
 fn decode_enclosure(plaintext: &Message) -> (Vec<Arc<Message>>, Trailer) {
     let (messages, rest) = postcard::take_from_bytes(&plaintext.payload.bytes).unwrap_or_default();
     (messages, decode_value(rest).unwrap_or_default())
-}
-
-/// Returns whether an enclosure that this server has sent or received has brought `message` to `server`.
-pub(super) fn is_enclosed(store: &mut Store, server: ServerId, message: &Message) -> bool {
-    let relations = store.run_operation(|storage| storage.list_relations(message.id));
-    relations.into_iter().filter(|relation| relation.kind == MessageKind::ROOM_HISTORY).any(|relation| {
-        let enclosure = store.read_message(relation.message);
-        enclosure.is_some_and(|enclosure| enclosure.kind == relation.kind && enclosure.is_addressed_to(server))
-    })
-}
-
-impl Room {
-    /// Removes the messages that [`Directory::resend_enclosure`] has deferred and that are stored by now. Returns them for each
-    /// recipient that is still in the room.
-    pub(super) fn take_deferred_enclosures(&mut self, store: &mut Store) -> BTreeMap<ServerId, Vec<Arc<Message>>> {
-        let mut messages_by_server = BTreeMap::<_, Vec<_>>::new();
-        self.extension.deferred_enclosures.retain(|&id, servers| {
-            let Some(message) = store.read_message(id) else { return true };
-            for &server in servers.iter().filter(|&&server| self.state.has_server(server)) {
-                messages_by_server.entry(server).or_default().push(message.clone());
-            }
-            false
-        });
-        messages_by_server
-    }
 }
 
 impl Directory {
@@ -149,24 +124,13 @@ impl Directory {
     /// Sends the recipients of this server's `enclosure` its messages again, as they are stored now.
     pub fn resend_enclosure(&mut self, now: Instant, store: &mut Store, enclosure: &Message) {
         let Some(plaintext) = self.decrypt_enclosure(enclosure) else { return };
-        let (mut room, mut servers) = (self.copy_room(plaintext.room), enclosure.addressing.recipients.clone());
+        let mut room = self.copy_room(plaintext.room);
         let (enclosed, Trailer { fragment, .. }) = decode_enclosure(&plaintext);
         let fragment_id = fragment.filter(|fragment| fragment.is_last).map(|fragment| fragment.message);
-        let (mut messages, mut deferred_ids) = (Vec::new(), Vec::new());
-        for id in enclosed.iter().map(|message| message.id).chain(fragment_id) {
-            // A recovering server may have forgotten a removal, and may get the messages back later than their enclosure.
-            match store.read_message(id).filter(|_| !self.is_recovering_room(&room)) {
-                Some(message) => messages.push(message),
-                None => deferred_ids.push(id),
-            }
-        }
-        room.extension.has_unforwarded_messages |= self.is_recovering_room(&room);
-        for id in deferred_ids {
-            room.extension.deferred_enclosures.entry(id).or_default().extend(&servers);
-        }
-        servers.retain(|&server| room.has_server(server));
-        if !servers.is_empty() {
-            self.send_enclosures(&mut room, &servers, &messages, true);
+        // The task waits until this server has recovered, since it may have forgotten a removal.
+        let ids = Vec::from_iter(enclosed.iter().map(|message| message.id).chain(fragment_id));
+        for &server in &enclosure.addressing.recipients {
+            room.extension.tasks.entry(server).or_default().due_ids.extend(&ids);
         }
         self.save_room(now, store, room);
     }

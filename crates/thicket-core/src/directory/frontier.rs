@@ -9,6 +9,8 @@ use super::spans::{get_clock, get_first_rank};
 use crate::message::{LogId, Message, MessageId, RANK_ORIGIN_SHIFT, ServerId};
 use crate::storage::Store;
 
+/// The frontier of this many origins fits in a record.
+pub(super) const MAX_FRONTIER_ORIGINS: usize = 200;
 const MAX_RANK_SEQUENCE: u32 = (1 << RANK_ORIGIN_SHIFT) - 1;
 
 /// Compares two messages of one origin like [`SendOrder::compare_message`](crate::storage::SendOrder::compare_message).

@@ -5,18 +5,16 @@
 //!
 //! An invitation entitles its server to the inviter's latest messages, the *window*, and to all that the inviter had not shown, which
 //! are those outside its *frontier*. The inviter encloses all of these that are not delivered, and so does each origin for its own,
-//! since either may be gone. `revisions` covers the corrections and withdrawals of what the server has from elsewhere.
+//! since either may be gone. `queries` covers what the server lacks of its earlier memberships, and the revisions of what it has from elsewhere.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::enclosures::is_enclosed;
-use super::frontier::{CompareMessages, Frontier};
+use super::frontier::{CompareMessages, Frontier, MAX_FRONTIER_ORIGINS};
 use super::marks::MarkKind;
 use super::persistence::{EntryKey, put_entry};
-use super::record::{Invitation, encode_value};
+use super::record::{Invitation, Window, encode_value};
 use super::spans::{Boundary, get_first_rank};
 use super::state::RoomState;
 use super::{Access, Directory, Room};
@@ -27,8 +25,6 @@ use crate::time::Instant;
 /// A window has at most this many messages, and this many bytes of those that are not delivered.
 pub(super) const HISTORY_MESSAGE_COUNT: usize = 100;
 const HISTORY_BYTES: usize = 8000;
-/// The frontier of this many origins fits in a record.
-const MAX_FRONTIER_ORIGINS: usize = 200;
 
 /// What an [`Invitation`] of another server requires of this one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,7 +51,45 @@ pub(super) struct PlannedHistory {
     messages: Vec<Arc<Message>>,
 }
 
+impl Window {
+    /// Returns this server's messages in the window, newest first, and the next older one. The window becomes what they leave of it.
+    /// A message that names `server` costs no bytes.
+    fn take_messages(
+        &mut self,
+        store: &mut Store,
+        room: RoomId,
+        server: ServerId,
+    ) -> (Vec<Arc<Message>>, Option<Arc<Message>>) {
+        let limit = self.message_count.saturating_add(1);
+        let mut messages =
+            store.read_room_history(room, HistoryQuery { end_rank: self.ranks.end, limit, ..HistoryQuery::ALL });
+        let take_message = |message: &&Arc<Message>| {
+            let byte_count = if message.is_addressed_to(server) { 0 } else { encode_value(message).len() };
+            let is_within =
+                self.message_count > 0 && byte_count <= self.byte_count && message.get_rank() >= self.ranks.start;
+            if is_within {
+                (self.message_count, self.byte_count) = (self.message_count - 1, self.byte_count - byte_count);
+                self.ranks.end = message.get_rank();
+            }
+            is_within
+        };
+        let window_length = messages.iter().take_while(take_message).count();
+        let omitted = messages.drain(window_length..).next();
+        (messages, omitted)
+    }
+}
+
 impl Room {
+    /// Returns the lowest rank in the windows of this server's membership since `entry_clock`, if it has their invitations.
+    fn find_window_rank(&self, entry_clock: u32) -> Option<u64> {
+        self.extension.window_ranks.range(entry_clock..).map(|(_, &rank)| rank).min()
+    }
+
+    /// Returns the rank from which this server has all messages. What it has from an earlier membership is not among the room's latest.
+    fn get_first_contiguous_rank(&self, entry_clock: u32) -> u64 {
+        self.find_window_rank(entry_clock).unwrap_or_else(|| get_first_rank(self.get_first_due_clock(entry_clock)))
+    }
+
     /// Returns whether `message` reaches `server` and is shown there, provided that it was subscribed in time.
     pub(super) fn is_delivered(&self, server: ServerId, message: &Message) -> bool {
         message.is_addressed_to(server) || message.room == self.id && self.is_in_span(server, message)
@@ -85,19 +119,13 @@ impl Room {
         last.filter(|last| last.log != message.id.log && self.is_below_own_start(message))
     }
 
-    /// Queues the own messages from `min_rank` on for `server`. If `is_new`, it may have passed some before it subscribed.
-    fn queue_own_messages(&mut self, server: ServerId, min_rank: u64, is_new: bool) {
-        let task = self.extension.tasks.entry(server).or_default();
-        task.own_rank = Some(task.own_rank.unwrap_or(u64::MAX).min(min_rank));
-        task.precedes_subscription |= is_new;
-    }
-
     /// Queues what is due at the servers whose users `difference` invites. The record with the frontier may never arrive.
     pub(super) fn queue_new_members(&mut self, own_server: ServerId, difference: &RoomState, is_new: bool) {
         let has_history = !self.hides_earlier_messages();
         for member in difference.list_users().filter(|member| has_history && member.user.server != own_server) {
             for start in member.list_boundaries(MarkKind::SPAN_START).filter(|&start| start > 0) {
-                self.queue_own_messages(member.user.server, get_first_rank(self.get_first_due_clock(start)), is_new);
+                let min_rank = get_first_rank(self.get_first_due_clock(start));
+                self.edit_task(member.user.server).queue_own_messages(min_rank, is_new);
             }
         }
     }
@@ -121,20 +149,14 @@ impl Directory {
         let (server, start_clock) = invitees
             .find_map(|member| Some((member.user.server, member.list_boundaries(MarkKind::SPAN_START).max()?)))
             .filter(|_| !room.hides_earlier_messages())?;
-        // What this server has from an earlier membership is not among the room's latest messages.
         let own_entry = room.find_entry_clock(self.server).unwrap_or(0);
-        let own_window_rank = room.extension.window_ranks.range(own_entry..).map(|(_, &rank)| rank).min();
-        let mut window_rank = own_window_rank.unwrap_or_else(|| get_first_rank(room.get_first_due_clock(own_entry)));
+        let (own_window_rank, mut window_rank) =
+            (room.find_window_rank(own_entry), room.get_first_contiguous_rank(own_entry));
         let invitee_entry = room.find_entry_clock(server);
-        let query = HistoryQuery { limit: self.history_limit.saturating_add(1), ..HistoryQuery::ALL };
-        let mut messages = store.read_room_history(room.id, query);
-        let mut byte_count = 0;
-        let is_within_limit = |message: &&Arc<Message>| {
-            byte_count += if message.is_addressed_to(server) { 0 } else { encode_value(message).len() };
-            byte_count <= HISTORY_BYTES && message.get_rank() >= window_rank
-        };
-        let window_length = messages.iter().take(self.history_limit).take_while(is_within_limit).count();
-        let omitted = messages.drain(window_length..).next();
+        let mut window =
+            Window { ranks: window_rank..u64::MAX, message_count: self.history_limit, byte_count: HISTORY_BYTES };
+        let (mut messages, omitted) = window.take_messages(store, room.id, server);
+        window.ranks.end = window.ranks.end.min(self.get_last_rank(room) + 1);
         window_rank = match &omitted {
             Some(omitted) => window_rank.max(omitted.get_rank() + 1),
             // The inviter's own window may still be on its way.
@@ -157,16 +179,28 @@ impl Directory {
             // A server that has left may have ended its subscription before the message arrived.
             let is_delivered =
                 message.is_addressed_to(server) || invitee_entry.is_some() && room.is_delivered(server, message);
-            message.get_rank() >= min_rank && !is_delivered && !is_enclosed(store, server, message)
+            message.get_rank() >= min_rank && !is_delivered && !store.is_enclosed(server, message.id)
         });
         messages.reverse();
+        let older_window = Some(window).filter(|window| {
+            invitee_entry.is_none()
+                && window.message_count > 0
+                && window.ranks.end > window.ranks.start.max(1)
+                && omitted.as_ref().is_none_or(|omitted| !window.ranks.contains(&omitted.get_rank()))
+        });
         let is_truncated = invitee_entry.is_none()
             && (room.extension.is_history_truncated
                 || omitted.is_some_and(|omitted| {
-                    !room.is_delivered(server, &omitted) && !is_enclosed(store, server, &omitted)
+                    !room.is_delivered(server, &omitted) && !store.is_enclosed(server, omitted.id)
                 }));
-        let invitation =
-            Invitation { server, start_clock, window_rank: window_rank.max(min_rank), frontier, is_truncated };
+        let invitation = Invitation {
+            server,
+            start_clock,
+            window_rank: window_rank.max(min_rank),
+            frontier,
+            is_truncated,
+            older_window,
+        };
         Some(PlannedHistory { invitation, messages })
     }
 
@@ -198,6 +232,17 @@ impl Directory {
             room.extension.is_history_truncated |= invitation.is_truncated;
         } else if inviter != self.server {
             self.add_entitlement(store, room, invitation, inviter, is_new);
+            // A server that lacks some of the window's messages would count older ones as within it.
+            let window = invitation.older_window.clone().filter(|_| is_new && room.has_server(invitation.server));
+            if let Some((mut window, own_entry)) = window.zip(room.find_entry_clock(self.server)) {
+                window.ranks.start = window.ranks.start.max(room.get_first_contiguous_rank(own_entry));
+                window.message_count = window.message_count.min(self.history_limit);
+                let (mut messages, _) = window.take_messages(store, room.id, invitation.server);
+                messages.retain(|message| {
+                    message.id.log.origin == self.server && !room.is_delivered(invitation.server, message)
+                });
+                room.edit_task(invitation.server).due_ids.extend(messages.iter().map(|message| message.id));
+            }
         } else if !self.entitlements.contains_key(&get_entitlement_key(room, invitation, inviter)) {
             // This server's own record has returned from a lost disk, and its enclosures may not.
             room.local.sponsored_servers.insert(invitation.server);
@@ -216,7 +261,7 @@ impl Directory {
     ) {
         let (is_inviter, mut frontier) = (inviter == self.server, invitation.frontier.clone());
         frontier.positions.retain(|&origin, _| is_inviter || origin == self.server);
-        room.queue_own_messages(invitation.server, frontier.get_end_rank(self.server), is_new);
+        room.edit_task(invitation.server).queue_own_messages(frontier.get_end_rank(self.server), is_new);
         let key = get_entitlement_key(room, invitation, inviter);
         let entitlement = Entitlement {
             frontier,
@@ -229,7 +274,7 @@ impl Directory {
 
     /// Returns whether this server, as the origin of the shown `message` or as an inviter, has to make sure that `server` gets it.
     /// `is_late` is whether the transport has brought it after all of this server's invitations.
-    fn is_due(
+    pub(super) fn is_due(
         &self,
         store: &mut Store,
         (room, server): (&Room, ServerId),
@@ -252,60 +297,6 @@ impl Directory {
                     || self.entitlements.get(&(room.id, server, start)).is_some_and(is_entitled)
             },
         )
-    }
-
-    /// Returns whether to call [`Self::serve_members`].
-    pub fn has_unserved_members(&self) -> bool {
-        // A recovering server may have forgotten a removal, and some of its own messages.
-        !self.unserved_rooms.is_empty() && !self.is_recovering()
-    }
-
-    /// Does the queued [`Task`](super::room::Task)s for the servers that are in their rooms. None of this server's own messages may be held.
-    pub fn serve_members(&mut self, now: Instant, store: &mut Store, compare_messages: CompareMessages) {
-        while let Some(id) = self.unserved_rooms.pop_first() {
-            let mut room = self.copy_room(id);
-            // Its opening queues it again.
-            if self.table.is_closed(&room) {
-                continue;
-            }
-            let mut tasks =
-                BTreeMap::from_iter(room.extension.tasks.extract_if(.., |&server, _| room.state.has_server(server)));
-            let mut servers = BTreeSet::from_iter(tasks.keys().copied());
-            // A recovery returns messages and invitations in any order, so it ends with one pass over the history.
-            let mut recovered_messages = Vec::new();
-            let has_invitations =
-                room.get_min_clock() > 0 || room.predates_spans() && room.get_access() == Some(Access::InviteOnly);
-            if std::mem::take(&mut room.extension.has_unforwarded_messages) && has_invitations {
-                servers.extend(room.list_servers().into_iter().filter(|&server| server != self.server));
-                recovered_messages = store.read_room_history(id, HistoryQuery::ALL);
-            }
-            let mut resent_messages = room.take_deferred_enclosures(store);
-            servers.extend(resent_messages.keys());
-            for server in servers {
-                let task = tasks.remove(&server).unwrap_or_default();
-                let query = |min_rank| HistoryQuery { min_rank, origin: Some(self.server), ..HistoryQuery::ALL };
-                let mut messages =
-                    task.own_rank.map(|rank| store.read_room_history(id, query(rank))).unwrap_or_default();
-                messages.retain(|message| task.precedes_subscription || !room.is_delivered(server, message));
-                messages
-                    .extend(recovered_messages.iter().filter(|message| !room.is_delivered(server, message)).cloned());
-                messages.retain(|message| {
-                    !message.is_addressed_to(server)
-                        && self.is_due(store, (&room, server), message, false, compare_messages)
-                });
-                messages.extend(resent_messages.remove(&server).into_iter().flatten());
-                messages.extend(self.read_requested_revisions(store, id, &task.requested_ids));
-                messages.retain(|message| !is_enclosed(store, server, message));
-                messages.sort_by_key(|message| (message.get_rank(), message.id));
-                messages.dedup_by_key(|message| message.id);
-                self.send_enclosures(&mut room, &[server], &messages, true);
-                if let Some(min_rank) = task.offer_rank {
-                    self.offer_revisions(store, &mut room, server, min_rank, &messages);
-                }
-            }
-            self.request_revisions(store, &mut room);
-            self.save_room(now, store, room);
-        }
     }
 
     /// Reports that the chat message `plaintext` is in the timeline. `is_new` is whether it was not there before.
@@ -332,8 +323,10 @@ impl Directory {
         let Some(message) = is_new.then(|| store.read_message(plaintext.id)).flatten() else { return };
         let mut room = Room::clone(&shown_room);
         self.record_direct_text(&mut room, plaintext);
-        self.review_shown_revisions(now, &mut room, &message);
-        if self.is_recovering_room(&room) || room.extension.deferred_enclosures.contains_key(&message.id) {
+        self.review_shown_message(now, &mut room, &message);
+        // A task may be waiting for this message.
+        self.unserved_rooms.extend(room.has_unserved_members().then_some(room.id));
+        if self.is_recovering_room(&room) {
             room.extension.has_unforwarded_messages = true;
         } else {
             let (is_own, is_late) = (message.id.log.origin == self.server, delivery != Delivery::History);
@@ -342,16 +335,16 @@ impl Directory {
             servers.retain(|&server| {
                 // An own message can return from a lost disk after this server has served its members.
                 let is_queued = is_own
-                    && room
-                        .extension
-                        .tasks
-                        .get(&server)
-                        .is_some_and(|task| task.own_rank.is_some_and(|rank| rank <= message.get_rank()));
+                    && room.extension.tasks.get(&server).is_some_and(|task| {
+                        task.own_rank.is_some_and(|rank| {
+                            (rank..task.examined_rank.unwrap_or(u64::MAX)).contains(&message.get_rank())
+                        })
+                    });
                 let is_delivered = message.is_addressed_to(server)
                     || room.is_delivered(server, &message) && (is_own || room.state.is_subscribed(server));
                 !(server == self.server || is_delivered || is_queued || room.extension.has_unforwarded_messages)
                     && self.is_due(store, (&room, server), &message, is_late, compare_messages)
-                    && !is_enclosed(store, server, &message)
+                    && !store.is_enclosed(server, message.id)
             });
             if !servers.is_empty() {
                 self.send_enclosures(&mut room, &servers, &[message], true);

@@ -125,9 +125,13 @@ pub(super) struct PairwiseKeys {
     roster: Arc<Roster>,
 }
 
+pub(super) fn derive_public_key(private_key: &Key) -> Key {
+    MontgomeryPoint::mul_base_clamped(*private_key).to_bytes()
+}
+
 impl PairwiseKeys {
     pub fn new(server: ServerId, private_keys: &[Key], roster: Arc<Roster>) -> Self {
-        let derive_pair = |&key: &Key| (key, MontgomeryPoint::mul_base_clamped(key).to_bytes());
+        let derive_pair = |&key: &Key| (key, derive_public_key(&key));
         let mut own_keys: Vec<_> = private_keys.iter().map(derive_pair).collect();
         own_keys.sort_by_key(|(_, key)| roster.get_server(server).is_none_or(|entry| entry.public_key != *key));
         Self { own_keys, shared_secrets: BTreeMap::new(), roster }

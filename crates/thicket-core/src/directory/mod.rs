@@ -33,12 +33,12 @@ mod member_starts;
 mod names;
 mod pending;
 mod persistence;
+mod queries;
 mod receiving;
 mod reconciliation;
 mod record;
 mod relations;
 mod replaced_keys;
-mod revisions;
 mod revocations;
 mod room;
 mod sending;
@@ -48,6 +48,7 @@ mod spans;
 mod splitting;
 mod state;
 mod table;
+mod tasks;
 #[cfg(test)]
 mod tests;
 mod upgrade;
@@ -132,8 +133,10 @@ pub(crate) struct Directory {
     /// The messages that this server has shown in each invite-only room, those that have expired included.
     shown_frontiers: BTreeMap<RoomId, frontier::Frontier>,
     entitlements: BTreeMap<history::EntitlementKey, history::Entitlement>,
-    /// The earliest time for each queued query for revisions.
+    /// The earliest time for each queued query.
     query_times: BTreeMap<RoomId, Instant>,
+    /// For each room, the timeout of its requests, and the messages in them.
+    requests: BTreeMap<RoomId, (Instant, BTreeSet<MessageId>)>,
     held_messages: held::HeldMessages,
     member_starts: member_starts::MemberStarts,
     /// The rooms for which [`Room::has_unserved_members`] holds.

@@ -211,7 +211,9 @@ pub fn carry_over_entries(
         room.extension.recovered_notices = later.extension.recovered_notices;
         room.extension.known_changes = later.extension.known_changes;
         room.extension.has_interrupted_backfill |= later.extension.has_interrupted_backfill;
-        room.extension.deferred_enclosures.extend(later.extension.deferred_enclosures);
+        for (server, task) in later.extension.tasks.into_iter().filter(|(_, task)| !task.due_ids.is_empty()) {
+            room.extension.tasks.entry(server).or_default().due_ids.extend(task.due_ids);
+        }
         entries.push((encode_value(&EntryKey::Room(id)), encode_value(&room)));
         entries.push((encode_value(&EntryKey::RoomExtension(id)), encode_value(&room.extension)));
     }
@@ -277,6 +279,7 @@ impl Directory {
             shown_frontiers: std::mem::take(&mut stored.shown_frontiers),
             entitlements: std::mem::take(&mut stored.entitlements),
             query_times: Default::default(),
+            requests: Default::default(),
             held_messages: Default::default(),
             member_starts: std::mem::take(&mut stored.member_starts),
             unserved_rooms,

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use super::enclosures::is_enclosed;
 use super::keys::{Envelope, PeerKeys, RoomKey, Secret, UNAUTHORIZED_EPOCH, UNUSABLE_EPOCH, get_fingerprint};
 use super::marks::MarkKind;
 use super::pending::Obstacle;
@@ -167,7 +166,7 @@ impl Directory {
         if message.kind.is_chat()
             && !(is_deferred && message.kind == MessageKind::TOMBSTONE)
             && (is_unrequested || self.needs_enclosure(&room, message))
-            && !is_enclosed(store, self.server, message)
+            && !store.is_enclosed(self.server, message.id)
         {
             self.withhold_message(now, store, room.id, message);
             if let Some(last) = room.find_outranking_id(message) {
@@ -257,7 +256,7 @@ impl Directory {
             Attachment::LegacyInvitation(_) | Attachment::FirstRank(_) => {
                 self.apply_legacy_attachment(store, room, record, attachment, is_new)
             }
-            _ if origin != self.server => room.apply_revision_attachment(store, origin, attachment),
+            _ if origin != self.server => self.apply_query_attachment(store, room, origin, attachment),
             _ => {}
         }
     }
@@ -345,10 +344,7 @@ impl Directory {
         if was_origin_absent && origin != self.server && room.has_server(origin) && may_answer {
             room.local.outdated_servers.insert(origin);
         }
-        // An inviter that took this server for a subscriber sends it no history.
-        let has_interrupted_subscription =
-            message.room == room.id && !previous_servers.contains(&self.server) && room.has_server(self.server);
-        room.local.has_skipped_messages |= self.has_lost_subscription(&difference) || has_interrupted_subscription;
+        room.local.has_skipped_messages |= self.has_lost_subscription(&difference);
         let mut dependent_servers = room.local.sponsored_servers.clone();
         // This is an own record that the disk had lost. The grant that followed an invitation in it may be destroyed.
         if origin == self.server {

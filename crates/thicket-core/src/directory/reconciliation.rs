@@ -102,8 +102,12 @@ impl Directory {
         }
         if let Some(previous) = previous.filter(|previous| room.is_private() && previous.state != room.state) {
             self.review_return(now, store, room, previous);
+            self.review_exits(store, room, previous);
         }
-        self.deadlines.extend(self.find_query_time(now, room).map(|time| (time, room.id)));
+        if room.is_private() && room.local.subscription.is_some() && !room.has_server(self.server) {
+            self.record_exit_frontier(store, room);
+        }
+        self.schedule_query_and_requests(now, room);
         self.release_withheld_messages(room, previous);
         self.update_subscription(now, room, false);
         let has_outdated_server = room.local.outdated_servers.iter().any(|&server| room.has_server(server));
@@ -270,7 +274,7 @@ impl Directory {
             if !self.table.is_closed(&room) {
                 self.accept_overdue_exits(now, &mut room);
                 self.send_deferred_records(&mut room, Priority::Normal);
-                self.send_query(now, &mut room);
+                self.send_query_and_requests(now, store, &mut room);
                 self.send_confirmations(store, &mut room);
                 self.save_room(now, store, room);
             }

@@ -4,6 +4,7 @@
 //! below 0x40 are those of wire version 6; see `legacy`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
@@ -65,6 +66,16 @@ pub(super) struct Invitation {
     pub frontier: Frontier,
     /// Whether the window leaves out messages that `server` may lack.
     pub is_truncated: bool,
+    /// Set if the inviter's messages do not fill the window, since older ones may have expired there.
+    pub older_window: Option<Window>,
+}
+
+/// The latest of a room's messages within `ranks`, up to `message_count` of them and `byte_count` bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Window {
+    pub ranks: Range<u64>,
+    pub message_count: usize,
+    pub byte_count: usize,
 }
 
 /// The invitation of 0.3.0.
@@ -84,13 +95,13 @@ pub(super) struct LegacyInvitation {
     pub last_minutes: BTreeMap<ServerId, u32>,
 }
 
-/// A revision that the origin of an offer shows.
+/// A message that the origin of an offer shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct OfferedRevision {
+pub(super) struct OfferedMessage {
     pub id: MessageId,
-    pub target: MessageId,
-    /// That of a correction, which orders it among those of `target`. It is `u32::MAX` for a withdrawal, which supersedes all.
-    pub clock: u32,
+    /// `None` within the receiver's spans. Otherwise the target of this revision, and the clock that orders it among the target's.
+    /// That of a withdrawal, which supersedes all, is `u32::MAX`.
+    pub target: Option<(MessageId, u32)>,
 }
 
 /// Any number of these follow the fields of a record.
@@ -118,10 +129,13 @@ pub(super) enum Attachment {
     Unused10(Vec<u64>),
     Unused11(Vec<MessageId>),
     Invitation(Invitation),
-    /// The origin may lack revisions from this rank on; see `revisions`.
-    RevisionQuery(u64),
-    RevisionOffer(Vec<OfferedRevision>),
-    RevisionRequest(Vec<MessageId>),
+    /// The origin may lack revisions from `min_rank` on, and the messages of its spans outside `exit_frontier`; see `queries`.
+    Query {
+        min_rank: u64,
+        exit_frontier: Option<Frontier>,
+    },
+    Offer(Vec<OfferedMessage>),
+    Request(Vec<MessageId>),
     /// For the origin itself, which 0.2.0 has invited: the lowest rank that it had shown at its upgrade.
     FirstRank(u64),
 }

@@ -4,10 +4,9 @@
 
 use std::collections::BTreeMap;
 
-use super::keys::derive_bytes;
+use super::keys::{derive_bytes, derive_public_key};
 use super::persistence::{EntryKey, put_entry};
 use crate::config::{Config, Key};
-use crate::derive_public_key;
 use crate::storage::Store;
 
 /// Encrypts or decrypts the private key of `public_key`.

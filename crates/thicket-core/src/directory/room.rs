@@ -69,10 +69,29 @@ pub(super) struct Task {
     pub own_rank: Option<u64>,
     /// Whether the other server may have passed those messages before it subscribed.
     pub precedes_subscription: bool,
+    /// Whether the same is sent of all origins and ranks, as after a recovery.
+    pub has_forwarding: bool,
     /// An offer of the revisions from this rank on.
     pub offer_rank: Option<u64>,
-    /// These revisions, which the other server has requested.
-    pub requested_ids: BTreeSet<MessageId>,
+    /// That offer also has the messages of the other server's spans that are outside this frontier.
+    pub exit_frontier: Option<Frontier>,
+    /// The messages from this rank on have been examined for the fields above.
+    pub examined_rank: Option<u64>,
+    /// These messages, once they are stored.
+    pub due_ids: BTreeSet<MessageId>,
+}
+
+impl Task {
+    pub fn queue_offer(&mut self, min_rank: u64) -> &mut Self {
+        self.offer_rank = Some(self.offer_rank.unwrap_or(u64::MAX).min(min_rank));
+        self
+    }
+
+    /// Queues the own messages from `min_rank` on. If `is_new`, the other server may have passed some before it subscribed.
+    pub fn queue_own_messages(&mut self, min_rank: u64, is_new: bool) {
+        self.own_rank = Some(self.own_rank.unwrap_or(u64::MAX).min(min_rank));
+        self.precedes_subscription |= is_new;
+    }
 }
 
 /// Like [`LocalState`], in an entry of its own that most rooms do not have. A new field goes last, and its default must be
@@ -92,19 +111,21 @@ pub(super) struct RoomExtension {
     pub is_history_truncated: bool,
     /// If an earlier release has invited this server, the messages before that, which were sent up to this minute.
     pub legacy_entry: Option<(Frontier, u32)>,
+    /// If this server was in the room at its upgrade, a rank above those that it had shown.
+    pub upgrade_rank: Option<u64>,
     /// A clock above that of each message that the subscription has brought, and that this server has not shown.
     pub withheld_end_clock: u32,
     /// Whether some of those have to be examined again.
     pub has_withheld_messages: bool,
-    /// The rank of the query for revisions that this server has yet to send.
+    /// The rank of the query that this server has yet to send.
     pub query_rank: Option<u64>,
+    /// What its subscription had brought when it ended, for that query.
+    pub exit_frontier: Option<Frontier>,
     pub tasks: BTreeMap<ServerId, Task>,
-    /// The revisions that this server has yet to request, by the server that has offered them.
+    /// The messages that this server has yet to request, by the server that has offered them.
     pub offered_ids: BTreeMap<ServerId, BTreeSet<MessageId>>,
     /// Whether this server has shown messages during a recovery, and has yet to forward them to its invitees.
     pub has_unforwarded_messages: bool,
-    /// The messages of erased enclosures that this server has yet to send again, each with its recipients.
-    pub deferred_enclosures: BTreeMap<MessageId, BTreeSet<ServerId>>,
     /// Whether this server has left the open room before it had its history, and has not got that since.
     pub has_interrupted_backfill: bool,
 
@@ -189,8 +210,14 @@ impl Room {
 
     pub(super) fn has_unserved_members(&self) -> bool {
         self.extension.has_unforwarded_messages
-            || !self.extension.offered_ids.is_empty()
             || self.extension.tasks.keys().any(|&server| self.state.has_server(server))
+    }
+
+    /// Returns the task for `server`, whose pass over the history then starts again.
+    pub(super) fn edit_task(&mut self, server: ServerId) -> &mut Task {
+        let task = self.extension.tasks.entry(server).or_default();
+        task.examined_rank = None;
+        task
     }
 
     /// Returns the origins whose earlier messages this server has requested. The requests may be complete.

@@ -143,7 +143,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::derive_public_key;
+    use crate::directory::keys::derive_public_key;
 
     proptest! {
         #[test]

@@ -17,11 +17,12 @@ use cluster::*;
 use proptest::prelude::*;
 use rand::SeedableRng;
 
+use super::keys::derive_public_key;
 use super::*;
 use crate::config::Config;
 use crate::message::{Draft, LogId, MessageKind, Payload, Priority};
 use crate::storage::{HistoryQuery, MemoryStorage, Relation, Storage};
-use crate::{Hint, HintKind, derive_public_key};
+use crate::{Hint, HintKind};
 
 #[test]
 fn encryption_adds_at_most_72_bits_and_hides_room_and_author() {

@@ -8,14 +8,13 @@ use serde::{Deserialize, Serialize};
 use super::certificates::Certificate;
 use super::confirmations::WithdrawalIds;
 use super::direct::{LogTag, WrittenText, get_log_tag};
-use super::enclosures::is_enclosed;
 use super::frontier::Frontier;
 use super::history::Entitlement;
 use super::keys::Encryption;
 use super::persistence::{EntryKey, put_entry};
 use super::record::{Attachment, Invitation, LegacyInvitation, Record, decode_value, encode_value};
 use super::revocations::{ChangeFingerprint, Revocation, RevocationNotice};
-use super::room::RoomExtension;
+use super::room::{RoomExtension, Task};
 use super::spans::Boundary;
 use super::state::RoomState;
 use super::{Access, Action, Directory, Outgoing, Role, Room, UserId};
@@ -69,6 +68,10 @@ fn convert_entry(ranks: &[u64], minute: u32, origin_minutes: &BTreeMap<ServerId,
 
 pub(super) fn decode_legacy_extension(value: Vec<u8>) -> Option<RoomExtension> {
     let legacy: LegacyExtension = decode_value(&[value, encode_value(&LegacyExtension::default())].concat())?;
+    let mut tasks = BTreeMap::<_, Task>::new();
+    for (id, servers) in legacy.deferred_enclosures {
+        servers.into_iter().for_each(|server| _ = tasks.entry(server).or_default().due_ids.insert(id));
+    }
     Some(RoomExtension {
         normal_grants: legacy.normal_grants,
         inherited_frontier: Frontier::from_ranks(&legacy.inherited_frontier),
@@ -88,7 +91,7 @@ pub(super) fn decode_legacy_extension(value: Vec<u8>) -> Option<RoomExtension> {
         known_changes: legacy.known_changes,
         former_confirmations: legacy.former_confirmations,
         written_logs: legacy.written_logs,
-        deferred_enclosures: legacy.deferred_enclosures,
+        tasks,
         has_interrupted_backfill: legacy.has_interrupted_backfill,
         has_withheld_messages: legacy.has_withheld_messages,
         ..RoomExtension::default()
@@ -110,6 +113,7 @@ impl Directory {
                     put_entry(store, &EntryKey::Position(room.id, origin), Some(position));
                 }
                 if room.predates_spans() {
+                    room.extension.upgrade_rank = room.has_server(self.server).then(|| frontier.get_last_rank() + 1);
                     self.import_invitations(store, &mut room, &history);
                 }
             }
@@ -132,7 +136,7 @@ impl Directory {
         let needs_entry = room.local.subscription.is_some()
             && room.extension.legacy_entry.is_none()
             && room.id.get_creator() != Some(self.server)
-            && history.iter().any(|message| is_enclosed(store, self.server, message));
+            && history.iter().any(|message| store.is_enclosed(self.server, message.id));
         let first_rank = history.iter().map(|message| message.get_rank()).min().filter(|_| needs_entry);
         if let Some((rank, key)) = first_rank.zip(room.keys.first()) {
             let (record, attachments) = (Record::Private(RoomState::default()), [Attachment::FirstRank(rank)]);
@@ -181,6 +185,7 @@ impl Directory {
                     window_rank: u64::MAX,
                     frontier,
                     is_truncated: false,
+                    older_window: None,
                 };
                 self.apply_invitation(store, room, &invitation, origin, true);
             }

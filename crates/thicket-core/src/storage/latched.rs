@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::{HistoryQuery, Storage, StorageError};
-use crate::message::{LogId, Message, MessageId, RoomId};
+use crate::message::{LogId, Message, MessageId, MessageKind, RoomId, ServerId};
 use crate::range_set::RangeSet;
 
 pub(crate) struct Store<S: ?Sized = dyn Storage> {
@@ -37,6 +37,26 @@ impl Store {
 
     pub fn read_room_history(&mut self, room: RoomId, query: HistoryQuery) -> Vec<Arc<Message>> {
         self.run_operation(|storage| storage.read_room_history(room, query))
+    }
+
+    /// Returns about `query.limit` of the messages that match `query`, and the rank from which those are complete.
+    pub fn read_room_page(&mut self, room: RoomId, query: HistoryQuery) -> (Vec<Arc<Message>>, u64) {
+        let messages = self.read_room_history(room, query);
+        let Some(last) = messages.last().filter(|_| messages.len() == query.limit) else {
+            return (messages, query.min_rank);
+        };
+        // Ranks can be equal, and the storage may have raised that of `last` after a disk loss.
+        let min_rank = last.get_rank().clamp(query.min_rank, query.end_rank - 1);
+        (self.read_room_history(room, HistoryQuery { min_rank, limit: usize::MAX, ..query }), min_rank)
+    }
+
+    /// Returns whether a [history enclosure](MessageKind::ROOM_HISTORY) that this server has sent or received has brought message `id` to `server`.
+    pub fn is_enclosed(&mut self, server: ServerId, id: MessageId) -> bool {
+        let relations = self.run_operation(|storage| storage.list_relations(id));
+        relations.into_iter().filter(|relation| relation.kind == MessageKind::ROOM_HISTORY).any(|relation| {
+            let enclosure = self.read_message(relation.message);
+            enclosure.is_some_and(|enclosure| enclosure.kind == relation.kind && enclosure.is_addressed_to(server))
+        })
     }
 
     /// Returns the sequence numbers in `sequences` that have no stored message.

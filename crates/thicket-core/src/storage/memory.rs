@@ -260,7 +260,7 @@ impl Storage for MemoryStorage {
             _ => None,
         };
         let mut messages = Vec::from_iter(ids.into_iter().rev().filter_map(find_shown).filter(|message| {
-            message.get_rank() >= query.min_rank
+            (query.min_rank..query.end_rank).contains(&message.get_rank())
                 && query.origin.is_none_or(|origin| origin == message.id.log.origin)
                 && (!query.has_only_revisions || message.kind.is_revision())
         }));

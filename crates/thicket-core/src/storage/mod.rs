@@ -39,6 +39,8 @@ pub type StateEntry = (Vec<u8>, Vec<u8>);
 #[derive(Clone, Copy, Debug)]
 pub struct HistoryQuery {
     pub min_rank: u64,
+    /// Exclusive.
+    pub end_rank: u64,
     pub origin: Option<ServerId>,
     /// See [`MessageKind::is_revision`].
     pub has_only_revisions: bool,
@@ -47,7 +49,10 @@ pub struct HistoryQuery {
 }
 
 impl HistoryQuery {
-    pub const ALL: Self = Self { min_rank: 0, origin: None, has_only_revisions: false, limit: usize::MAX };
+    pub const ALL: Self =
+        Self { min_rank: 0, end_rank: u64::MAX, origin: None, has_only_revisions: false, limit: usize::MAX };
+    /// As many messages as the protocol reads at once.
+    pub const PAGE: Self = Self { limit: 256, ..Self::ALL };
 }
 
 /// A transactional store. The first write opens a transaction, and reads see the open transaction's writes.

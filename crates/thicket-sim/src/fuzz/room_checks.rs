@@ -406,8 +406,18 @@ impl RoomChecker {
                     |user: &UserId| user.server == server && !self.exited_users.contains(&(text.room, user.clone()));
                 let may_have_left =
                     self.exited_servers.contains(&(text.room, server)) && !text.reachable_users.iter().any(has_stayed);
+                // A server that is back in a private room requests what its exit has overtaken from the present members.
+                let has_returned = || {
+                    let room = find_room(simulator, server, text.room)
+                        .filter(|room| text.is_private && room.has_server(server));
+                    room.is_some_and(|room| {
+                        let is_holder =
+                            |holder| list_shown_messages(simulator, holder).any(|(shown_id, _)| shown_id == **id);
+                        room.list_servers().into_iter().any(is_holder)
+                    })
+                };
                 // The record of the subscription may be destroyed.
-                let may_be_unsubscribed = is_large && (may_have_left || losses.has_gap(server));
+                let may_be_unsubscribed = is_large && (may_have_left && !has_returned() || losses.has_gap(server));
                 let may_lack_key = text.is_private && may_key_be_destroyed(simulator, losses, **id);
                 let may_be_erased = text.is_signed && erasable_ids.contains(id);
                 text.servers.contains(&server)

@@ -21,6 +21,7 @@ fn both_storages_select_by_rank_origin_and_kind() {
         (all, vec![3, 4, 1, 2, 0]),
         (HistoryQuery { limit: 2, ..all }, vec![3, 4]),
         (HistoryQuery { min_rank: 5 << RANK_CLOCK_SHIFT, ..all }, vec![3, 4, 1]),
+        (HistoryQuery { end_rank: 6 << RANK_CLOCK_SHIFT, limit: 2, ..all }, vec![1, 2]),
         (HistoryQuery { origin: Some(ServerId(2)), ..all }, vec![3, 2, 0]),
         (HistoryQuery { origin: Some(ServerId(1)), has_only_revisions: true, ..all }, vec![4]),
         (HistoryQuery { has_only_revisions: true, ..all }, vec![3, 4]),

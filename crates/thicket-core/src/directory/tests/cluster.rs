@@ -225,9 +225,8 @@ impl Cluster {
     /// Like the engine, serves the members of server `index` once it has shown all of its own messages.
     fn poll_action(&mut self, index: usize) -> Option<Action> {
         let is_own = |&other: &usize| usize::from(self.messages[other].id.log.origin.0) == index;
-        let directory = &self.servers[index].directory;
-        if directory.actions.is_empty()
-            && directory.has_unserved_members()
+        while self.servers[index].directory.actions.is_empty()
+            && self.servers[index].directory.has_unserved_members()
             && !self.list_missing(index).iter().any(is_own)
         {
             let Server { directory, store, .. } = &mut self.servers[index];

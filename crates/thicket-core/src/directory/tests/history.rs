@@ -206,20 +206,114 @@ fn new_account_reads_no_hidden_message_of_an_earlier_account_with_its_name() {
     }
 }
 
-/// The removal ends the subscription before the text arrives, and the text is older than the next window.
+/// Returns a large room in which the removal of `jean@1` has ended its subscription before `text_count` texts of `jean@2` arrived.
+/// Those are older than the next window.
+fn overtake_texts(cluster: &mut Cluster, text_count: usize, hides_earlier_messages: bool) -> RoomId {
+    let room = create_room(cluster, 14, hides_earlier_messages);
+    send_texts(cluster, "jean@2", room, "received", 3);
+    (0..text_count).for_each(|_| drop(cluster.send_text("jean@2", room, "due").unwrap()));
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    [0, 2].into_iter().for_each(|origin| cluster.pass_whole_log(1, origin));
+    cluster.synchronize_all();
+    send_texts(cluster, "amina@0", room, "report", 120);
+    room
+}
+
+/// Lists the origin of each enclosure of the message `id` for server 1.
+fn list_enclosing_servers(cluster: &mut Cluster, id: MessageId) -> Vec<u16> {
+    let relations = cluster.servers[1].store.storage.list_relations(id).unwrap();
+    relations.iter().map(|relation| relation.message.log.origin.0).collect()
+}
+
+fn find_text(cluster: &Cluster, index: usize, text: &str) -> MessageId {
+    cluster.servers[index].shown.iter().find(|(message, _)| *message.payload.bytes == *text.as_bytes()).unwrap().0.id
+}
+
 #[test]
-#[should_panic(expected = "the server lacks the text of its membership")]
-fn known_issue_server_that_returns_to_a_large_room_lacks_a_text_that_its_removal_overtook() {
+fn server_that_returns_to_a_large_room_gets_a_text_that_its_removal_overtook() {
+    for hides_earlier_messages in [false, true] {
+        let mut cluster = Cluster::new();
+        let room = overtake_texts(&mut cluster, 1, hides_earlier_messages);
+        add_member(&mut cluster, "amina@0", room, "jean@1");
+        let expected = [3, 1, if hides_earlier_messages { 0 } else { 100 }];
+        assert_eq!(["received", "due", "report"].map(|text| count_texts(&cluster, 1, text)), expected);
+        let ids = ["received", "due"].map(|text| find_text(&cluster, 2, text));
+        assert_eq!(ids.map(|id| list_enclosing_servers(&mut cluster, id).len()), [0, 1]);
+    }
+}
+
+#[test]
+fn returning_server_gets_overtaken_texts_of_several_pages() {
+    let (mut cluster, text_count) = (Cluster::new(), 2 * HistoryQuery::PAGE.limit + 1);
+    let room = overtake_texts(&mut cluster, text_count, false);
+    add_member(&mut cluster, "amina@0", room, "jean@1");
+    assert_eq!(["due", "report"].map(|text| count_texts(&cluster, 1, text)), [text_count, 100]);
+}
+
+#[test]
+fn returning_server_gets_an_overtaken_text_whose_origin_has_left() {
+    let mut cluster = Cluster::new();
+    let room = overtake_texts(&mut cluster, 1, false);
+    change_room(&mut cluster, "jean@2", room, Change::Leave);
+    add_member(&mut cluster, "amina@0", room, "jean@1");
+    assert_eq!(count_texts(&cluster, 1, "due"), 1);
+}
+
+#[test]
+fn returning_server_requests_a_text_from_the_next_member_if_the_first_does_not_answer() {
+    let mut cluster = Cluster::new();
+    let room = overtake_texts(&mut cluster, 1, false);
+    cluster.invite_user("amina@0", room, "jean@1");
+    cluster.pass_whole_log(1, 0);
+    cluster.synchronize_servers(&[1]);
+    [0, 2].into_iter().for_each(|index| (0..2).for_each(|origin| cluster.pass_whole_log(index, origin)));
+    [0, 2].into_iter().for_each(|origin| cluster.pass_whole_log(1, origin));
+    cluster.synchronize_servers(&[1, 2]);
+    let id = find_text(&cluster, 2, "due");
+    assert_eq!(list_enclosing_servers(&mut cluster, id), [2]);
+}
+
+#[test]
+fn returning_server_gets_an_overtaken_text_whose_clock_a_concurrent_exit_has_raised() {
     let mut cluster = Cluster::new();
     let room = create_room(&mut cluster, 14, false);
+    cluster.change_room("jean@3", room, Change::Leave).unwrap();
+    cluster.pass_whole_log(2, 3);
     cluster.send_text("jean@2", room, "due").unwrap();
     cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
     [0, 2].into_iter().for_each(|origin| cluster.pass_whole_log(1, origin));
     cluster.synchronize_all();
-    send_texts(&mut cluster, "amina@0", room, "report", 120);
+    send_texts(&mut cluster, "jean@2", room, "absence", 120);
     add_member(&mut cluster, "amina@0", room, "jean@1");
-    assert_eq!(count_texts(&cluster, 1, "report"), 100);
-    assert!(count_texts(&cluster, 1, "due") == 1, "the server lacks the text of its membership");
+    assert_eq!(["due", "absence"].map(|text| count_texts(&cluster, 1, text)), [1, 100]);
+}
+
+#[test]
+fn server_that_has_lost_its_disk_during_its_absence_gets_its_earlier_membership_back_when_it_returns() {
+    let mut cluster = Cluster::new();
+    let room = overtake_texts(&mut cluster, 1, false);
+    recover_disk(&mut cluster, 1, &[0, 1, 2]);
+    cluster.pass_whole_log(1, 0);
+    add_member(&mut cluster, "amina@0", room, "jean@1");
+    assert_eq!(["received", "due", "report"].map(|text| count_texts(&cluster, 1, text)), [3, 1, 100]);
+}
+
+#[test]
+fn origins_fill_the_window_with_texts_that_have_expired_at_the_inviter_and_send_no_older_ones() {
+    let mut cluster = Cluster::new();
+    let room = create_room(&mut cluster, 4, false);
+    send_texts(&mut cluster, "jean@3", room, "old", 20);
+    change_room(&mut cluster, "jean@3", room, Change::Leave);
+    send_texts(&mut cluster, "jean@1", room, "first", 90);
+    send_texts(&mut cluster, "jean@2", room, "second", 40);
+    send_texts(&mut cluster, "amina@0", room, "kept", 10);
+    add_member(&mut cluster, "amina@0", room, "jean@3");
+    for text in ["old", "first", "second"] {
+        let log = find_text(&cluster, 0, text).log;
+        cluster.servers[0].store.storage.delete_text(log, u32::MAX).unwrap();
+    }
+    add_member(&mut cluster, "amina@0", room, "jean@4");
+    assert_eq!(["old", "first", "second", "kept"].map(|text| count_texts(&cluster, 4, text)), [0, 50, 40, 10]);
 }
 
 #[test]

@@ -172,7 +172,7 @@ fn account_that_is_enabled_after_its_leave_gets_direct_text() {
 }
 
 #[test]
-fn origin_sends_no_messages_that_have_expired_at_the_inviter() {
+fn origin_whose_messages_have_expired_at_the_inviter_sends_only_the_latest() {
     let mut cluster = Cluster::new();
     let room = cluster.create_joined_room(&["jean@1"]);
     let ids = [(); 250].map(|()| cluster.send_text("jean@1", room, "report").unwrap().id);
@@ -180,7 +180,7 @@ fn origin_sends_no_messages_that_have_expired_at_the_inviter() {
     cluster.servers[0].store.storage.delete_text(ids[0].log, u32::MAX).unwrap();
     cluster.invite_user("amina@0", room, "jean@2");
     cluster.synchronize_all();
-    assert_eq!(cluster.list_texts(2).len(), 0);
+    assert_eq!(cluster.list_texts(2).len(), 100);
 }
 
 #[test]
@@ -455,6 +455,40 @@ fn known_issue_upgraded_server_that_an_earlier_release_invites_gets_whole_histor
     cluster.call_directory(15, |directory, now, store| directory.finish_recovery(now, store));
     cluster.synchronize_all();
     assert!(cluster.list_texts(15).len() <= 100, "the invitee shows texts from before its history");
+}
+
+#[test]
+fn invitee_of_an_earlier_release_that_returns_gets_an_overtaken_text_and_none_from_before_its_invitation() {
+    let mut cluster = Cluster::new();
+    let room = create_large_room_of_earlier_release(&mut cluster);
+    (0..5).for_each(|_| drop(cluster.send_text("jean@1", room, "earlier")));
+    cluster.synchronize_all();
+    cluster.pass_whole_log(15, 1);
+    cluster.call_directory(0, |directory, now, store| {
+        let (mut room, mut state) = (directory.copy_room(room), directory.copy_room(room).state);
+        state.edit_member(&get_user("jean@15")).marks.add(marks::MarkKind::INVITED, 0);
+        room.apply_own_state(state);
+        room.local.outdated_servers.insert(ServerId(15));
+        directory.save_room(now, store, room);
+    });
+    (0..2).for_each(|_| cluster.synchronize_all());
+    cluster.send_text("jean@3", room, "received").unwrap();
+    cluster.synchronize_all();
+    persistence::put_entry::<()>(&mut *cluster.servers[15].store, &persistence::EntryKey::ImportedHistories, None);
+    cluster.restart_server(15);
+
+    cluster.send_text("jean@2", room, "due").unwrap();
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@15"))).unwrap();
+    [0, 2].into_iter().for_each(|origin| cluster.pass_whole_log(15, origin));
+    cluster.synchronize_all();
+    (0..120).for_each(|_| drop(cluster.send_text("amina@0", room, "report")));
+    cluster.synchronize_all();
+    cluster.invite_user("amina@0", room, "jean@15");
+    cluster.synchronize_all();
+    assert_eq!(
+        Vec::from_iter(cluster.list_texts(15).into_iter().filter(|&text| text != "report")),
+        ["received", "due"]
+    );
 }
 
 /// Neither that exit nor that invitation has a boundary.
