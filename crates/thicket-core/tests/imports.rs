@@ -1,8 +1,8 @@
-//! Checks that the imports between the top-level modules of this crate point only downward.
+//! Checks that the imports between the top-level modules of this crate, and between the files of `directory`, point only downward.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// From the top. A module may import only those of later layers.
 const LAYERS: &[&[&str]] = &[
@@ -77,4 +77,68 @@ fn modules_import_only_from_lower_layers() {
             );
         }
     }
+}
+
+/// The files of `directory`, from the top. Its `mod.rs` declares their shared state, and is in no layer.
+const DIRECTORY_LAYERS: &[&[&str]] = &[
+    // The inputs.
+    &["persistence", "timeline", "timers", "held"],
+    &["recovery"],
+    &["receiving"],
+    &["public_records", "upgrade", "tasks"],
+    &["relations"],
+    &["commit"],
+    &["changes", "history"],
+    &["enclosures"],
+    // `save_room`, and the rules that it applies.
+    &["reconciliation"],
+    &["queries", "confirmations", "comparison", "revocations", "subscriptions", "direct"],
+    // The outputs.
+    &["sending", "pending"],
+    &["forms"],
+    &["grants", "decryption"],
+    &["certificates", "signed_relations", "splitting", "member_starts", "accounts"],
+    &["signatures", "authority", "authorship", "replaced_keys"],
+    &["action", "entries", "obstacle"],
+    // The data, which does not depend on `Directory`.
+    &["spans", "table", "legacy"],
+    &["room"],
+    &["local_state"],
+    &["record"],
+    &["keys", "frontier"],
+    &["state"],
+    &["member_coding"],
+    &["member"],
+    &["marks", "names"],
+];
+
+/// Those files all extend `Directory` and `Room`, so their calls need no import.
+#[test]
+fn directory_files_import_and_call_only_lower_layers() {
+    let paths = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("src/directory")).unwrap();
+    let read_file = |path: PathBuf| (path.file_stem().unwrap().to_str().unwrap().to_owned(), read_code(&path));
+    let mut files = BTreeMap::from_iter(paths.map(|entry| read_file(entry.unwrap().path())));
+    files.retain(|file, _| !["mod", "tests"].contains(&file.as_str()));
+    let find_layer = |file: &str| DIRECTORY_LAYERS.iter().position(|layer| layer.contains(&file));
+    let list_names = |code: &str, prefix: &str| {
+        BTreeSet::from_iter(
+            code.split(prefix).skip(1).filter_map(|rest| split_identifiers(rest).next().map(str::to_owned)),
+        )
+    };
+    let mut violations = Vec::new();
+    for (file, code) in &files {
+        let layer = find_layer(file).unwrap_or_else(|| panic!("file {file} is missing from DIRECTORY_LAYERS"));
+        // `Room` and `Directory` have some methods of the same name.
+        let own_functions = &list_names(code, "fn ") | &list_names(&files["room"], "fn ");
+        let imports = list_names(code, "super::");
+        for (other, other_code) in files.iter().filter(|(other, _)| *other != file && find_layer(other) <= Some(layer))
+        {
+            let methods = other_code.split_once("impl Directory").map(|(_, methods)| list_names(methods, "fn "));
+            let calls = &(&list_names(other_code, "pub(super) fn ") | &methods.unwrap_or_default()) - &own_functions;
+            let calls = calls.into_iter().filter(|name| code.contains(&format!(".{name}(")));
+            let names = calls.chain(imports.get(other).cloned());
+            violations.extend(names.map(|name| format!("{file} uses {name} of {other}")));
+        }
+    }
+    assert!(violations.is_empty(), "these uses are not of a lower layer: {violations:#?}");
 }

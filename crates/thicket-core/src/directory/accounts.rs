@@ -1,12 +1,13 @@
-//! Keeps an account that is added after a disk loss from inheriting what an earlier account with its name was given.
+//! Binds memberships to accounts, so that one that is added after a disk loss inherits nothing from an earlier one with its name.
 //!
 //! An answered invitation names its account. An unanswered one and a role in an open room have only the name, so those that
 //! arrive before the server has caught up wait for the operator unless the account is older than the loss, or they are newer.
 
+use super::entries::{EntryKey, put_entry};
 use super::marks::MarkKind;
-use super::persistence::{EntryKey, put_entry};
+use super::member::Member;
 use super::record::Attachment;
-use super::state::{Member, RoomState};
+use super::state::RoomState;
 use super::{Directory, Role, Room};
 use crate::message::LogId;
 use crate::storage::Store;
@@ -111,6 +112,53 @@ impl Directory {
                 member.bind_account(account.id);
             }
         }
+        room.apply_own_state(state);
+    }
+
+    /// Binds each new invitation to the account that has its name, and reports each user whom the room cannot reach.
+    pub(super) fn review_local_members(&mut self, store: &mut Store, room: &mut Room) {
+        let is_user = |member: &&Member| {
+            member.is_present() && !member.is_server() && room.get_description().is_some()
+                || member.has_left_direct_room(room.get_access())
+        };
+        for mut member in room.state.list_server_members(self.server).filter(is_user).cloned().collect::<Vec<_>>() {
+            let account = self.find_account(store, &member.user.name);
+            if !member.is_present() && account.is_none_or(|account| !account.is_reclaiming) {
+                continue;
+            }
+            let is_taken = member.is_bound() || member.marks.has_active(&[MarkKind::ACCOUNT_LOST]);
+            if let Some(account) = account.filter(|account| account.is_reclaiming || !is_taken) {
+                member.bind_account(account.id);
+            }
+            let problem = match account.filter(|account| member.belongs_to(account.id)) {
+                None if is_taken => Some(MarkKind::ACCOUNT_LOST),
+                None => Some(MarkKind::UNKNOWN),
+                Some(account) => {
+                    // A restore can enable an account again, so only the operator's command ends `DISABLED`.
+                    member.marks.cancel(&[MarkKind::ACCOUNT_LOST]);
+                    account.is_disabled.then_some(MarkKind::DISABLED)
+                }
+            };
+            if let Some(kind) = problem.filter(|&kind| !member.marks.has_active(&[kind])) {
+                member.marks.add(kind, self.draw_tag());
+            }
+            if room.state.find_member(&member.user) != Some(&member) {
+                let mut state = room.state.clone();
+                state.edit_member(&member.user).marks.merge(&member.marks);
+                room.apply_own_state(state);
+            }
+        }
+    }
+
+    /// Suspends the users of a local room whose records may be unreadable, since nobody can say who has left it.
+    pub(super) fn suspend_users(&mut self, room: &mut Room) {
+        tracing::warn!(
+            room = room.id.0,
+            "records of a private room were lost with this server's key; its users need `thicket user restore-rooms`"
+        );
+        let (mut state, tag) = (room.state.clone(), self.draw_tag());
+        let members = state.members.iter_mut().filter(|member| member.is_present());
+        members.for_each(|member| member.marks.add(MarkKind::DISABLED, tag));
         room.apply_own_state(state);
     }
 }

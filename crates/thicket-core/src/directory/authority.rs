@@ -4,7 +4,8 @@
 //! *ever* had an administrator, which gives the same answer in any order of arrival.
 
 use super::marks::{Mark, MarkKind};
-use super::state::{Member, RoomState};
+use super::member::Member;
+use super::state::RoomState;
 use super::{Directory, Room, UserId};
 use crate::message::{LogId, MessageId, RoomId, ServerId};
 use crate::time::Instant;

@@ -3,29 +3,18 @@
 //! The record that has invited or appointed it may reach the other servers late, or be destroyed with lost disks. That record
 //! therefore has a *certificate*, which the server stores with the room, and attaches to each record that needs authority.
 
-use serde::{Deserialize, Serialize};
-
 use super::marks::MarkKind;
-use super::record::{Attachment, encode_value};
-use super::state::{Member, RoomState};
+use super::member::Member;
+use super::record::{Attachment, Certificate, encode_value};
+use super::state::RoomState;
 use super::{Directory, Role, Room};
-use crate::message::{RoomId, SIGNATURE_BYTES, ServerId, Signature};
+use crate::message::{RoomId, SIGNATURE_BYTES, ServerId};
 
 const CERTIFICATE_CONTEXT: &str = "thicket room certificate 1";
 /// A chain has only the last certificates of a longer series of appointments.
 const MAX_CHAIN_LENGTH: usize = 4;
 const MAX_STATE_BYTES: usize = 500;
 const MAX_CERTIFICATE_BYTES: usize = MAX_STATE_BYTES + SIGNATURE_BYTES + 6;
-
-/// A part of a room's state that invites or appoints a user of `subject`, signed by the server that has made that change.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Certificate {
-    issuer: ServerId,
-    subject: ServerId,
-    #[serde(with = "super::member_coding")]
-    members: Vec<Member>,
-    signature: Signature,
-}
 
 fn encode_signed_fields(room: RoomId, issuer: ServerId, subject: ServerId, members: &[Member]) -> Vec<u8> {
     encode_value(&(CERTIFICATE_CONTEXT, room, issuer, subject, members))

@@ -6,11 +6,10 @@ use std::sync::Arc;
 use rand::RngExt;
 
 use super::marks::MarkKind;
+use super::names::{NameError, normalize_room_name};
 use super::record::encode_value;
 use super::state::{RoomState, derive_direct_room};
-use super::{
-    Access, AccountId, Description, Directory, Membership, NameError, Role, Room, UserId, normalize_room_name,
-};
+use super::{Access, AccountId, Description, Directory, Membership, Role, Room, UserId};
 use crate::message::{Draft, LogId, Message, MessageId, MessageKind, Priority, RoomId, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
@@ -526,5 +525,10 @@ impl Directory {
                 self.save_room(now, store, room);
             }
         }
+    }
+
+    /// Returns whether a local user leaves a direct room with `plan`.
+    pub fn is_direct_leave(&self, plan: &Plan) -> bool {
+        self.has_own_leave(&plan.room, &plan.state.get_difference(&plan.room.state))
     }
 }

@@ -9,21 +9,18 @@ use std::sync::Arc;
 
 use sha2::{Digest, Sha256};
 
-use super::record::{Record, encode_value};
-use super::state::{Member, RoomState, get_digest_prefix};
+use super::member::Member;
+use super::record::{Record, StateDigest, encode_value};
+use super::state::{RoomState, get_digest_prefix};
 use super::{Access, Action, Directory, Outgoing, Room};
 use crate::message::{Priority, RoomId, ServerId};
-use crate::storage::Store;
 use crate::time::Instant;
 
 /// A state is compared once it has been unchanged for this long, so that records on their way rarely cause a request.
 const COMPARISON_DELAY_S: f64 = 1800.0;
 
-/// Identifies a room and its state to the servers that have both, and tells the others nothing.
-pub(super) type StateDigest = [u8; 8];
-
 impl Room {
-    fn compute_digest(&self) -> StateDigest {
+    pub(super) fn compute_digest(&self) -> StateDigest {
         let marked_members = self.state.members.iter().filter(|member| !member.marks.is_empty());
         let content = (self.id, &self.state.description, &self.state.marks, Vec::from_iter(marked_members));
         get_digest_prefix(Sha256::new_with_prefix(encode_value(&content))).to_be_bytes()
@@ -43,62 +40,15 @@ impl Directory {
         }
     }
 
-    /// Ends the catch-up after a disk loss, and compares each private room. Lost disks may have destroyed a record of this
-    /// server whose marks others have, and those send nothing more to a server that they know to have left.
-    pub fn finish_refill(&mut self, now: Instant, store: &mut Store) {
-        self.update_refill(store, None);
-        for room in self.table.clone().list_rooms() {
-            if room.is_private() && room.has_server(self.server) && !room.is_local(self.server) {
-                let mut room = Room::clone(room);
-                (room.local.is_compared, room.local.is_comparison_due) = (true, true);
-                self.resume_comparison(now, &room);
-                self.save_room(now, store, room);
-            }
-        }
-    }
-
     pub(super) fn resume_comparison(&mut self, now: Instant, room: &Room) {
         if room.local.is_comparison_due {
             self.comparisons.push_back((now.add_seconds(COMPARISON_DELAY_S), room.id, room.compute_digest()));
         }
     }
 
-    pub(super) fn send_due_digests(&mut self, now: Instant, store: &mut Store) {
-        while let Some((_, id, digest)) = self.comparisons.pop_front_if(|(deadline, ..)| *deadline <= now) {
-            let mut room = self.copy_room(id);
-            if room.compute_digest() != digest || !room.local.is_comparison_due {
-                continue;
-            } else if self.table.are_private_rooms_closed || self.table.is_closed(&room) {
-                self.resume_comparison(now, &room);
-                continue;
-            }
-            let mut servers = room.list_servers();
-            servers.remove(&self.server);
-            if let Some(&next_server) = servers.range(self.server..).next().or(servers.first()) {
-                self.send_comparison_record(next_server, &Record::StateDigest(digest));
-            }
-            room.local.is_comparison_due = false;
-            self.save_room(now, store, room);
-        }
-    }
-
     pub(super) fn handle_state_digest(&mut self, origin: ServerId, digest: StateDigest) {
         if self.find_room_by_digest(origin, digest).is_none() {
             self.send_comparison_record(origin, &Record::StateRequest(digest));
-        }
-    }
-
-    /// If the state has changed since `digest`, its own comparison follows.
-    pub(super) fn handle_state_request(
-        &mut self,
-        now: Instant,
-        store: &mut Store,
-        origin: ServerId,
-        digest: StateDigest,
-    ) {
-        if let Some(mut room) = self.find_room_by_digest(origin, digest).map(|room| Room::clone(room)) {
-            room.local.outdated_servers.insert(origin);
-            self.save_room(now, store, room);
         }
     }
 
@@ -113,12 +63,12 @@ impl Directory {
         }
     }
 
-    fn find_room_by_digest(&self, member: ServerId, digest: StateDigest) -> Option<&Arc<Room>> {
+    pub(super) fn find_room_by_digest(&self, member: ServerId, digest: StateDigest) -> Option<&Arc<Room>> {
         let mut rooms = self.table.list_rooms();
         rooms.find(|room| room.is_private() && room.has_server(member) && room.compute_digest() == digest)
     }
 
-    fn send_comparison_record(&mut self, server: ServerId, record: &Record) {
+    pub(super) fn send_comparison_record(&mut self, server: ServerId, record: &Record) {
         let outgoing = Outgoing::from_record(RoomId::UNDISCLOSED, record, Priority::Normal, vec![server]);
         self.actions.push_back(Action::Send(outgoing));
     }

@@ -4,28 +4,23 @@
 //! authority to withdraw its target, therefore sends a *confirmation* under its own present key.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use super::entries::{EntryKey, put_entry};
+use super::frontier::get_clock;
 use super::keys::Secret;
 use super::marks::MarkKind;
-use super::pending::Obstacle;
-use super::persistence::{EntryKey, put_entry};
-use super::record::{Record, encode_value};
-use super::spans::get_clock;
+use super::obstacle::Obstacle;
+use super::record::{Record, WithdrawalIds, encode_value};
 use super::state::get_digest_prefix;
 use super::{Action, Directory, Outgoing, Room};
-use crate::message::{Message, MessageId, MessageKind, Priority, RoomId, ServerId};
-use crate::storage::{HistoryQuery, Store};
-use crate::time::Instant;
+use crate::message::{Message, MessageId, Priority, ServerId};
+use crate::storage::Store;
 
 /// This many withdrawals fit in a record.
 const MAX_CONFIRMED_WITHDRAWALS: usize = 200;
-
-/// The ID of a withdrawal, and that of its target.
-pub(super) type WithdrawalIds = (MessageId, MessageId);
 
 /// The withdrawals of one room that this server has confirmed.
 #[derive(Default, Serialize, Deserialize)]
@@ -49,55 +44,8 @@ impl Room {
 }
 
 impl Directory {
-    /// Records the stored withdrawal `id` as verified, if its room is signed.
-    pub(super) fn record_verified_withdrawal(&mut self, now: Instant, store: &mut Store, id: MessageId) {
-        let Some((plaintext, _)) = store.read_message(id).and_then(|message| self.open_message(&message)) else {
-            return;
-        };
-        if self.is_signed(plaintext.room) {
-            let mut room = self.copy_room(plaintext.room);
-            room.extension.verified_withdrawals.extend(plaintext.get_target().map(|target| (id, target)));
-            self.review_room(now, store, room);
-        }
-    }
-
-    /// Handles the first display of the withdrawal `plaintext` in a signed room, and retries the tombstones that have waited for it.
-    pub(super) fn handle_shown_withdrawal(&mut self, now: Instant, store: &mut Store, plaintext: &Message) {
-        // A server accepts its own earlier keys, but cannot tell their thief's messages from those that its disk has lost.
-        let room = self.copy_room(plaintext.room);
-        if plaintext.id.log.origin != self.server || !self.is_withdrawal_outdated(store, &room, plaintext.id) {
-            self.record_verified_withdrawal(now, store, plaintext.id);
-        }
-        self.retry_deferred_tombstones(now, store, room.id);
-    }
-
-    /// Follows the storing of a verified withdrawal in `room`. Only a signed room defers tombstones.
-    pub fn retry_deferred_tombstones(&mut self, now: Instant, store: &mut Store, room: RoomId) {
-        if self.is_signed(room) {
-            self.stale_hints.insert(Obstacle::Authority(room).get_hint());
-            self.retry_pending_messages(now, store, |_| false);
-        }
-    }
-
-    /// Records the withdrawals that an earlier release has shown as verified.
-    pub(super) fn import_verified_withdrawals(&mut self, store: &mut Store) {
-        let seeds = self.roster.rooms.iter().filter(|seed| seed.is_signed).map(|seed| seed.id);
-        let created_rooms = self.table.list_rooms().filter(|room| room.is_signed()).map(|room| room.id);
-        for id in BTreeSet::from_iter(seeds.chain(created_rooms)) {
-            let history = store.read_room_history(id, HistoryQuery { has_only_revisions: true, ..HistoryQuery::ALL });
-            let withdrawals = history.iter().filter(|message| message.kind == MessageKind::WITHDRAWAL);
-            let find_ids = |message: &Arc<Message>| Some((message.id, self.open_message(message)?.0.get_target()?));
-            let mut room = self.copy_room(id);
-            room.extension.verified_withdrawals.extend(withdrawals.filter_map(find_ids));
-            if !room.extension.verified_withdrawals.is_empty() {
-                put_entry(store, &EntryKey::RoomExtension(id), Some(&room.extension));
-                self.table.insert_room(room);
-            }
-        }
-    }
-
     /// Returns whether the withdrawal `id` of `room` is stored, and its key is replaced or retired.
-    fn is_withdrawal_outdated(&self, store: &mut Store, room: &Room, id: MessageId) -> bool {
+    pub(super) fn is_withdrawal_outdated(&self, store: &mut Store, room: &Room, id: MessageId) -> bool {
         let may_be_outdated =
             self.roster.get_server(id.log.origin).is_some_and(|entry| entry.version > 0 || entry.is_retired);
         may_be_outdated

@@ -2,15 +2,13 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
+use super::local_state::WrittenText;
 use super::marks::{Mark, MarkKind};
-use super::record::Attachment;
+use super::record::{Attachment, LogTag};
 use super::state::RoomState;
-use super::{Access, Directory, Plan, Room};
-use crate::message::{LogId, Message, RoomId};
+use super::{Access, Directory, Room};
+use crate::message::{LogId, Message};
 use crate::storage::{HistoryQuery, Store};
-use crate::time::Instant;
 
 /// This many ranks fit in the record of a leave.
 const MAX_PREVIEWED_TEXTS: usize = 256;
@@ -18,30 +16,14 @@ const MAX_PREVIEWED_TEXTS: usize = 256;
 /// This many log tags fit in the record of a leave.
 const MAX_WRITTEN_LOGS: usize = 1000;
 
-/// Tells one of a server's logs from the others.
-pub(super) type LogTag = [u8; 2];
-
 pub(super) fn get_log_tag(log: LogId) -> LogTag {
     (log.incarnation as u16).to_be_bytes()
-}
-
-/// A text that this server has accepted. It may be held, and so not in the room's history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct WrittenText {
-    /// Unused. It keeps the layout of stored values.
-    reserved: u32,
-    log: LogId,
 }
 
 impl Directory {
     pub(super) fn has_own_leave(&self, room: &Room, state: &RoomState) -> bool {
         room.get_access() == Some(Access::Direct)
             && state.list_server_members(self.server).any(|member| member.marks.has_active(&[MarkKind::LEFT]))
-    }
-
-    /// Returns whether a local user leaves a direct room with `plan`.
-    pub fn is_direct_leave(&self, plan: &Plan) -> bool {
-        self.has_own_leave(&plan.room, &plan.state.get_difference(&plan.room.state))
     }
 
     /// If `difference` has the local user's leave of the direct `room`, records which messages precede it.
@@ -68,28 +50,6 @@ impl Directory {
         [Attachment::DirectLeave(leave_rank)].into_iter().chain(written_logs).chain(previewed_texts).collect()
     }
 
-    /// Reports that the local user `author` has written a text in the room `id`, in `log`.
-    pub fn record_written_text(&mut self, now: Instant, store: &mut Store, id: RoomId, author: Arc<str>, log: LogId) {
-        if self.table.get_room(id).is_some_and(|room| room.get_access() == Some(Access::Direct)) {
-            let mut room = self.copy_room(id);
-            room.extension.written_texts.insert(author, WrittenText { reserved: 0, log });
-            room.extension.written_logs.insert(get_log_tag(log));
-            self.save_room(now, store, room);
-        }
-    }
-
-    /// Gives the leaves of an earlier release the rank that [`Self::record_direct_leave`] records.
-    pub(super) fn import_direct_leaves(&mut self, now: Instant, store: &mut Store) {
-        for room in self.table.clone().list_rooms() {
-            // A restored disk lacks some of the texts that preceded the leave.
-            if self.has_own_leave(room, &room.state) && room.extension.leave_rank.is_none() && !self.is_recovering() {
-                let mut room = Room::clone(room);
-                self.record_leave_rank(store, &mut room);
-                self.save_room(now, store, room);
-            }
-        }
-    }
-
     /// Returns the messages of the other server of the direct `room` that match `query`.
     fn read_peer_messages(&self, store: &mut Store, room: &Room, query: HistoryQuery) -> Vec<Arc<Message>> {
         let origin = room.list_past_servers().into_iter().find(|&server| server != self.server);
@@ -105,7 +65,7 @@ impl Directory {
         }
     }
 
-    fn record_leave_rank(&self, store: &mut Store, room: &mut Room) -> u64 {
+    pub(super) fn record_leave_rank(&self, store: &mut Store, room: &mut Room) -> u64 {
         let messages = self.read_peer_messages(store, room, HistoryQuery { limit: 1, ..HistoryQuery::ALL });
         let rank = messages.first().map_or(0, |message| message.get_rank());
         room.extension.leave_rank = room.extension.leave_rank.max(Some(rank));
@@ -113,17 +73,8 @@ impl Directory {
         rank
     }
 
-    /// Lets the urgent held `plaintext` end a leave, as it would once it is shown.
-    pub(super) fn handle_preview(&mut self, now: Instant, store: &mut Store, plaintext: &Message) {
-        if self.table.get_room(plaintext.room).is_some_and(|room| self.may_end_leave(room, plaintext)) {
-            let mut room = self.copy_room(plaintext.room);
-            room.extension.peer_text_rank = room.extension.peer_text_rank.max(plaintext.get_rank());
-            self.save_room(now, store, room);
-        }
-    }
-
     /// Returns whether `plaintext`, which has just been shown or previewed, may end a leave of `room`.
-    fn may_end_leave(&self, room: &Room, plaintext: &Message) -> bool {
+    pub(super) fn may_end_leave(&self, room: &Room, plaintext: &Message) -> bool {
         // During a recovery, the leave may return after the text.
         room.get_access() == Some(Access::Direct)
             && plaintext.kind.has_text()

@@ -6,10 +6,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::keys::{Encryption, Envelope, Secret};
-use super::record::{Attachment, Record, decode_value, encode_value};
+use super::keys::Envelope;
+use super::record::{decode_value, encode_value};
 use super::signatures::Verdict;
-use super::state::RoomState;
 use super::{Action, Directory, Outgoing, Room, UserId};
 use crate::message::{Draft, MAX_USER_NAME_BYTES, Message, MessageId, MessageKind, Priority, RoomId, ServerId};
 use crate::storage::Store;
@@ -41,34 +40,6 @@ fn decode_enclosure(plaintext: &Message) -> (Vec<Arc<Message>>, Trailer) {
 }
 
 impl Directory {
-    /// Sends `servers` the present key of `room` and those with `secrets`, unless they have them. Returns how to encrypt with the former.
-    fn share_keys(&mut self, room: &mut Room, servers: &[ServerId], secrets: &[Secret]) -> Encryption {
-        let key_index = self.choose_key(room).0;
-        let is_needed = |index: &usize| {
-            let key = &room.keys[*index];
-            (*index == key_index || secrets.contains(&key.secret))
-                && servers.iter().any(|&server| !key.has_holder(server))
-        };
-        let needed_indexes = Vec::from_iter((0..room.keys.len()).filter(is_needed));
-        if !needed_indexes.is_empty() {
-            self.send_keys(room, key_index, &needed_indexes, servers, Priority::Normal);
-        }
-        Encryption { secret: room.keys[key_index].secret, wraps_key: false, is_author_known: true }
-    }
-
-    /// Sends `attachment` to only `server` of the private `room`.
-    pub(super) fn send_attachment(&mut self, room: &mut Room, server: ServerId, attachment: Attachment) {
-        let (record, encryption) = (Record::Private(RoomState::default()), self.share_keys(room, &[server], &[]));
-        let outgoing = Outgoing::from_private_record(
-            room.id,
-            (&record, &[attachment]),
-            Priority::Normal,
-            vec![server],
-            encryption,
-        );
-        self.actions.push_back(Action::Send(outgoing));
-    }
-
     /// Sends `servers` the `messages` of `room`. Unless `needs_keys`, they have just been sent the whole state.
     pub(super) fn send_enclosures(
         &mut self,

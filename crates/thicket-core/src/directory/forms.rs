@@ -1,53 +1,20 @@
-//! Addresses, protects and verifies the messages of forms. The crate `thicket-forms` defines their contents.
+//! Protects and verifies the messages of forms. The crate `thicket-forms` defines their contents.
 //!
 //! A definition goes to every server and is kept, like the record of an open room, so that a camp which joins months later has it.
 //! An answer has a key of its own, wrapped for each recipient. That key is the first recipient's pad, so its first copy is
 //! zeros and is not sent.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::keys::{Encryption, Envelope, PeerKeys, RoomCipher, Secret};
-use super::pending::Obstacle;
-use super::record::encode_value;
+use super::obstacle::Obstacle;
 use super::signatures::Verdict;
-use super::{Action, Directory, Outgoing, RoomError, UserId};
-use crate::message::{Delivery, Draft, Message, MessageKind, RoomId, ServerId};
-use crate::storage::Store;
+use super::{Action, Directory, UserId};
+use crate::message::{Delivery, Message, MessageKind, RoomId};
 
 const OMITTED_KEY: Secret = [0; size_of::<Secret>()];
 
 impl Directory {
-    /// Returns `draft`, which names the form's room, in the form that crosses the links. A definition ignores `recipients`.
-    pub fn prepare_form_message(
-        &mut self,
-        store: &mut Store,
-        draft: Draft,
-        recipients: &BTreeSet<ServerId>,
-    ) -> Result<Outgoing, RoomError> {
-        self.check_draft(store, &draft)?;
-        let (id, room) = (draft.room, self.table.get_room(draft.room));
-        if id == RoomId::FEDERATION || room.is_some_and(|room| room.is_private()) {
-            return Err(RoomError::PrivateFormRoom);
-        } else if draft.kind == MessageKind::FORM {
-            if !room.is_some_and(|room| room.is_administrator(&self.get_local_user(&draft.user))) {
-                return Err(RoomError::NotAdministrator(draft.user));
-            }
-            let payload = [encode_value(&id), draft.payload.bytes].concat().into();
-            return Ok(Outgoing::new(id, Draft { room: RoomId::FEDERATION, payload, ..draft }, Vec::new(), None));
-        }
-        let mut servers = Vec::new();
-        for &server in recipients {
-            let entry = self.roster.get_server(server).ok_or(RoomError::UnknownServer(server))?;
-            servers.extend((!entry.is_retired).then_some(server));
-        }
-        if servers.is_empty() {
-            return Err(RoomError::UnknownServer(recipients.first().copied().unwrap_or(self.server)));
-        }
-        servers.retain(|&server| server != self.server);
-        Ok(Outgoing::new(RoomId::UNDISCLOSED, Draft { room: RoomId::UNDISCLOSED, ..draft }, servers, None))
-    }
-
     /// `message` has its ID and its recipients.
     pub(super) fn encrypt_form_answer(&mut self, message: &mut Message) {
         let peer = message.addressing.recipients.first().copied().unwrap_or(self.server);

@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::spans::{get_clock, get_first_rank};
-use crate::message::{LogId, Message, MessageId, RANK_ORIGIN_SHIFT, ServerId};
+use crate::message::{LogId, Message, MessageId, RANK_CLOCK_SHIFT, RANK_ORIGIN_SHIFT, ServerId};
 use crate::storage::Store;
 
 /// The frontier of this many origins fits in a record.
@@ -27,7 +26,7 @@ pub(super) struct Position {
 }
 
 impl Position {
-    fn get_rank(self, origin: ServerId) -> u64 {
+    pub(super) fn get_rank(self, origin: ServerId) -> u64 {
         get_first_rank(self.clock)
             | u64::from(origin.0) << RANK_ORIGIN_SHIFT
             | u64::from(self.sequence.min(MAX_RANK_SEQUENCE))
@@ -112,4 +111,13 @@ impl Frontier {
         self.floor_rank = self.floor_rank.max(ranks.iter().rev().nth(origin_count).map_or(0, |rank| rank + 1));
         self.positions.retain(|&origin, position| position.get_rank(origin) >= self.floor_rank);
     }
+}
+
+pub(super) fn get_clock(rank: u64) -> u32 {
+    (rank >> RANK_CLOCK_SHIFT) as u32
+}
+
+/// Returns a rank below those of all messages with `clock`, and above those with a lower one.
+pub(super) fn get_first_rank(clock: u32) -> u64 {
+    u64::from(clock) << RANK_CLOCK_SHIFT
 }

@@ -3,32 +3,13 @@
 //! A key, a removal or an appointment would otherwise wait behind its origin's backlog, and with it the previews and the
 //! withdrawals that depend on it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::Directory;
-use super::receiving::Pass;
-use crate::message::{Message, MessageId, MessageKind, Priority};
+use super::pending::Pass;
+use crate::message::{Message, MessageKind, Priority};
 use crate::storage::Store;
 use crate::time::Instant;
-
-#[derive(Default)]
-pub(super) struct HeldMessages {
-    unusable_ids: BTreeSet<MessageId>,
-    /// The held records that have taken effect, and that their logs have yet to release.
-    pub applied_ids: BTreeSet<MessageId>,
-    /// Whether a room or the roster has changed since the last attempt at `unusable_ids`.
-    pub is_stale: bool,
-    /// Whether the held messages of earlier starts have been added.
-    is_loaded: bool,
-}
-
-impl HeldMessages {
-    /// The parts of a state have consecutive sequence numbers.
-    pub fn follows_applied_record(&self, id: MessageId) -> bool {
-        id.sequence.checked_sub(1).is_some_and(|sequence| self.applied_ids.contains(&MessageId { sequence, ..id }))
-    }
-}
 
 fn is_record(message: &Message) -> bool {
     [MessageKind::Directory, MessageKind::MEMBER_START].contains(&message.kind)
@@ -85,5 +66,14 @@ impl Directory {
             .into_iter()
             .filter_map(|id| store.read_message(id))
             .collect()
+    }
+
+    /// Lets the urgent held `plaintext` end a leave, as it would once it is shown.
+    pub(super) fn handle_preview(&mut self, now: Instant, store: &mut Store, plaintext: &Message) {
+        if self.table.get_room(plaintext.room).is_some_and(|room| self.may_end_leave(room, plaintext)) {
+            let mut room = self.copy_room(plaintext.room);
+            room.extension.peer_text_rank = room.extension.peer_text_rank.max(plaintext.get_rank());
+            self.save_room(now, store, room);
+        }
     }
 }

@@ -11,14 +11,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::frontier::{CompareMessages, Frontier, MAX_FRONTIER_ORIGINS};
+use super::entries::{EntitlementKey, EntryKey, put_entry};
+use super::frontier::{CompareMessages, Frontier, MAX_FRONTIER_ORIGINS, get_first_rank};
 use super::marks::MarkKind;
-use super::persistence::{EntryKey, put_entry};
 use super::record::{Invitation, Window, encode_value};
-use super::spans::{Boundary, get_first_rank};
+use super::spans::Boundary;
 use super::state::RoomState;
 use super::{Access, Directory, Room};
-use crate::message::{Delivery, Message, MessageId, MessageKind, RoomId, ServerId};
+use crate::message::{Message, RoomId, ServerId};
 use crate::storage::{HistoryQuery, Store};
 use crate::time::Instant;
 
@@ -36,9 +36,6 @@ pub(super) struct Entitlement {
     /// Whether this disk has sent the invitation, so that it had not shown what it shows later.
     pub is_original: bool,
 }
-
-/// The room, the invited server and the start of the invited user's span.
-pub(super) type EntitlementKey = (RoomId, ServerId, Boundary);
 
 fn get_entitlement_key(room: &Room, invitation: &Invitation, inviter: ServerId) -> EntitlementKey {
     let start = (invitation.start_clock > 0).then_some(Boundary { clock: invitation.start_clock, origin: inviter });
@@ -88,35 +85,6 @@ impl Room {
     /// Returns the rank from which this server has all messages. What it has from an earlier membership is not among the room's latest.
     fn get_first_contiguous_rank(&self, entry_clock: u32) -> u64 {
         self.find_window_rank(entry_clock).unwrap_or_else(|| get_first_rank(self.get_first_due_clock(entry_clock)))
-    }
-
-    /// Returns whether `message` reaches `server` and is shown there, provided that it was subscribed in time.
-    pub(super) fn is_delivered(&self, server: ServerId, message: &Message) -> bool {
-        message.is_addressed_to(server) || message.room == self.id && self.is_in_span(server, message)
-    }
-
-    /// Returns whether this server, `own_server`, shows the chat `message` without an enclosure.
-    pub(super) fn is_shown_directly(&self, own_server: ServerId, message: &Message) -> bool {
-        // After its origin's disk loss, a later message can have a lower rank.
-        let precedes_entry = |(frontier, minute): &(Frontier, u32)| {
-            message.get_rank() < frontier.get_end_rank(message.id.log.origin) && message.sent_minute <= *minute
-        };
-        message.is_addressed_to(own_server)
-            || self.is_in_span(own_server, message) && !self.extension.legacy_entry.as_ref().is_some_and(precedes_entry)
-            || self.is_below_own_start(message)
-                && message.get_rank() >= self.extension.inherited_frontier.get_end_rank(message.id.log.origin)
-    }
-
-    /// Returns whether `message` is below the start of an invitation whose frontier this server has. Its origin then knew of no later exit.
-    fn is_below_own_start(&self, message: &Message) -> bool {
-        self.extension.window_ranks.last_key_value().is_some_and(|(&start, _)| message.room_clock < start)
-    }
-
-    /// Returns the last message of the origin of `message` that preceded this server's invitations, if `message` may be a later one
-    /// despite its rank, because that origin has lost its disk.
-    pub(super) fn find_outranking_id(&self, message: &Message) -> Option<MessageId> {
-        let last = self.extension.inherited_frontier.find_last_id(message.id.log.origin);
-        last.filter(|last| last.log != message.id.log && self.is_below_own_start(message))
     }
 
     /// Queues what is due at the servers whose users `difference` invites. The record with the frontier may never arrive.
@@ -299,60 +267,6 @@ impl Directory {
         )
     }
 
-    /// Reports that the chat message `plaintext` is in the timeline. `is_new` is whether it was not there before.
-    pub fn handle_shown_message(
-        &mut self,
-        now: Instant,
-        store: &mut Store,
-        (plaintext, delivery): (&Message, Delivery),
-        is_new: bool,
-        compare_messages: CompareMessages,
-    ) {
-        if is_new && plaintext.kind == MessageKind::WITHDRAWAL && self.is_signed(plaintext.room) {
-            self.handle_shown_withdrawal(now, store, plaintext);
-        }
-        let Some(shown_room) = self.table.get_room(plaintext.room).filter(|room| room.is_private()).cloned() else {
-            return;
-        };
-        if shown_room.get_access() != Some(Access::Direct) {
-            let frontier = self.shown_frontiers.entry(plaintext.room).or_default();
-            if let Some(position) = frontier.insert_message(plaintext, is_new && delivery == Delivery::InOrder) {
-                put_entry(store, &EntryKey::Position(plaintext.room, plaintext.id.log.origin), Some(&position));
-            }
-        }
-        let Some(message) = is_new.then(|| store.read_message(plaintext.id)).flatten() else { return };
-        let mut room = Room::clone(&shown_room);
-        self.record_direct_text(&mut room, plaintext);
-        self.review_shown_message(now, &mut room, &message);
-        // A task may be waiting for this message.
-        self.unserved_rooms.extend(room.has_unserved_members().then_some(room.id));
-        if self.is_recovering_room(&room) {
-            room.extension.has_unforwarded_messages = true;
-        } else {
-            let (is_own, is_late) = (message.id.log.origin == self.server, delivery != Delivery::History);
-            let mut servers =
-                Vec::from_iter(if is_own { room.list_servers() } else { room.local.sponsored_servers.clone() });
-            servers.retain(|&server| {
-                // An own message can return from a lost disk after this server has served its members.
-                let is_queued = is_own
-                    && room.extension.tasks.get(&server).is_some_and(|task| {
-                        task.own_rank.is_some_and(|rank| {
-                            (rank..task.examined_rank.unwrap_or(u64::MAX)).contains(&message.get_rank())
-                        })
-                    });
-                let is_delivered = message.is_addressed_to(server)
-                    || room.is_delivered(server, &message) && (is_own || room.state.is_subscribed(server));
-                !(server == self.server || is_delivered || is_queued || room.extension.has_unforwarded_messages)
-                    && self.is_due(store, (&room, server), &message, is_late, compare_messages)
-                    && !store.is_enclosed(server, message.id)
-            });
-            if !servers.is_empty() {
-                self.send_enclosures(&mut room, &servers, &[message], true);
-            }
-        }
-        self.save_room(now, store, room);
-    }
-
     /// Returns whether the limit of this server's history in `room` may be in its own log, which it has yet to recover.
     fn may_lack_entry(&self, room: &Room) -> bool {
         self.table.are_private_rooms_closed
@@ -374,21 +288,5 @@ impl Directory {
         room.extension.has_withheld_messages |= self.may_lack_entry(&room);
         room.extension.withheld_end_clock = room.extension.withheld_end_clock.max(message.room_clock + 1);
         self.save_room(now, store, room);
-    }
-
-    /// Examines the withheld messages of `room` again if its spans have gained some since `previous`, as during a refill.
-    pub(super) fn release_withheld_messages(&self, room: &mut Room, previous: Option<&Room>) {
-        let end_clock = room.extension.withheld_end_clock;
-        if let Some(previous) = previous.filter(|previous| end_clock > 0 && previous.state != room.state) {
-            let previous_spans = previous.list_server_spans(self.server);
-            room.extension.has_withheld_messages |= room.list_server_spans(self.server).iter().any(|span| {
-                let end = span.end.min(end_clock);
-                span.start < end && !previous_spans.iter().any(|other| other.start <= span.start && end <= other.end)
-            });
-        }
-        if !self.is_recovering() && std::mem::take(&mut room.extension.has_withheld_messages) {
-            room.local.has_skipped_messages = true;
-            room.local.subscription.iter_mut().for_each(|subscription| subscription.backfilled_origins.clear());
-        }
     }
 }

@@ -6,10 +6,12 @@
 
 use sha2::{Digest, Sha256};
 
+use super::local_state::Subscription;
 use super::marks::{Mark, MarkKind};
-use super::room::Subscription;
-use super::state::{Member, get_digest_prefix};
-use super::{Access, Description, Room, UserId, normalize_user_name};
+use super::member::Member;
+use super::names::normalize_user_name;
+use super::state::get_digest_prefix;
+use super::{Access, Description, Room, UserId};
 use crate::message::{MAX_USER_NAME_BYTES, Message, RoomId, ServerId};
 
 /// Set in the tag of each converted mark. Below it, a declaration has its rank and, in the low 16 bits, its answered count.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::UserId;
 use super::marks::{Mark, MarkKind, Marks};
-use super::state::Member;
+use super::member::Member;
 use crate::message::ServerId;
 use crate::wire::bits::{BitReader, BitWriter, DecodeResult, check_below};
 use crate::wire::user_code::{read_user_name, write_user_name};

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::persistence::{EntryKey, put_entry};
+use super::entries::{EntryKey, put_entry};
 use super::record::{decode_value, encode_value};
 use super::{Action, Directory, Outgoing, RoomSeed};
 use crate::message::{Delivery, Draft, Message, MessageId, MessageKind, Priority, RoomId, ServerId};

@@ -8,18 +8,23 @@
 //! The layers below know nothing of this. A message of a small room names its recipients, so no relay has state for that
 //! room. For a large room, the directory has its server *subscribe*, and the trees then filter by the room's ID.
 //!
-//! `Directory` is the only reconciler. Its inputs are requests (`changes`, `sending`), released messages (`receiving`)
+//! `Directory` is the only reconciler. Its inputs are requests (`changes`, `commit`), released messages (`receiving`)
 //! and the roster. After each it derives what else has to follow (`reconciliation`), and queues `Action`s.
+//! Its files form layers, which `tests/imports.rs` lists and checks.
 
 mod accounts;
+mod action;
 mod authority;
+mod authorship;
 mod certificates;
 mod changes;
+mod commit;
 mod comparison;
 mod confirmations;
 mod decryption;
 mod direct;
 mod enclosures;
+mod entries;
 mod forms;
 mod frontier;
 mod grants;
@@ -27,16 +32,21 @@ mod held;
 mod history;
 mod keys;
 mod legacy;
+mod local_state;
 mod marks;
+mod member;
 mod member_coding;
 mod member_starts;
 mod names;
+mod obstacle;
 mod pending;
 mod persistence;
+mod public_records;
 mod queries;
 mod receiving;
 mod reconciliation;
 mod record;
+mod recovery;
 mod relations;
 mod replaced_keys;
 mod revocations;
@@ -47,17 +57,22 @@ mod signed_relations;
 mod spans;
 mod splitting;
 mod state;
+mod subscriptions;
 mod table;
 mod tasks;
 #[cfg(test)]
 mod tests;
+mod timeline;
+mod timers;
 mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+pub(crate) use action::{Action, Outgoing};
 pub(crate) use changes::Plan;
 pub use changes::{AccountChange, Change, RoomError, RoomOptions};
+pub use member::{Membership, Role};
 pub use names::{
     MAX_NAME_BYTES, NameError, are_confusable, fold_room_name, get_user_skeleton, list_skeletons, normalize_room_name,
     normalize_user_name,
@@ -66,44 +81,15 @@ pub use persistence::{carry_over_entries, load_room_table};
 use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
 pub use room::{MemberStatus, Room};
-pub(crate) use sending::Outgoing;
-pub use state::{Membership, Role};
 pub use table::RoomTable;
 
 use crate::config::Key;
 pub use crate::config::{Access, Description, RoomSeed, Roster, RosterServer, UserId};
 use crate::federation::Federation;
-use crate::message::{Delivery, LogId, Message, MessageId, RoomId, ServerId};
+use crate::message::{LogId, MessageId, RoomId, ServerId};
 use crate::storage::Store;
 pub use crate::storage::{ACCOUNT_ID_BITS, Account, AccountId};
 use crate::time::Instant;
-
-/// What the engine does for the directory, in the order queued.
-pub(crate) enum Action {
-    /// Append this to the server's log.
-    Send(Outgoing),
-    /// Append this message, which is decrypted, to the timeline.
-    Show(Arc<Message>, Delivery),
-    /// Report this decrypted [server message](crate::MessageKind::is_server_message) to the application.
-    Report(Arc<Message>),
-    /// Store `message` of another origin as if a neighbour had sent it. Show `plaintext` as history, unless `is_shown_directly`
-    /// and its log has yet to release it.
-    Store { message: Arc<Message>, plaintext: Arc<Message>, is_shown_directly: bool },
-    /// Show a gap in place of this stored message, whose key or whose proof of authority may be destroyed.
-    ReportUnreadable(MessageId),
-    /// Store and apply this withdrawal of another origin. Show it only if its target is shown.
-    Withdraw(Arc<Message>),
-    /// The stored [history](crate::MessageKind::ROOM_HISTORY) `enclosure` has a copy of these messages, which were no tombstones.
-    Enclose { enclosure: MessageId, room: RoomId, message_ids: Vec<MessageId> },
-    /// Add a room to the server's interests, or remove it.
-    SetSubscription { room: RoomId, is_subscribed: bool },
-    /// Examine the last `depth` sequence numbers of each log of `origin` again, for the rooms subscribed to since.
-    Backfill { room: RoomId, origin: ServerId, depth: u32 },
-    /// The same for all that follow this message of its origin.
-    BackfillFrom(MessageId),
-    /// Like [`Self::Show`], if the message is known to have been sent after the given one of its origin.
-    ShowIfAfter(Arc<Message>, Delivery, MessageId),
-}
 
 pub(crate) struct Directory {
     server: ServerId,
@@ -122,8 +108,8 @@ pub(crate) struct Directory {
     /// When to check whether each open room that was joined has its history, in ascending order.
     history_checks: VecDeque<(Instant, RoomId)>,
     /// When to compare each state with the next server's, in ascending order.
-    comparisons: VecDeque<(Instant, RoomId, comparison::StateDigest)>,
-    /// The stored messages that this server cannot use yet, by [`pending::Obstacle::get_hint`].
+    comparisons: VecDeque<(Instant, RoomId, record::StateDigest)>,
+    /// The stored messages that this server cannot use yet, by [`obstacle::Obstacle::get_hint`].
     pending_messages: BTreeMap<(u8, MessageId), pending::PendingMessage>,
     /// The pending records that have an exit.
     unauthorized_exits: BTreeMap<(RoomId, MessageId), authority::UnauthorizedExit>,
@@ -132,12 +118,12 @@ pub(crate) struct Directory {
     sent_confirmations: BTreeMap<RoomId, confirmations::SentConfirmations>,
     /// The messages that this server has shown in each invite-only room, those that have expired included.
     shown_frontiers: BTreeMap<RoomId, frontier::Frontier>,
-    entitlements: BTreeMap<history::EntitlementKey, history::Entitlement>,
+    entitlements: BTreeMap<entries::EntitlementKey, history::Entitlement>,
     /// The earliest time for each queued query.
     query_times: BTreeMap<RoomId, Instant>,
     /// For each room, the timeout of its requests, and the messages in them.
     requests: BTreeMap<RoomId, (Instant, BTreeSet<MessageId>)>,
-    held_messages: held::HeldMessages,
+    held_messages: pending::HeldMessages,
     member_starts: member_starts::MemberStarts,
     /// The rooms for which [`Room::has_unserved_members`] holds.
     unserved_rooms: BTreeSet<RoomId>,
@@ -162,13 +148,6 @@ impl Directory {
         self.actions.pop_front()
     }
 
-    /// Returns when to call [`Self::handle_timeout`].
-    pub fn get_timeout(&self) -> Instant {
-        let deadlines = self.deadlines.first().into_iter().chain(self.history_checks.front());
-        let comparison_at = self.comparisons.front().map(|&(deadline, ..)| deadline);
-        deadlines.map(|&(deadline, _)| deadline).chain(comparison_at).fold(self.key_request_at, Instant::min)
-    }
-
     /// Returns a copy to edit and pass to [`Self::save_room`].
     fn copy_room(&self, id: RoomId) -> Room {
         self.table.get_room(id).map_or_else(|| Room::new(id), |room| Room::clone(room))
@@ -191,5 +170,15 @@ impl Directory {
     /// Returns a tag that differs from those of the marks which this server lacks.
     fn draw_tag(&mut self) -> u64 {
         self.rng.random_range(0..1 << 21)
+    }
+
+    /// Returns whether to call [`Self::finish_recovery`] once the server has its own records.
+    pub fn is_recovering(&self) -> bool {
+        self.is_carried_over || self.table.are_private_rooms_closed
+    }
+
+    /// Returns whether `room` may still lack an exit that the server knew of.
+    fn is_recovering_room(&self, room: &Room) -> bool {
+        self.is_recovering() || self.table.is_closed(room)
     }
 }

@@ -1,16 +1,16 @@
-//! Keeps the stored messages that this server cannot use yet, retries them, and requests missing keys.
+//! Keeps the stored messages that this server cannot use yet, and requests missing keys. `receiving` retries them.
 //!
 //! An origin sends a key before it uses it, so a message normally decrypts when it is released. After a disk loss or a
 //! change of server key it may not. It is then *pending*: it holds back nothing else, and is shown once its key arrives.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use super::entries::{EntryKey, put_entry};
 use super::keys::{Envelope, RoomKey, get_fingerprint};
-use super::persistence::{EntryKey, put_entry};
-use super::receiving::Pass;
+use super::obstacle::{FIRST_ROOM_HINT, Obstacle, REQUEST_HINT, ROSTER_HINT};
 use super::record::Record;
 use super::{Action, Directory, Outgoing, Room};
-use crate::message::{Delivery, MessageId, MessageKind, Priority, RoomId};
+use crate::message::{Delivery, Message, MessageId, MessageKind, Priority, RoomId};
 use crate::storage::Store;
 use crate::time::Instant;
 
@@ -27,10 +27,6 @@ const MAX_OTHER_HOLDERS: usize = 3;
 const UNREADABLE_TIMEOUT_S: f64 = 6.0 * 3600.0;
 /// The same if its log has an earlier gap, which has probably had the key.
 const DESTROYED_KEY_TIMEOUT_S: f64 = 120.0;
-/// The hints of keys are below this.
-const FIRST_ROOM_HINT: u8 = 0x80;
-const ROSTER_HINT: u8 = 0xfe;
-const REQUEST_HINT: u8 = 0xff;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct PendingMessage {
@@ -49,35 +45,51 @@ impl PendingMessage {
     }
 }
 
-/// What a message waits for.
-#[derive(Clone, Copy)]
-pub(super) enum Obstacle {
-    /// The key with this hint.
-    Key(u8),
-    /// The same, for a message that wraps that key.
-    WrappedKey(u8),
-    /// A change to this room that authorizes the message's origin.
-    Authority(RoomId),
-    /// A roster update, with the key that signed the message or with its seeded room.
-    Roster,
-    /// What it takes to answer a [`Record::KeyRequest`].
-    RequestedKey,
+fn follows_gap(store: &mut Store, id: MessageId) -> bool {
+    store.run_operation(|storage| storage.list_gaps(id.log)).iter().any(|gap| gap.start < id.sequence)
 }
 
-impl Obstacle {
-    /// Returns the group of pending messages that is retried when this obstacle may be gone.
-    pub fn get_hint(self) -> u8 {
+/// Why a message is processed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Pass {
+    /// Its log has released it for the first time.
+    First(Delivery),
+    Pending(Delivery),
+    /// Its log has released it again, for a fetch of history or after a repair. It gets no answer.
+    Replay(Delivery),
+    /// It is a held record, which takes effect either in whole or not at all, and gets no answer.
+    Held,
+}
+
+impl Pass {
+    pub(super) fn get_delivery(self) -> Delivery {
         match self {
-            Self::Key(hint) | Self::WrappedKey(hint) => hint,
-            Self::Authority(room) => FIRST_ROOM_HINT + (room.0 % u64::from(ROSTER_HINT - FIRST_ROOM_HINT)) as u8,
-            Self::Roster => ROSTER_HINT,
-            Self::RequestedKey => REQUEST_HINT,
+            Self::First(delivery) | Self::Pending(delivery) | Self::Replay(delivery) => delivery,
+            Self::Held => Delivery::History,
         }
+    }
+
+    pub(super) fn is_first(self) -> bool {
+        matches!(self, Self::First(_) | Self::Pending(_))
     }
 }
 
-fn follows_gap(store: &mut Store, id: MessageId) -> bool {
-    store.run_operation(|storage| storage.list_gaps(id.log)).iter().any(|gap| gap.start < id.sequence)
+#[derive(Default)]
+pub(super) struct HeldMessages {
+    pub unusable_ids: BTreeSet<MessageId>,
+    /// The held records that have taken effect, and that their logs have yet to release.
+    pub applied_ids: BTreeSet<MessageId>,
+    /// Whether a room or the roster has changed since the last attempt at `unusable_ids`.
+    pub is_stale: bool,
+    /// Whether the held messages of earlier starts have been added.
+    pub is_loaded: bool,
+}
+
+impl HeldMessages {
+    /// The parts of a state have consecutive sequence numbers.
+    pub fn follows_applied_record(&self, id: MessageId) -> bool {
+        id.sequence.checked_sub(1).is_some_and(|sequence| self.applied_ids.contains(&MessageId { sequence, ..id }))
+    }
 }
 
 impl Directory {
@@ -97,31 +109,6 @@ impl Directory {
         self.pending_messages.entry((hint, id)).or_insert(pending);
         self.key_request_at = self.key_request_at.min(request_at).min(pending.report_at);
         put_entry(store, &EntryKey::PendingMessage(hint, id), Some(&()));
-    }
-
-    pub(super) fn retry_pending_messages(
-        &mut self,
-        now: Instant,
-        store: &mut Store,
-        is_recovered: impl Fn(MessageId) -> bool,
-    ) {
-        while let Some(hint) = self.stale_hints.pop_first() {
-            let pending = self.pending_messages.range((hint, MessageId::MIN)..);
-            let mut ids = Vec::from_iter(pending.take_while(|(key, _)| key.0 == hint).map(|(key, _)| key.1));
-            // The records decide who may read the other messages.
-            ids.sort_by_cached_key(|&id| store.read_message(id).map(|message| message.kind != MessageKind::Directory));
-            for id in ids {
-                let delivery = if is_recovered(id) { Delivery::Recovered } else { Delivery::History };
-                let message = store.read_message(id);
-                let obstacle = message
-                    .and_then(|message| self.process_message(now, store, &message, Pass::Pending(delivery)).err());
-                if obstacle.is_none_or(|obstacle| obstacle.get_hint() != hint) {
-                    self.pending_messages.remove(&(hint, id));
-                    put_entry::<()>(store, &EntryKey::PendingMessage(hint, id), None);
-                    obstacle.into_iter().for_each(|obstacle| self.add_pending_message(now, store, id, obstacle));
-                }
-            }
-        }
     }
 
     /// Schedules another attempt at the messages that `room`'s keys may decrypt, or that its state may authorize.
@@ -217,5 +204,10 @@ impl Directory {
             .values()
             .map(|pending| pending.request_at.min(pending.report_at))
             .fold(Instant::NEVER, Instant::min);
+    }
+
+    /// Keeps the stored `tombstone` of a signed room pending until a withdrawal proves it.
+    pub fn defer_tombstone(&mut self, now: Instant, store: &mut Store, tombstone: &Message) {
+        self.add_pending_message(now, store, tombstone.id, Obstacle::Authority(tombstone.room));
     }
 }

@@ -1,65 +1,27 @@
 //! Loads and saves the directory's entries, and carries them over a restore.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use rand_chacha::ChaCha12Rng;
-use serde::{Deserialize, Serialize};
 
 use super::confirmations::SentConfirmations;
+use super::entries::{EntitlementKey, EntryKey, put_entry};
 use super::frontier::Frontier;
-use super::history::{Entitlement, EntitlementKey, HISTORY_MESSAGE_COUNT};
+use super::history::{Entitlement, HISTORY_MESSAGE_COUNT};
 use super::keys::PairwiseKeys;
+use super::local_state::RoomExtension;
 use super::marks::MarkKind;
+use super::member::Member;
 use super::member_starts::MemberStarts;
 use super::pending::{KEY_REQUEST_DELAY_S, PendingMessage};
 use super::record::{decode_value, encode_value};
 use super::replaced_keys::load_private_keys;
-use super::room::RoomExtension;
-use super::state::Member;
 use super::upgrade::decode_legacy_extension;
 use super::{Access, Action, Directory, Room, RoomTable, Roster, UserId, legacy};
 use crate::config::{Config, Key};
 use crate::message::{LogId, MessageId, RoomId, ServerId};
 use crate::storage::{StateEntry, StorageError, Store};
 use crate::time::Instant;
-
-/// Keys and values are encoded with postcard, so new variants go at the end.
-#[derive(Serialize, Deserialize)]
-pub(super) enum EntryKey {
-    /// The server's public key at its last start. Without this entry, the records of wire version 6 are not imported yet.
-    OwnPublicKey,
-    /// Present while private rooms are closed.
-    Closed,
-    /// Present from a restore that has carried the rooms over until the server has recovered.
-    CarriedOver,
-    Room(RoomId),
-    PendingMessage(u8, MessageId),
-    LegacyExtension(RoomId),
-    /// Present once the oversized records, the direct rooms' leaves and the withdrawals of an earlier release are converted.
-    Converted,
-    RefillLogs,
-    AnnouncedSeed(RoomId),
-    EarlyStart(RoomId, ServerId),
-    /// An encrypted private key that the server had before, by its public key.
-    ReplacedPrivateKey(Key),
-    SentConfirmations(RoomId),
-    /// Present while this private room stays closed after the others have opened.
-    ClosedRoom(RoomId),
-    /// Written by 0.3.0.
-    Unused13(RoomId, ServerId),
-    RoomExtension(RoomId),
-    /// An origin's last message that this server has shown in a room.
-    Position(RoomId, ServerId),
-    Entitlement(EntitlementKey),
-    /// Present once the positions are derived from the timeline of an earlier release.
-    ImportedHistories,
-}
-
-/// `None` deletes the entry.
-pub(super) fn put_entry<T: Serialize>(store: &mut Store, key: &EntryKey, value: Option<&T>) {
-    store.run_operation(|storage| storage.put_directory_entry(&encode_value(key), value.map(encode_value).as_deref()));
-}
 
 #[derive(Default)]
 struct StoredDirectory {
@@ -326,21 +288,5 @@ impl Directory {
             self.table.insert_room(room);
         }
         Ok(())
-    }
-
-    /// No other server has the keys of a room whose users are all local, so they are wrapped again for a new public key.
-    pub(super) fn record_own_public_key(&mut self, store: &mut Store, stored_key: Option<Key>) {
-        let public_key = self.pairwise_keys.get_own_public_key();
-        if stored_key == Some(public_key) {
-            return;
-        }
-        put_entry(store, &EntryKey::OwnPublicKey, Some(&public_key));
-        let is_local = |room: &&Arc<Room>| !room.keys.is_empty() && room.list_servers() == [self.server].into();
-        for room in self.table.clone().list_rooms().filter(is_local).filter(|_| stored_key.is_some()) {
-            let mut room = Room::clone(room);
-            room.local.outdated_servers.insert(self.server);
-            put_entry(store, &EntryKey::Room(room.id), Some(&room));
-            self.table.insert_room(room);
-        }
     }
 }

@@ -6,13 +6,11 @@
 
 use std::collections::BTreeSet;
 
-use super::frontier::{Frontier, MAX_FRONTIER_ORIGINS};
+use super::frontier::{Frontier, MAX_FRONTIER_ORIGINS, get_first_rank};
 use super::marks::MarkKind;
 use super::record::{Attachment, OfferedMessage, Record};
-use super::room::Room;
-use super::spans::get_first_rank;
 use super::state::RoomState;
-use super::{Directory, UserId};
+use super::{Directory, Room, UserId};
 use crate::message::{MAX_ROOM_CLOCK, Message, MessageId, MessageKind, Priority, ServerId};
 use crate::storage::{HistoryQuery, Store};
 use crate::time::Instant;

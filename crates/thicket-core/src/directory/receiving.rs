@@ -2,40 +2,16 @@
 
 use std::sync::Arc;
 
-use super::keys::{Envelope, PeerKeys, RoomKey, Secret, UNAUTHORIZED_EPOCH, UNUSABLE_EPOCH, get_fingerprint};
-use super::marks::MarkKind;
-use super::pending::Obstacle;
+use super::entries::{EntryKey, put_entry};
+use super::keys::{Envelope, PeerKeys, RoomKey, Secret, UNAUTHORIZED_EPOCH, UNUSABLE_EPOCH};
+use super::obstacle::Obstacle;
+use super::pending::Pass;
 use super::record::{Attachment, KeyGrant, Record};
 use super::state::{RoomState, derive_direct_room};
-use super::{Access, Action, Directory, Room, UserId, legacy};
+use super::{Access, Action, Directory, Room, UserId};
 use crate::message::{Delivery, Hint, HintKind, Message, MessageId, MessageKind, RoomId};
 use crate::storage::Store;
 use crate::time::Instant;
-
-/// Why a message is processed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Pass {
-    /// Its log has released it for the first time.
-    First(Delivery),
-    Pending(Delivery),
-    /// Its log has released it again, for a fetch of history or after a repair. It gets no answer.
-    Replay(Delivery),
-    /// It is a held record, which takes effect either in whole or not at all, and gets no answer.
-    Held,
-}
-
-impl Pass {
-    fn get_delivery(self) -> Delivery {
-        match self {
-            Self::First(delivery) | Self::Pending(delivery) | Self::Replay(delivery) => delivery,
-            Self::Held => Delivery::History,
-        }
-    }
-
-    fn is_first(self) -> bool {
-        matches!(self, Self::First(_) | Self::Pending(_))
-    }
-}
 
 impl Directory {
     /// Returns whether `message` needs [`Self::receive_message`]. Any other is shown as it is.
@@ -360,142 +336,6 @@ impl Directory {
         room.local.outdated_servers.extend(missed_servers);
     }
 
-    /// Returns whether `difference`, which has only new marks, declares a subscription of this server.
-    fn has_lost_subscription(&self, difference: &RoomState) -> bool {
-        let own_entry = difference.find_member(&UserId::from_server(self.server));
-        own_entry.is_some_and(|member| member.marks.has_active(&[MarkKind::SUBSCRIBED]))
-    }
-
-    fn apply_unencrypted_record(
-        &mut self,
-        now: Instant,
-        store: &mut Store,
-        message: &Message,
-        pass: Pass,
-    ) -> Result<(), Obstacle> {
-        let origin = message.id.log.origin;
-        let (record, attachments) = Record::decode(&message.payload.bytes).unzip();
-        let attachments = attachments.unwrap_or_default();
-        if pass == Pass::Held && (record.is_none() || attachments.contains(&Attachment::Continuation)) {
-            return Ok(());
-        }
-        match record {
-            Some(Record::Public(id, state)) if id.is_created() || id.is_seeded() => {
-                // A fetch of history releases old records again.
-                if origin == self.server
-                    && pass.get_delivery() != Delivery::History
-                    && state
-                        .find_member(&UserId::from_server(origin))
-                        .is_some_and(|member| !member.is_subscription_only())
-                {
-                    self.handle_own_membership(now, store, id, message.id.log);
-                }
-                return self.apply_public_record(now, store, message, self.copy_room(id), &state, &attachments);
-            }
-            Some(Record::Withdrawal(withdrawal)) if origin != self.server => {
-                return self.accept_withdrawal(origin, withdrawal);
-            }
-            Some(Record::Confirmation(id, withdrawals)) if id.is_created() || id.is_seeded() => {
-                let mut room = self.copy_room(id);
-                if self.verify_public_record(message, &room)? {
-                    let obstacle = self.apply_confirmation(&mut room, message, None, &withdrawals);
-                    self.save_room(now, store, room);
-                    return obstacle.map_or(Ok(()), Err);
-                }
-            }
-            Some(_) if !pass.is_first() => {}
-            Some(Record::KeyRequest { fingerprint, message: id }) if origin != self.server => {
-                let entry = self.roster.get_server(origin);
-                entry
-                    .filter(|entry| get_fingerprint(&entry.public_key) == fingerprint)
-                    .ok_or(Obstacle::RequestedKey)?;
-                let decrypt = |message: Arc<Message>| self.decrypt_message(&message, &Envelope::parse(&message)?);
-                let (plaintext, _) = store.read_message(id).and_then(decrypt).ok_or(Obstacle::RequestedKey)?;
-                let mut room = self.copy_room(plaintext.room);
-                // The request is not repeated, and this server may yet learn of the room or of the origin's invitation.
-                if !room.has_server(origin) || room.get_description().is_none() {
-                    let obstacle = Obstacle::Authority(room.id);
-                    if !room.has_server(origin)
-                        && !self.pending_messages.contains_key(&(obstacle.get_hint(), message.id))
-                    {
-                        self.send_exit_notice(&room, origin);
-                    }
-                    return Err(obstacle);
-                }
-                // A record that is yet to be recovered may remove the origin, whose answer is then an exit notice.
-                if self.table.is_closed(&room) {
-                    return Err(Obstacle::RequestedKey);
-                }
-                room.local.outdated_servers.insert(origin);
-                self.save_room(now, store, room);
-            }
-            Some(Record::StateDigest(digest)) if origin != self.server => self.handle_state_digest(origin, digest),
-            Some(Record::StateRequest(digest)) if origin != self.server => {
-                self.handle_state_request(now, store, origin, digest)
-            }
-            Some(_) => {}
-            None => {
-                if let Some(mut room) = legacy::apply_record(self.server, message, |id| self.copy_room(id)) {
-                    let previous = self.copy_room(room.id);
-                    self.bind_legacy_invitees(store, &mut room, &previous);
-                    self.save_room(now, store, room);
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns whether the unencrypted record `message` is authentic, and can be about `room`.
-    fn verify_public_record(&self, message: &Message, room: &Room) -> Result<bool, Obstacle> {
-        let is_public =
-            !room.is_private() && !room.id.has_flag(RoomId::ENCRYPTED_FLAG) && message.room == RoomId::FEDERATION;
-        Ok(is_public
-            && self.verify_message(message, room.id, None).select_delivery(message, Delivery::InOrder)?.is_some())
-    }
-
-    fn apply_public_record(
-        &mut self,
-        now: Instant,
-        store: &mut Store,
-        message: &Message,
-        mut room: Room,
-        state: &RoomState,
-        attachments: &[Attachment],
-    ) -> Result<(), Obstacle> {
-        if !self.verify_public_record(message, &room)? {
-            return Ok(());
-        }
-        let origin = message.id.log.origin;
-        let certified_state = self.verify_certificates(&room, origin, attachments);
-        room.state.merge(&certified_state);
-        self.review_new_roles(store, &mut room, &certified_state, false);
-        let mut difference = state.get_difference(&room.state);
-        difference
-            .description
-            .take_if(|description| description.access != Access::Open || room.id.get_creator() != Some(origin));
-        let obstacle = room
-            .remove_unauthorized_changes(self.server, origin, &mut difference)
-            .then_some(Obstacle::Authority(room.id));
-        let was_origin_present = room.has_server(origin);
-        room.state.merge(&difference);
-        // The origin's other stripes may have passed its later messages before this server subscribed.
-        let is_late_join = origin != self.server && !was_origin_present && room.has_server(origin);
-        self.actions
-            .extend((is_late_join && room.local.subscription.is_some()).then_some(Action::BackfillFrom(message.id)));
-        self.review_new_roles(store, &mut room, &difference, self.follows_disk_loss(attachments));
-        if obstacle.is_none() {
-            self.store_certificates(&mut room, attachments);
-        }
-        for attachment in attachments {
-            if let Attachment::Revocation(notice) = attachment {
-                self.apply_revocation_notice(&mut room, origin, notice);
-            }
-        }
-        room.local.has_skipped_messages |= self.has_lost_subscription(&difference);
-        self.save_room(now, store, room);
-        obstacle.map_or(Ok(()), Err)
-    }
-
     /// Undoes [`Self::address_hint`] for a hint without a user. Returns `None` if this server cannot identify its room.
     pub fn resolve_hint(&self, hint: &Hint) -> Option<Hint> {
         let HintKind::Typing(id) = hint.kind else { return None };
@@ -505,6 +345,31 @@ impl Directory {
             let user = names.find(|name| room.keys.iter().any(|key| key.derive_pseudonym(name) == pseudonym))?.clone();
             Some(Hint { user, kind: HintKind::Typing(room.id), ..hint.clone() })
         })
+    }
+
+    pub(super) fn retry_pending_messages(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        is_recovered: impl Fn(MessageId) -> bool,
+    ) {
+        while let Some(hint) = self.stale_hints.pop_first() {
+            let pending = self.pending_messages.range((hint, MessageId::MIN)..);
+            let mut ids = Vec::from_iter(pending.take_while(|(key, _)| key.0 == hint).map(|(key, _)| key.1));
+            // The records decide who may read the other messages.
+            ids.sort_by_cached_key(|&id| store.read_message(id).map(|message| message.kind != MessageKind::Directory));
+            for id in ids {
+                let delivery = if is_recovered(id) { Delivery::Recovered } else { Delivery::History };
+                let message = store.read_message(id);
+                let obstacle = message
+                    .and_then(|message| self.process_message(now, store, &message, Pass::Pending(delivery)).err());
+                if obstacle.is_none_or(|obstacle| obstacle.get_hint() != hint) {
+                    self.pending_messages.remove(&(hint, id));
+                    put_entry::<()>(store, &EntryKey::PendingMessage(hint, id), None);
+                    obstacle.into_iter().for_each(|obstacle| self.add_pending_message(now, store, id, obstacle));
+                }
+            }
+        }
     }
 }
 

@@ -11,15 +11,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::UserId;
-use super::certificates::Certificate;
-use super::comparison::StateDigest;
-use super::confirmations::WithdrawalIds;
-use super::direct::LogTag;
 use super::frontier::Frontier;
 use super::keys::{Epoch, RoomKey};
-use super::revocations::RevocationNotice;
-use super::state::{Member, RoomState};
-use crate::message::{LogId, MAX_USER_NAME_BYTES, Message, MessageId, RoomId, ServerId};
+use super::member::Member;
+use super::state::RoomState;
+use crate::message::{LogId, MAX_USER_NAME_BYTES, Message, MessageId, RoomId, ServerId, Signature};
 
 const FIRST_TYPE: u8 = 0x40;
 
@@ -138,6 +134,37 @@ pub(super) enum Attachment {
     Request(Vec<MessageId>),
     /// For the origin itself, which 0.2.0 has invited: the lowest rank that it had shown at its upgrade.
     FirstRank(u64),
+}
+
+/// A part of a room's state that invites or appoints a user of `subject`, signed by the server that has made that change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Certificate {
+    pub issuer: ServerId,
+    pub subject: ServerId,
+    #[serde(with = "super::member_coding")]
+    pub members: Vec<Member>,
+    pub signature: Signature,
+}
+
+/// Identifies a room and its state to the servers that have both, and tells the others nothing.
+pub(super) type StateDigest = [u8; 8];
+
+/// The ID of a withdrawal, and that of its target.
+pub(super) type WithdrawalIds = (MessageId, MessageId);
+
+/// Tells one of a server's logs from the others.
+pub(super) type LogTag = [u8; 2];
+
+/// Identifies a [mark of an author](super::marks::MarkKind::AUTHOR) and its user.
+pub(super) type ChangeFingerprint = [u8; 4];
+
+/// The origin undoes the changes with `authority_ids` that are not among `known_changes`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RevocationNotice {
+    pub user: UserId,
+    pub authority_ids: BTreeSet<u64>,
+    /// `None` if there are more than fit in a record.
+    pub known_changes: Option<BTreeSet<ChangeFingerprint>>,
 }
 
 impl Record {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::keys::{Encryption, Envelope};
-use super::pending::Obstacle;
+use super::obstacle::Obstacle;
 use super::record::{Record, decode_value, encode_value};
 use super::{Action, Directory, Outgoing, Room, RoomError};
 use crate::message::{
@@ -162,5 +162,17 @@ impl Directory {
         outgoing.draft.room = RoomId::UNDISCLOSED;
         outgoing.recipients = Vec::from_iter((recipient != self.server).then_some(recipient));
         outgoing
+    }
+
+    /// Records the stored withdrawal `id` as verified, if its room is signed.
+    pub(super) fn record_verified_withdrawal(&mut self, now: Instant, store: &mut Store, id: MessageId) {
+        let Some((plaintext, _)) = store.read_message(id).and_then(|message| self.open_message(&message)) else {
+            return;
+        };
+        if self.is_signed(plaintext.room) {
+            let mut room = self.copy_room(plaintext.room);
+            room.extension.verified_withdrawals.extend(plaintext.get_target().map(|target| (id, target)));
+            self.review_room(now, store, room);
+        }
     }
 }

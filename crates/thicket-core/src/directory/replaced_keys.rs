@@ -4,8 +4,8 @@
 
 use std::collections::BTreeMap;
 
+use super::entries::{EntryKey, put_entry};
 use super::keys::{derive_bytes, derive_public_key};
-use super::persistence::{EntryKey, put_entry};
 use crate::config::{Config, Key};
 use crate::storage::Store;
 

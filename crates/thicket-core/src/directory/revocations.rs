@@ -9,92 +9,22 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use super::authorship::{AUTHORITY_ID_BITS, get_authority_id};
 use super::marks::{Mark, MarkKind, Marks};
-use super::record::{Attachment, Record, encode_value};
-use super::state::{Member, RoomState, get_digest_prefix};
+use super::member::Member;
+use super::record::{Attachment, ChangeFingerprint, Record, RevocationNotice, encode_value};
+use super::state::{RoomState, get_digest_prefix};
 use super::{Directory, Membership, Role, Room, UserId};
 use crate::message::{Priority, ServerId};
-
-/// The low bits of the tag of a [`MarkKind::AUTHOR`] mark are an *authority ID*, and the others a counter.
-const AUTHORITY_ID_BITS: u32 = 20;
 
 /// This many fingerprints fit in a notice.
 const MAX_KNOWN_CHANGES: usize = 500;
 
-/// Identifies a [`MarkKind::AUTHOR`] mark and its user.
-pub(super) type ChangeFingerprint = [u8; 4];
-
-/// What this server knows of a user whose changes it undoes.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Revocation {
-    /// Those of the user until the removal, since the user's server may lack any of the later grants.
-    authority_ids: BTreeSet<u64>,
-    /// Unused. It keeps the layout of stored values.
-    reserved: (u16, String, bool, Option<u64>),
-}
-
-/// The origin undoes the changes with `authority_ids` that are not among `known_changes`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct RevocationNotice {
-    user: UserId,
-    authority_ids: BTreeSet<u64>,
-    /// `None` if there are more than [`MAX_KNOWN_CHANGES`].
-    known_changes: Option<BTreeSet<ChangeFingerprint>>,
-}
-
-fn get_authority_id(tag: u64) -> u64 {
-    tag & ((1 << AUTHORITY_ID_BITS) - 1)
-}
-
 /// `user` is `None` for a mark of the room.
 fn compute_fingerprint(user: Option<&UserId>, tag: u64) -> ChangeFingerprint {
     (get_digest_prefix(Sha256::new_with_prefix(encode_value(&(user, tag)))) as u32).to_be_bytes()
-}
-
-fn derive_authority_id(content: &impl Serialize) -> u64 {
-    get_digest_prefix(Sha256::new_with_prefix(encode_value(content))) >> (u64::BITS - AUTHORITY_ID_BITS)
-}
-
-impl Member {
-    fn count_ended_revocations(&self) -> usize {
-        let is_ended = |mark: &Mark| mark.is_cancelled && [MarkKind::REMOVED, MarkKind::DEMOTED].contains(&mark.kind);
-        self.marks.iter().filter(is_ended).count()
-    }
-
-    /// Counts the undone invitations and appointments.
-    fn count_reversals(&self) -> usize {
-        let is_reversal = |mark: &Mark| {
-            [MarkKind::REMOVED, MarkKind::DEMOTED].contains(&mark.kind)
-                && self.marks.list_active_tags(MarkKind::AUTHOR).any(|tag| tag == mark.tag)
-        };
-        self.marks.iter().filter(is_reversal).count()
-    }
-
-    fn derive_authority_id(&self, ended_count: usize, reversal_count: usize) -> u64 {
-        match reversal_count {
-            0 => derive_authority_id(&(&self.user, ended_count)),
-            _ => derive_authority_id(&(&self.user, ended_count, reversal_count)),
-        }
-    }
-
-    /// Identifies this user until a removal or a demotion is ended, or a grant is undone.
-    fn compute_authority_id(&self) -> u64 {
-        self.derive_authority_id(self.count_ended_revocations(), self.count_reversals())
-    }
-
-    /// Lists the present and the earlier results of [`Self::compute_authority_id`].
-    fn list_authority_ids(&self) -> BTreeSet<u64> {
-        self.list_authority_ids_before(self.count_reversals() + 1)
-    }
-
-    /// Lists those of a server that knows fewer than `reversal_count` reversals.
-    fn list_authority_ids_before(&self, reversal_count: usize) -> BTreeSet<u64> {
-        let list_ids = |ended_count| (0..reversal_count).map(move |count| self.derive_authority_id(ended_count, count));
-        (0..=self.count_ended_revocations()).flat_map(list_ids).collect()
-    }
 }
 
 impl Marks {
@@ -168,27 +98,6 @@ impl Room {
             }
         }
         revoked_administrators
-    }
-
-    /// Returns the marks that show who has invited and appointed `user`, and those administrators in turn. What that user does may
-    /// overtake their records, except in a signed room.
-    pub(super) fn select_provenance(&self, user: &UserId) -> RoomState {
-        let has_author = |member: &&Member| member.marks.has_active(&[MarkKind::AUTHOR]) && !self.is_signed();
-        let mut members = Vec::from_iter(self.state.find_member(user).filter(has_author));
-        let mut provenance = RoomState::default();
-        while let Some(member) = members.pop() {
-            let marks = member.marks.iter().filter(|mark| MarkKind::AUTHORITY.contains(&mark.kind));
-            provenance.edit_member(&member.user).marks = marks.collect();
-            let author_ids = BTreeSet::from_iter(member.marks.list_active_tags(MarkKind::AUTHOR).map(get_authority_id));
-            // A former administrator's exit would need the remaining administrators.
-            let is_author = |other: &&Member| {
-                provenance.find_member(&other.user).is_none()
-                    && self.is_administrator(&other.user)
-                    && !other.list_authority_ids().is_disjoint(&author_ids)
-            };
-            members.extend(self.state.list_users().filter(has_author).filter(is_author));
-        }
-        provenance
     }
 
     fn has_access(&self, user: &UserId) -> bool {

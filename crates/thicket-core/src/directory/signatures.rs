@@ -12,7 +12,7 @@ use sha2::Sha512;
 
 use super::Directory;
 use super::keys::{Secret, derive_bytes};
-use super::pending::Obstacle;
+use super::obstacle::Obstacle;
 use super::record::encode_value;
 use crate::config::Key;
 use crate::message::{Addressing, Delivery, Message, RoomId, ServerId, Signature};

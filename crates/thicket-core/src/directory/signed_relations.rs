@@ -6,14 +6,11 @@
 use curve25519_dalek::MontgomeryPoint;
 
 use super::keys::{Secret, derive_bytes};
-use super::pending::Obstacle;
 use super::record::encode_value;
 use super::signatures::Verdict;
 use super::{Directory, UserId};
 use crate::config::Key;
 use crate::message::{Message, MessageKind, Payload, RoomId};
-use crate::storage::Store;
-use crate::time::Instant;
 use crate::wire::bits::{BitReader, BitWriter};
 
 const MAC_BYTES: usize = 8;
@@ -50,11 +47,6 @@ impl Directory {
                 .any(|private_key| compute_mac(private_key, key, plaintext, plaintext.room, &payload) == mac)
         };
         Some(self.classify_key(peer, is_peer_key))
-    }
-
-    /// Keeps the stored `tombstone` of a signed room pending until a withdrawal proves it.
-    pub fn defer_tombstone(&mut self, now: Instant, store: &mut Store, tombstone: &Message) {
-        self.add_pending_message(now, store, tombstone.id, Obstacle::Authority(tombstone.room));
     }
 
     /// Like [`Self::verify_message`], for a `message` of any kind whose `plaintext` names its room.

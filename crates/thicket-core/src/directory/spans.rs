@@ -10,10 +10,12 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::frontier::{Frontier, get_clock};
 use super::marks::MarkKind;
-use super::state::{Member, RoomState};
+use super::member::Member;
+use super::state::RoomState;
 use super::{ACCOUNT_ID_BITS, Access, Room, UserId};
-use crate::message::{MAX_ROOM_CLOCK, Message, RANK_CLOCK_SHIFT, ServerId};
+use crate::message::{MAX_ROOM_CLOCK, Message, MessageId, ServerId};
 
 /// The end of the span of a membership that lasts.
 const OPEN_END: u32 = u32::MAX;
@@ -21,15 +23,6 @@ const OPEN_END: u32 = u32::MAX;
 /// of the clock in later messages, and matters only if the room hides what is below.
 const CLOCK_STEP: u32 = 128;
 const HIDING_CLOCK_STEP: u32 = 1024;
-
-pub(super) fn get_clock(rank: u64) -> u32 {
-    (rank >> RANK_CLOCK_SHIFT) as u32
-}
-
-/// Returns a rank below those of all messages with `clock`, and above those with a lower one.
-pub(super) fn get_first_rank(clock: u32) -> u64 {
-    u64::from(clock) << RANK_CLOCK_SHIFT
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Boundary {
@@ -211,5 +204,34 @@ impl Room {
                 member.marks.add(MarkKind::SPAN_END, boundary.get_tag());
             }
         }
+    }
+
+    /// Returns whether `message` reaches `server` and is shown there, provided that it was subscribed in time.
+    pub(super) fn is_delivered(&self, server: ServerId, message: &Message) -> bool {
+        message.is_addressed_to(server) || message.room == self.id && self.is_in_span(server, message)
+    }
+
+    /// Returns whether this server, `own_server`, shows the chat `message` without an enclosure.
+    pub(super) fn is_shown_directly(&self, own_server: ServerId, message: &Message) -> bool {
+        // After its origin's disk loss, a later message can have a lower rank.
+        let precedes_entry = |(frontier, minute): &(Frontier, u32)| {
+            message.get_rank() < frontier.get_end_rank(message.id.log.origin) && message.sent_minute <= *minute
+        };
+        message.is_addressed_to(own_server)
+            || self.is_in_span(own_server, message) && !self.extension.legacy_entry.as_ref().is_some_and(precedes_entry)
+            || self.is_below_own_start(message)
+                && message.get_rank() >= self.extension.inherited_frontier.get_end_rank(message.id.log.origin)
+    }
+
+    /// Returns whether `message` is below the start of an invitation whose frontier this server has. Its origin then knew of no later exit.
+    fn is_below_own_start(&self, message: &Message) -> bool {
+        self.extension.window_ranks.last_key_value().is_some_and(|(&start, _)| message.room_clock < start)
+    }
+
+    /// Returns the last message of the origin of `message` that preceded this server's invitations, if `message` may be a later one
+    /// despite its rank, because that origin has lost its disk.
+    pub(super) fn find_outranking_id(&self, message: &Message) -> Option<MessageId> {
+        let last = self.extension.inherited_frontier.find_last_id(message.id.log.origin);
+        last.filter(|last| last.log != message.id.log && self.is_below_own_start(message))
     }
 }

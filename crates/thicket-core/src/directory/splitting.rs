@@ -1,16 +1,11 @@
 //! Divides a state among records that each fit in a message.
 
-use std::sync::Arc;
-
-use super::Directory;
-use super::keys::Envelope;
 use super::marks::{Mark, MarkKind};
-use super::record::{Record, encode_value};
-use super::state::{Member, RoomState};
-use crate::message::{MAX_ENCRYPTED_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES, MAX_USER_NAME_BYTES, Message, Payload, RoomId};
+use super::member::Member;
+use super::record::encode_value;
+use super::state::RoomState;
+use crate::message::{MAX_ENCRYPTED_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES, MAX_USER_NAME_BYTES, Message};
 use crate::range_set::OPEN_END;
-use crate::storage::Store;
-use crate::time::Instant;
 
 /// The most bytes of state in one record. Its keys and attachments have the rest of the payload.
 pub(super) const MAX_PART_BYTES: usize = 4000;
@@ -75,31 +70,5 @@ impl Message {
     pub(crate) fn has_valid_size(&self) -> bool {
         let limit = if self.addressing.is_encrypted() { MAX_ENCRYPTED_PAYLOAD_BYTES } else { MAX_PAYLOAD_BYTES };
         self.payload.bytes.len() <= limit
-    }
-}
-
-impl Directory {
-    /// Empties each of this server's `records` that an earlier release has made too long for any other server to accept, which
-    /// unblocks its log. Its state is sent again in parts.
-    pub(super) fn replace_oversized_records(&mut self, now: Instant, store: &mut Store, records: Vec<Message>) {
-        for message in Vec::from_iter(
-            records.into_iter().filter(|record| record.id.log.origin == self.server && !record.has_valid_size()),
-        ) {
-            let plaintext = Envelope::parse(&message).and_then(|envelope| self.decrypt_message(&message, &envelope));
-            let plaintext = plaintext.as_ref().map_or(&message, |(plaintext, _)| plaintext);
-            let (id, unsent) = match Record::decode(&plaintext.payload.bytes) {
-                Some((Record::Public(id, state), _)) => (id, state),
-                Some((Record::Private(state), _)) => (plaintext.room, state),
-                _ => (plaintext.room, RoomState::default()),
-            };
-            if ![RoomId::UNDISCLOSED, RoomId::FEDERATION].contains(&id) {
-                let mut room = self.copy_room(id);
-                room.local.unsent.merge(&unsent);
-                room.local.outdated_servers.extend(&message.addressing.recipients);
-                self.save_room(now, store, room);
-            }
-            let replacement = Arc::new(Message { payload: Payload::default(), ..message });
-            store.run_operation(|storage| storage.replace_with_tombstone(&replacement));
-        }
     }
 }

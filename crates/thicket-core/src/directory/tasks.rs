@@ -5,12 +5,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::frontier::CompareMessages;
+use super::frontier::{CompareMessages, get_clock};
+use super::local_state::Task;
 use super::queries::MAX_RECORD_ENTRIES;
 use super::record::{Attachment, OfferedMessage};
-use super::room::{Room, Task};
-use super::spans::get_clock;
-use super::{Access, Directory};
+use super::{Access, Directory, Room};
 use crate::message::{Message, MessageKind, ServerId};
 use crate::storage::{HistoryQuery, Store};
 use crate::time::Instant;

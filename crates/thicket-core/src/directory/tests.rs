@@ -20,7 +20,7 @@ use rand::SeedableRng;
 use super::keys::derive_public_key;
 use super::*;
 use crate::config::Config;
-use crate::message::{Draft, LogId, MessageKind, Payload, Priority};
+use crate::message::{Delivery, Draft, LogId, Message, MessageKind, Payload, Priority};
 use crate::storage::{HistoryQuery, MemoryStorage, Relation, Storage};
 use crate::{Hint, HintKind};
 

@@ -5,20 +5,20 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::certificates::Certificate;
-use super::confirmations::WithdrawalIds;
-use super::direct::{LogTag, WrittenText, get_log_tag};
+use super::direct::get_log_tag;
+use super::entries::{EntryKey, put_entry};
 use super::frontier::Frontier;
 use super::history::Entitlement;
-use super::keys::Encryption;
-use super::persistence::{EntryKey, put_entry};
-use super::record::{Attachment, Invitation, LegacyInvitation, Record, decode_value, encode_value};
-use super::revocations::{ChangeFingerprint, Revocation, RevocationNotice};
-use super::room::{RoomExtension, Task};
+use super::keys::{Encryption, Envelope};
+use super::local_state::{Revocation, RoomExtension, Task, WrittenText};
+use super::record::{
+    Attachment, Certificate, ChangeFingerprint, Invitation, LegacyInvitation, LogTag, Record, RevocationNotice,
+    WithdrawalIds, decode_value, encode_value,
+};
 use super::spans::Boundary;
 use super::state::RoomState;
 use super::{Access, Action, Directory, Outgoing, Role, Room, UserId};
-use crate::message::{LogId, Message, MessageId, Priority, ServerId};
+use crate::message::{LogId, Message, MessageId, MessageKind, Payload, Priority, RoomId, ServerId};
 use crate::storage::{HistoryQuery, Store};
 use crate::time::Instant;
 
@@ -190,6 +190,59 @@ impl Directory {
                 self.apply_invitation(store, room, &invitation, origin, true);
             }
             _ => {}
+        }
+    }
+
+    /// Empties each of this server's `records` that an earlier release has made too long for any other server to accept, which
+    /// unblocks its log. Its state is sent again in parts.
+    pub(super) fn replace_oversized_records(&mut self, now: Instant, store: &mut Store, records: Vec<Message>) {
+        for message in Vec::from_iter(
+            records.into_iter().filter(|record| record.id.log.origin == self.server && !record.has_valid_size()),
+        ) {
+            let plaintext = Envelope::parse(&message).and_then(|envelope| self.decrypt_message(&message, &envelope));
+            let plaintext = plaintext.as_ref().map_or(&message, |(plaintext, _)| plaintext);
+            let (id, unsent) = match Record::decode(&plaintext.payload.bytes) {
+                Some((Record::Public(id, state), _)) => (id, state),
+                Some((Record::Private(state), _)) => (plaintext.room, state),
+                _ => (plaintext.room, RoomState::default()),
+            };
+            if ![RoomId::UNDISCLOSED, RoomId::FEDERATION].contains(&id) {
+                let mut room = self.copy_room(id);
+                room.local.unsent.merge(&unsent);
+                room.local.outdated_servers.extend(&message.addressing.recipients);
+                self.save_room(now, store, room);
+            }
+            let replacement = Arc::new(Message { payload: Payload::default(), ..message });
+            store.run_operation(|storage| storage.replace_with_tombstone(&replacement));
+        }
+    }
+
+    /// Gives the leaves of an earlier release the rank that [`Self::record_direct_leave`] records.
+    pub(super) fn import_direct_leaves(&mut self, now: Instant, store: &mut Store) {
+        for room in self.table.clone().list_rooms() {
+            // A restored disk lacks some of the texts that preceded the leave.
+            if self.has_own_leave(room, &room.state) && room.extension.leave_rank.is_none() && !self.is_recovering() {
+                let mut room = Room::clone(room);
+                self.record_leave_rank(store, &mut room);
+                self.save_room(now, store, room);
+            }
+        }
+    }
+
+    /// Records the withdrawals that an earlier release has shown as verified.
+    pub(super) fn import_verified_withdrawals(&mut self, store: &mut Store) {
+        let seeds = self.roster.rooms.iter().filter(|seed| seed.is_signed).map(|seed| seed.id);
+        let created_rooms = self.table.list_rooms().filter(|room| room.is_signed()).map(|room| room.id);
+        for id in BTreeSet::from_iter(seeds.chain(created_rooms)) {
+            let history = store.read_room_history(id, HistoryQuery { has_only_revisions: true, ..HistoryQuery::ALL });
+            let withdrawals = history.iter().filter(|message| message.kind == MessageKind::WITHDRAWAL);
+            let find_ids = |message: &Arc<Message>| Some((message.id, self.open_message(message)?.0.get_target()?));
+            let mut room = self.copy_room(id);
+            room.extension.verified_withdrawals.extend(withdrawals.filter_map(find_ids));
+            if !room.extension.verified_withdrawals.is_empty() {
+                put_entry(store, &EntryKey::RoomExtension(id), Some(&room.extension));
+                self.table.insert_room(room);
+            }
         }
     }
 }

@@ -261,7 +261,7 @@ impl Run {
                 ));
             }
             for SentText { id, origin_view } in &self.texts {
-                let has_stayed = |member: &state::Member| member.is_present() && self.has_stayed(&member.user);
+                let has_stayed = |member: &member::Member| member.is_present() && self.has_stayed(&member.user);
                 if origin_view.state.list_server_members(server).any(has_stayed) && !self.is_shown(server, *id) {
                     return Err(format!("{server:?} lacks message {id}"));
                 }

@@ -418,7 +418,7 @@ fn upgraded_invitee_of_an_earlier_release_gets_just_its_own_history_after_a_disk
         cluster.synchronize_servers(&[0, 15]);
         cluster.send_text("jean@2", room, "later").unwrap();
         cluster.pass_whole_log(15, 2);
-        persistence::put_entry::<()>(&mut *cluster.servers[15].store, &persistence::EntryKey::ImportedHistories, None);
+        entries::put_entry::<()>(&mut *cluster.servers[15].store, &entries::EntryKey::ImportedHistories, None);
         cluster.restart_server(15);
 
         cluster.wipe_server(15);
@@ -474,7 +474,7 @@ fn invitee_of_an_earlier_release_that_returns_gets_an_overtaken_text_and_none_fr
     (0..2).for_each(|_| cluster.synchronize_all());
     cluster.send_text("jean@3", room, "received").unwrap();
     cluster.synchronize_all();
-    persistence::put_entry::<()>(&mut *cluster.servers[15].store, &persistence::EntryKey::ImportedHistories, None);
+    entries::put_entry::<()>(&mut *cluster.servers[15].store, &entries::EntryKey::ImportedHistories, None);
     cluster.restart_server(15);
 
     cluster.send_text("jean@2", room, "due").unwrap();

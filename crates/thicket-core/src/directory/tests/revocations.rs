@@ -49,7 +49,7 @@ fn removed_administrator_cannot_take_the_room_during_a_cut() {
             let view = cluster.get_room(2, room);
             assert!(["amina@0", "jean@1"].iter().all(|user| view.is_removed(&get_user(user))), "{access:?}");
             assert!(view.is_restricted() && !view.has_user(&get_user("amina@1")), "{access:?}");
-            assert!(!view.state.members.iter().any(state::Member::is_named_administrator), "{access:?}");
+            assert!(!view.state.members.iter().any(member::Member::is_named_administrator), "{access:?}");
             assert!(!cluster.get_room(1, room).has_user(&get_user("amina@1")), "{access:?}");
             continue;
         }
@@ -264,7 +264,7 @@ fn mutual_removals_both_stand_and_undo_the_other_changes_of_both_sides() {
         let (view, case) = (cluster.get_room(2, room), format!("{access:?} is_named={is_named}"));
         assert!(["amina@0", "jean@1"].iter().all(|user| view.is_removed(&get_user(user))), "{case}");
         assert!(
-            view.is_restricted() && !view.state.members.iter().any(state::Member::is_named_administrator),
+            view.is_restricted() && !view.state.members.iter().any(member::Member::is_named_administrator),
             "{case}"
         );
         for index in (0..6).filter(|_| access == Access::InviteOnly) {
