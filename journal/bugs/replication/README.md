@@ -6,6 +6,7 @@
 - [A declared gap made other servers show expired messages again](declared-gap-repeats-expired.md)
 - [Joining an open room reported lost messages in other rooms](false-gap-after-join.md)
 - [An origin declared a message lost that a reachable server held](false-gap-behind-slow-link.md)
+- [A filtered range that exceeded a frame hung the node](filtered-range-exceeds-frame.md)
 - [The first message after a restart exceeded the latency bound](first-message-after-restart-is-late.md)
 - [A flood was not refused after the slow camp of a small room had restarted](flood-after-restart-of-slow-camp.md)
 - [A gap vanished once its origin had left the room or was retired](gap-hidden-after-origin-leaves.md)

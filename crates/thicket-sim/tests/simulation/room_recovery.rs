@@ -34,6 +34,23 @@ pub fn send_room_text(simulator: &mut Simulator, node: usize, room: RoomId) -> M
     simulator.call_node(node, |core, now| core.send_message(now, draft)).unwrap().unwrap().unwrap()
 }
 
+/// Node 1 is sent a filtered range for the private texts of each stripe. From about 9 texts on, their destinations exceed a frame.
+#[test]
+fn filtered_range_with_many_destinations_crosses_a_link_with_the_smallest_frames() {
+    let mut scenario = build_network(2000, (1..5).map(|node| (0, node)));
+    scenario.links[0].mtu_bytes = 48;
+    scenario.add_message(START_S, 0, "public");
+    let mut simulator = Simulator::new(&scenario, SimulatorOptions { tree_count: 4, ..build_options() }).unwrap();
+    run_until_second(&mut simulator, START_S - 200.0);
+    let room = create_room(&mut simulator, Access::InviteOnly, &[2, 3, 4]).unwrap();
+    for text_count in 1..=12 {
+        run_until_second(&mut simulator, START_S + 3600.0 * f64::from(text_count));
+        (0..4 * text_count).for_each(|_| _ = send_room_text(&mut simulator, 0, room));
+    }
+    run_until_second(&mut simulator, START_S + 3600.0 * 13.0);
+    assert_convergence(simulator);
+}
+
 #[test]
 fn server_that_joins_gets_history_beyond_gap() {
     let mut scenario = build_chain(3, 1200);
@@ -213,6 +230,16 @@ fn server_that_leaves_large_room_while_another_user_is_invited_misses_nothing() 
 #[test]
 fn fixed_room_fuzz_seeds_pass() {
     assert_recorded_seeds_pass(0..100, FuzzMode::Rooms);
+}
+
+#[test]
+fn seeds_in_which_an_exit_overtakes_texts_pass() {
+    [394, 824, 934].into_iter().for_each(|seed| assert_seeds_pass(seed..seed + 1, FuzzMode::Rooms));
+}
+
+#[test]
+fn seed_that_once_showed_a_withdrawn_text_passes() {
+    assert_seeds_pass(15..16, FuzzMode::Rooms);
 }
 
 #[test]

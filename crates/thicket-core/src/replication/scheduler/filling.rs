@@ -366,7 +366,7 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
         let (compressor, writer) = (&mut self.session.compressor, &mut self.writer);
         let start = compressor.encode_start(writer.frame.number, stream, sequences.start);
         let (skipped_count, defined_user) = (sequences.len() as u32 - 1, defined_user.flatten());
-        let item = match body {
+        let mut item = match body {
             None => Item::FilteredRange { stream, start, skipped_count, destinations },
             Some(body) => {
                 let is_continued = !is_live && writer.can_continue_run(stream, sequences.start);
@@ -374,16 +374,15 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
                 Item::Message { stream, start, skipped_count, destinations, is_live, body }
             }
         };
-        if writer
-            .write_item(
-                compressor,
-                &item,
-                SentItem::Answer { answer: answer.clone(), is_live, defined_user },
-                is_resend,
-            )
-            .is_err()
-        {
-            return false;
+        let build_sent_item = || SentItem::Answer { answer: answer.clone(), is_live, defined_user };
+        while writer.write_item(compressor, &item, build_sent_item(), is_resend).is_err() {
+            // A range has no fragments, so it must fit in an empty frame. Its destinations are optional.
+            match &mut item {
+                Item::FilteredRange { destinations, .. } if !destinations.is_empty() && !writer.frame.has_content() => {
+                    destinations.clear()
+                }
+                _ => return false,
+            }
         }
         compressor.record_item(writer.frame.number, stream, sequences.end, message.as_deref());
 

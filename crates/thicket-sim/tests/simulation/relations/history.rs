@@ -383,6 +383,23 @@ fn returning_server_gets_the_revisions_of_an_author_who_has_left_from_another_me
 }
 
 #[test]
+fn server_that_was_removed_from_a_large_room_during_a_cut_gets_the_texts_of_that_cut_when_it_returns() {
+    let mut scenario = build_network(20_000, (1..14).map(|node| (0, node)));
+    scenario.add_cut(START_S + 100.0, 200.0, 0);
+    let mut clients = Clients::start(&scenario, (Access::InviteOnly, false), &Vec::from_iter(1..14));
+    clients.advance_time(120.0);
+    let ids = [0, 2].map(|node| clients.send_text(node, "due"));
+    clients.change_room(0, Change::Remove(get_user(1)));
+    clients.advance_time(400.0);
+    let absence_id = clients.send_text(2, "absence");
+    clients.advance_time(60.0);
+    clients.send_texts(0, clients.room, 120, "bed");
+    clients.change_room(0, Change::Invite(get_user(1)));
+    clients.advance_time(600.0);
+    assert_eq!([ids[0], ids[1], absence_id].map(|id| clients.is_listed(1, id)), [true, true, false]);
+}
+
+#[test]
 fn server_that_left_a_large_room_during_a_cut_gets_the_revisions_of_that_cut_when_it_returns() {
     let mut scenario = build_network(20_000, (1..14).map(|node| (0, node)));
     scenario.add_cut(START_S + 100.0, 200.0, 0);
