@@ -46,7 +46,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 |---|---|
 | [rooms.md](rooms.md) | Run-time rooms, delivery status and the client service |
 | [directory.md](directory.md) | Administrators, encryption and small rooms |
-| [room-history.md](room-history.md) | Spans, and revisions on request: what an invited or returning server is sent |
+| [room-history.md](room-history.md) | Spans, and messages on request: what an invited or returning server is sent |
 | [signed-rooms.md](signed-rooms.md) | Signatures, authority, and replaced keys |
 | [user-lists.md](user-lists.md) | Picking a person from another camp's list |
 | [relations.md](relations.md) | Replies, corrections and withdrawals: naming the target, and erasing text from a log |

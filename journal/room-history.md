@@ -64,19 +64,56 @@ The first three rows are from b3cc4e34 before its last rebase, and so precede th
 
 The module has grown, although it was meant to shrink. The decoder and conversion of earlier releases' entries take 190 lines, and spans also carry the new setting that hides earlier messages.
 
-One promise is narrower. Texts that have expired at the inviter used to come from their origins, by the same guess that sent a newcomer old texts. The window is now only what the inviter has.
-
 Each message that is shown in an invite-only room now writes its origin's position, which is one more small row in the same transaction. That was not measured.
+
+## Texts that an exit overtakes
+
+An exit ends a large room's subscription at once, so the texts that were on their way never arrived, as in 0.3.0. A model that tested real processes found that with one cut.
+
+| Option | Result |
+|---|---|
+| The subscription lasts until each origin's log has passed the boundary | Not built. A quiet or dead origin never passes it, and the server would go on receiving the room |
+| A backfill from the last positions at the return, as in an open room | Not built. The whole absence would cross the link, only to be withheld |
+| A query at the exit | Not built. Members would send texts to a camp that was just removed, perhaps because it is seized, and where no user can read them |
+| **The query after a return has the positions at the exit** | Chosen. With empty positions it also covers a disk that was lost during the absence |
+
+Offers and requests now cover texts, so the same three steps serve a return, a lost disk and the revisions of a window. A request went to every member with an offer, which would have sent each text up to four times. It now goes to
+one, and to the next after 15 minutes without progress. The switch back from urgent-only needs no query, since such a camp is sent every revision.
+
+Three cases needed care. A position that an enclosure has set can be ahead of a missing message, so the exit frontier omits it. A concurrent change can lift a text to the exit's boundary, and only its origin can tell that it is still
+due. A membership from before 0.4.0 counts from clock 0, so the first version would have offered everything before its invitation. Reading found that, and the fuzzer could not, since it has no old rooms.
+
+The fuzzer's oracle excused every text for a server with an exit from a large room. It now demands them once the server is back and a member shows them. With the exit frontier disabled, 3 of 156 seeds with large rooms fail.
+
+## Texts that have expired at the inviter
+
+Spans had narrowed a promise: such texts no longer came from their origins, because the rule for that, the last 100 of the *origin's* history, had also sent a newcomer a returning author's old texts. The invitation now has
+the ranks, count and bytes that the inviter's messages leave of the window. An origin counts down its own history with the inviter's function, which stops at the window of its own last invitation. The test of 0.3.0 is back unchanged.
+
+## Layers
+
+21 files called each other in a cycle, counted by method calls. The functions themselves formed none: most files had both a rule that `save_room` applies and an input that calls `save_room`. Moving about 90 items separated those, and the data from both.
+`tests/imports.rs` checks imports and calls by name.
+
+| Measure | Before | After | Source |
+|---|---|---|---|
+| The script with the overtaken texts, and its two variants | The script fails | All pass | Real processes, once each |
+| `--rooms` seeds | 1,000 of 1,000 pass, with the weaker oracle | Seeds 0 to 499, and 155 further ones with large rooms, pass | Simulator |
+| Lines of `directory`, without tests and forms | 8,177 | About 8,600 | Half of the growth is the headers of 11 new files |
+| Reads of a room's whole history at once | 3 | 2: at the upgrade, and on a return to an open room | |
+
+`--rooms` seed 15 showed a withdrawn text on an intermediate build that no longer exists. It passes before and after these changes, so its cause was not traced. It is a test now.
 
 ## What remains
 
-1. `directory` is not a crate yet, and its files still call each other through `Directory`. It imports `message`, `storage`, `config`, `federation`, `time` and three files of `wire`, and `engine` imports it. Those have to move
-   to a crate below both first, which conflicts with every open change of the core, so it needs a moment without any.
-2. A server that returns to a large room is offered the IDs of all its revisions, at about 18 bytes each from up to four members, and requests a missing one from each of them. A digest in the query would remove most of that.
-3. A return to an open room reads its whole history to find each origin's last message. Stored positions would replace that, for one write a message.
-4. Earlier keys still go to an invitee, so the limits bind only an unmodified server.
-5. A room that hides earlier messages relies on a clock step of 1,024. An inviter that is further behind, or has missed another boundary, sets its boundary too low. Messages that it has not received are then readable in a large
+1. `directory` is not a crate yet. It imports only `message`, `storage`, `config`, `federation`, `range_set`, `time` and three files of `wire`. Those, with what they import, have to move to a crate below both,
+   which widens their visibility and moves four inherent `impl`s. That conflicts with every open change of the core, so it needs a moment without any.
+2. The module is about 900 lines above its size in 0.3.0. An invitation's window and the messages outside its frontier are still pushed, by the stored entitlements of `history.rs`. Making them offers would save about 100 lines, for a round trip
+   at each invitation. The larger savings are in `revocations.rs`, if authority were derived, and in the 370 lines that convert earlier releases' records.
+3. A return to an open room reads its whole history to find each origin's last message. Pages would race with the backfill that moves those messages. Stored positions would replace the read, for one write a message.
+4. A returning server is offered the IDs of all revisions from its absences, at about 18 bytes each from up to four members. After a disk loss, its exit frontier stays empty for that membership, so it is offered the IDs of all its texts too.
+5. A text that reaches the members only after their offers, and whose origin has left or died by then, is not offered. The server lacks it if it has passed it during its absence. No seed has shown that.
+6. Earlier keys still go to an invitee, so the limits bind only an unmodified server.
+7. A room that hides earlier messages relies on a clock step of 1,024. An inviter that is further behind, or has missed another boundary, sets its boundary too low. Messages that it has not received are then readable in a large
    room, or at a camp that has another member.
-6. Two cases with disk losses at both servers of a room stay open: a lost removal, and a destroyed creation. Both have scripted tests in the known issues.
-7. An exit ends a large room's subscription at once, so texts of the span that were still on their way never arrive, as in 0.3.0. This needs only a cut, and should come first. Either the subscription lasts until each origin's log has passed the
-   exit's boundary, or the offer after a return also lists the texts of the closed span above the server's positions.
+8. Two cases with disk losses at both servers of a room stay open: a lost removal, and a destroyed creation. Both have scripted tests in the known issues.
