@@ -75,7 +75,8 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [alternatives.md](alternatives.md) | Full mesh, flooding and Plumtree on the same links |
 | [real-processes.md](real-processes.md) | The emulator, the cluster and several hosts |
 | [scale.md](scale.md) | Growth to 3,000 servers, and a simulated week |
-| [subscriptions.md](subscriptions.md) | What a move, a rejoin and an absence cost, and what scoped logs need |
+| [subscriptions.md](subscriptions.md) | What a move, a rejoin and an absence cost |
+| [scope.md](scope.md) | How a camp avoids following the logs of the whole federation |
 | [simulator-speed.md](simulator-speed.md) | The CPU time of a simulated hour, and of a server |
 | [wire-8-combined.md](wire-8-combined.md) | The first changes of wire version 8 together, against 0.3.0 |
 | [time-at-full-size.md](time-at-full-size.md) | Where the time goes with 2,500 servers and several faults at once |

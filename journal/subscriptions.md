@@ -115,15 +115,4 @@ so nothing here was measured above 1,000. Neither were 90 restarts of every camp
 
 Open: fuzz seed 93 has listed a connected server as unreachable for 40 minutes. Its subtree had moved below a relay whose allowance was spent, and the `Graft` waited there.
 
-The next step is scope, and before it a run of these cases with 2,500 servers.
-
-## Scope
-
-It is not built, and neither is the fuzzer's invariant, which holds trivially while every log is named. Idle names are its safe half: they decide which logs a link needs first, and still name the others.
-Leaving those out needs an answer to one question: who tells a subtree of a stranger's old message for it, such as an invitation that was sent while it was off?
-
-- No relay can. One has stored only the rooms of its subtree at the time, and a new root does not fetch history. So the origin has to publish its *audience*: the rooms and recipients that it has written to beyond its small configured rooms.
-- That set only grows, so it can be replicated as state: toward the root always, and downward where it meets the child's interest. It needs no negative statement, and a log is named wherever it or a room peer matches.
-- It must pass to the origin's next log, and back to a wiped origin, because a settled log is found only through its successor.
-- A record for the federation room, such as a change of an open room, makes its origin's audience all servers. Over 90 days that is most origins. Such records need logs of their own, or a comparison of settled logs, whose ends are the same everywhere.
-- `count_origins`, `has_unknown_origin` and the audit of a net's station assume that every log is known.
+The next step was [scope](scope.md).

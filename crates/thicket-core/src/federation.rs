@@ -15,6 +15,8 @@ pub const MAX_TREE_COUNT: usize = 32;
 pub const MAX_REDUNDANCY: usize = 4;
 /// Few of the members of a larger room post in it, since its traffic has to fit the thinnest link.
 const MAX_PEER_ROOM_SERVERS: usize = 256;
+/// In a federation with fewer founding servers most are room peers, so every log is for all servers.
+const MIN_SCOPED_SERVERS: usize = 400;
 
 /// The result of [`crate::plan_layout`]. One that no longer fits the links costs time, never a message.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +43,8 @@ pub struct Federation {
     /// on only to measure what balancing gains. See `journal/tree-balance.md`. It is not part of the digest.
     pub ignores_load: bool,
     layout: Option<Layout>,
+    /// The argument of [`Self::with_scoped_logs`].
+    forced_peer_room_limit: Option<usize>,
     /// The cached results of [`Self::get_member_shares`].
     member_shares: OnceLock<Vec<Vec<f32>>>,
     /// The configured rooms of each server, by server index.
@@ -94,6 +98,7 @@ impl Federation {
             digest,
             ignores_load: false,
             layout: None,
+            forced_peer_room_limit: None,
             member_shares: OnceLock::new(),
             rooms_by_server,
             rooms_by_rank,
@@ -168,14 +173,40 @@ impl Federation {
         self.rooms_by_server.get(usize::from(server.0))
     }
 
-    /// Returns whether `rooms` has a configured room of `origin` that is small enough to predict messages from it.
+    /// Makes every founding server start [scoped](crate::Audience) logs, and only rooms of at most `peer_room_limit` servers make
+    /// room peers. That gains nothing in a small federation, so it is only for tests of scopes; see `journal/scope.md`.
+    pub fn with_scoped_logs(self, peer_room_limit: usize) -> Self {
+        Self { forced_peer_room_limit: Some(peer_room_limit), ..self }
+    }
+
+    pub(crate) fn has_scoped_logs(&self) -> bool {
+        self.forced_peer_room_limit.is_some() || self.get_founder_count() >= MIN_SCOPED_SERVERS
+    }
+
+    /// Iterates over the configured rooms of `origin` that are small enough to predict messages from it.
+    fn list_peer_rooms(&self, origin: ServerId) -> impl Iterator<Item = RoomId> {
+        let limit = self.forced_peer_room_limit.unwrap_or(MAX_PEER_ROOM_SERVERS);
+        self.get_configured_rooms(origin).into_iter().flat_map(ServerRooms::iter).filter(move |room| {
+            room.get_configured_index()
+                .or(room.get_urgent_index())
+                .is_some_and(|index| self.rooms[index].len() <= limit)
+        })
+    }
+
+    /// Returns whether every founding receiver of `room` is a room peer of `origin`.
+    pub(crate) fn is_peer_room(&self, origin: ServerId, room: RoomId) -> bool {
+        self.list_peer_rooms(origin).any(|other| other == room || Some(other) == room.get_urgent_alias())
+    }
+
+    /// Returns whether `rooms` has one of the small configured rooms of `origin`.
     pub(crate) fn is_room_peer(&self, origin: ServerId, rooms: &RoomSet) -> bool {
-        let is_small = |room: RoomId| {
-            let index = room.get_configured_index().or(room.get_urgent_index());
-            index.is_some_and(|index| self.rooms[index].len() <= MAX_PEER_ROOM_SERVERS)
-        };
-        let mut origin_rooms = self.get_configured_rooms(origin).into_iter().flat_map(ServerRooms::iter);
-        origin_rooms.any(|room| is_small(room) && rooms.contains_urgent(room))
+        self.list_peer_rooms(origin).any(|room| rooms.contains_urgent(room))
+    }
+
+    /// Like [`Self::is_room_peer`], for the configured rooms of `server`.
+    pub(crate) fn are_room_peers(&self, origin: ServerId, server: ServerId) -> bool {
+        let rooms = self.get_configured_rooms(server);
+        rooms.is_some_and(|rooms| self.list_peer_rooms(origin).any(|room| rooms.contains_urgent(room)))
     }
 
     /// Returns what `servers` subscribe to, given the `changes` that they have made at run time: rooms that they joined,

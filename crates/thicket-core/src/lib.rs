@@ -3,6 +3,7 @@
 #![forbid(unsafe_code)]
 
 mod admission;
+mod audience;
 mod broadcast;
 mod config;
 mod config_error;
@@ -36,6 +37,7 @@ mod tree;
 mod wire;
 
 pub use admission::BusyReason;
+pub use audience::Audience;
 pub use config::{
     BUILTIN_TEXT_MODEL, Budget, Config, Key, LinkConfig, MAX_NET_STATIONS, MIN_MTU_BYTES, ModemConfig, NetConfig,
     Station, get_min_net_mtu_bytes,

@@ -398,6 +398,17 @@ impl<S: Storage + 'static> Node<S> {
         Some(logs[logs.find_log(log)?].extension.placement)
     }
 
+    /// Lists this server's logs that it announces to their audiences.
+    pub fn list_announced_logs(&self) -> Vec<LogId> {
+        let Ok(Engine { logs, .. }) = self.engine.as_ref().map(|engine| &**engine) else { return Vec::new() };
+        logs.list_own_logs()
+            .iter()
+            .map(|&log| &logs[log])
+            .filter(|log| log.needs_announcement())
+            .map(|log| log.id)
+            .collect()
+    }
+
     /// Counts the rooms of this node and its descendants in tree `index`. The messages that name one of them count as a room.
     pub fn count_subtree_rooms(&self, index: usize) -> usize {
         self.engine.as_ref().map_or(0, |engine| engine.forest.get_subtree_rooms(index).count_entries())

@@ -80,6 +80,11 @@ impl RoomSet {
         self.servers.contains(server.0.into())
     }
 
+    /// Returns whether the set has a server whose index is at least `index`.
+    pub fn has_server_from(&self, index: usize) -> bool {
+        self.servers.maximum().is_some_and(|highest| highest >= index)
+    }
+
     /// Counts the rooms and the servers.
     pub fn count_entries(&self) -> usize {
         self.iter().count() + self.servers.count_ones(..)

@@ -21,6 +21,7 @@ const LAYERS: &[&[&str]] = &[
     &["wire"],
     &["status", "storage", "trace"],
     &["config"],
+    &["audience"],
     &["federation"],
     &["room_set", "token_bucket"],
     &["config_error", "message", "range_set", "time"],

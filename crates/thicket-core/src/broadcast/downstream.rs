@@ -248,7 +248,9 @@ impl Downstream {
         let live_arrivals = self.live_arrivals.remove(&log).unwrap_or_default();
         self.outgoing.schedule_request(log);
         self.report_excess_length(view, log);
-        let Some(rooms) = self.children.find_live_rooms(view, log).cloned() else {
+        // No other neighbour may store this server's own lineage records.
+        let is_in_scope = |rooms: &&Arc<RoomSet>| view.logs[log].is_own || view.logs.is_in_scope(log, rooms);
+        let Some(rooms) = self.children.find_live_rooms(view, log).filter(is_in_scope).cloned() else {
             self.outgoing.stop_live(log);
             return;
         };

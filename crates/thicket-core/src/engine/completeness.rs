@@ -164,7 +164,11 @@ impl Engine {
     }
 
     fn has_unknown_origin(&self) -> bool {
-        let is_unknown = |server| self.logs.list_origin_logs(server).is_empty() && !self.logs.is_server_retired(server);
+        let is_unknown = |server| {
+            self.logs.list_origin_logs(server).is_empty()
+                && !self.logs.is_server_retired(server)
+                && self.logs.follows_origin(server)
+        };
         (0..self.get_server_index_end()).map(|index| ServerId(index as u16)).any(is_unknown)
     }
 

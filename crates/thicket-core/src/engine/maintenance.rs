@@ -125,6 +125,7 @@ impl Engine {
         let carried_rooms = Vec::from_iter(trees.map(|tree| self.forest.build_carried_rooms(tree)));
         self.logs.compact_coverage(|tree| carried_rooms[tree].as_ref());
         self.logs.archive_logs(store);
+        self.logs.archive_relayed_logs(store, |tree| self.forest.get_subtree_rooms(tree));
         let limit = MIN_ARCHIVED_LOG_LIMIT.max(ARCHIVED_LOGS_PER_SERVER * self.count_roster_servers());
         self.needs_restart = unused_logs.iter().filter(|&&log| self.logs[log].is_archived).count() > limit;
     }

@@ -33,6 +33,7 @@ mod recovery;
 mod relations;
 mod replicating;
 mod rooms;
+mod scope;
 mod spreading;
 mod start;
 mod status;
@@ -234,6 +235,7 @@ impl Engine {
         self.update_net_subscriptions(now, store);
         let changed_trees = self.forest.take_changed_trees();
         self.cover_described_sequences(now, store, changed_trees);
+        self.update_relayed_logs(changed_trees);
         let changed_logs = self.logs.take_changed();
         self.update_absent_needs(now, store, changed_trees);
         self.review_net_logs(now, store, &changed_logs);

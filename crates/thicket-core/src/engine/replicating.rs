@@ -45,6 +45,8 @@ impl Engine {
                     self.logs.raise_known_end(log, end);
                     self.logs.mark_changed(log);
                 }
+                Action::StartRelaying(log, start) => self.logs.start_relaying(log, start),
+                Action::CloseLog(log, end) => self.logs.close_relayed_log(log, end),
                 Action::AwaitClosedAnswer(log, is_awaited) => self.logs.set_awaits_closed_answer(log, is_awaited),
                 Action::Cover(log, sequences, rooms) => self.logs.add_coverage(log, sequences, &rooms),
                 Action::MarkUnavailable(log, sequences) => {
@@ -219,6 +221,7 @@ impl Engine {
             return;
         }
         self.logs.remove_undeclared_gaps(store, log, sequences);
+        self.widen_audience(store, self.logs[log].get_audience());
         self.logs.declare_gaps(store, log, sequences);
         let log = self.logs[log].id;
         self.events.extend(sequences.iter().map(|Range { start, end }| Event::GapDeclared(Gap { log, start, end })));

@@ -149,6 +149,7 @@ impl Engine {
         outgoing: Outgoing,
         last_rank: Option<u64>,
     ) -> MessageId {
+        self.cover_destination(store, &outgoing);
         let finish_message = |message: &mut Message| {
             last_rank.into_iter().for_each(|rank| message.sort_after(rank));
             self.directory.finish_message(&outgoing, message);

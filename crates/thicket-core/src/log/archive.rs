@@ -22,6 +22,11 @@ pub(super) fn read_origin_logs(store: &mut Store, origin: ServerId) -> Vec<(LogI
 }
 
 impl Log {
+    pub(super) fn archive(&mut self, store: &mut Store) {
+        store.archive_log(self.id, &(&self.state, &self.extension));
+        (self.is_archived, self.is_saved) = (true, false);
+    }
+
     /// Returns whether this node has nothing left to request, show, announce or offer of the log.
     fn is_complete(&self) -> bool {
         let state = &self.state;
@@ -38,8 +43,7 @@ impl Logs {
     /// Archives the complete logs. They stay in memory until the next start, and a later change undoes it.
     pub fn archive_logs(&mut self, store: &mut Store) {
         for log in self.logs.iter_mut().filter(|log| !log.is_archived && log.is_complete()) {
-            store.archive_log(log.id, &(&log.state, &log.extension));
-            (log.is_archived, log.is_saved) = (true, false);
+            log.archive(store);
         }
     }
 

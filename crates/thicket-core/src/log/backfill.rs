@@ -24,7 +24,8 @@ impl Logs {
     pub fn start_backfill(&mut self, store: &mut Store, origin: ServerId, depth: u32) -> bool {
         self.load_unexpired_logs(store, origin);
         let logs = self.list_logs_newest_first(origin).into_iter().map(|index| &self[index]);
-        let (mut groups, mut remaining_count) = (logs.filter(|log| log.extension.placement.stripe == 0), depth);
+        let (mut groups, mut remaining_count) =
+            (logs.filter(|log| log.is_followed && log.extension.placement.stripe == 0), depth);
         let first = groups.find_map(|log| {
             let stripe_count = u32::from(log.extension.placement.last_stripe) + 1;
             let start = log.state.shown_end.saturating_sub(remaining_count.div_ceil(stripe_count));
@@ -62,6 +63,7 @@ impl Logs {
         for index in self.list_origin_logs(origin).to_vec().into_iter().rev() {
             let (id, shown_end) = (self[index].id, self[index].state.shown_end);
             let start = match &order {
+                _ if !self[index].is_followed => continue,
                 Some((first, order)) if order.stripes.contains(&id) => {
                     let turn = MessageId { log: id, sequence: first.sequence };
                     first.sequence.saturating_add(order.compare_message(turn, *first).is_lt().into())
@@ -84,7 +86,7 @@ impl Logs {
     /// Returns the first stripe of the newest known log of `origin`, or `None` if no earlier one is known.
     pub fn find_newest_successor(&self, origin: ServerId) -> Option<LogId> {
         let logs = self.list_logs_newest_first(origin).into_iter().map(|index| &self[index]);
-        let mut groups = logs.filter(|log| log.extension.placement.stripe == 0);
+        let mut groups = logs.filter(|log| log.is_followed && log.extension.placement.stripe == 0);
         let newest = groups.next()?;
         (groups.next().is_some() || !newest.state.predecessors.is_empty()).then_some(newest.id)
     }

@@ -66,6 +66,11 @@ impl Coverage {
         }
     }
 
+    /// Returns the end of the last range that is covered for any rooms.
+    pub fn get_end(&self) -> u32 {
+        self.0.last().map_or(0, |segment| segment.sequences.end)
+    }
+
     /// Returns the index of the first segment that ends after `sequence`.
     fn find_first_segment(&self, sequence: u32) -> usize {
         self.0.iter().rposition(|segment| segment.sequences.end <= sequence).map_or(0, |index| index + 1)

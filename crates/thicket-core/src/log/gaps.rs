@@ -97,7 +97,9 @@ impl Logs {
         let needs = self.find_own_needs(index).get_intersection(sequences).get_difference(&self[index].get_gaps());
         let missing = store.find_unstored(self[index].id, &needs);
         add_ranges(&mut self.edit_state(index).gaps, &missing);
-        add_ranges(&mut self.logs[index].extension.unavailable, sequences);
+        let mut unavailable = std::mem::take(&mut self.logs[index].extension.unavailable).into_vec();
+        add_ranges(&mut unavailable, sequences);
+        self.logs[index].extension.unavailable = unavailable.into();
         self.release_gaps(
             index,
             &missing.get_difference(&self.find_expired_history(index, self[index].state.shown_end)),
@@ -111,7 +113,7 @@ impl Logs {
     pub fn mark_damaged(&mut self, store: &mut Store, index: LogIndex, sequences: Range<u32>) -> RangeSet {
         let log = &self[index];
         let missing = store.find_unstored(log.id, &(sequences.start..sequences.end.min(log.state.known_end)).into());
-        let passed = missing.get_intersection(&(0..log.state.shown_end).into());
+        let passed = missing.get_intersection(&(0..log.state.shown_end * u32::from(log.is_followed)).into());
         self.logs[index].coverage.remove(&missing);
         self.release_gaps(index, &passed);
         add_ranges(&mut self.edit_state(index).gaps, &passed);

@@ -16,6 +16,7 @@ mod origin;
 mod persistence;
 mod repair;
 mod restore;
+mod scope;
 mod send_order;
 #[cfg(test)]
 mod tests;
@@ -83,7 +84,7 @@ pub struct LogState {
 pub struct LogExtension {
     pub placement: Placement,
     /// The gaps that the origin has not declared, so that this node has to report them to its requesters.
-    unavailable: Vec<Range<u32>>,
+    unavailable: Box<[Range<u32>]>,
 }
 
 pub struct Log {
@@ -91,7 +92,7 @@ pub struct Log {
     pub state: LogState,
     pub extension: LogExtension,
     pub coverage: Coverage,
-    pub relayed_needs: RelayedNeeds,
+    pub relayed_needs: Box<[(RangeSet, Arc<RoomSet>)]>,
     /// What children that are now absent had requested when their sessions ended.
     pub absent_needs: RangeSet,
     /// A filtered range below this is reported however short it is; see [`Logs::age_logs`].
@@ -102,6 +103,10 @@ pub struct Log {
     remote_expired_end: u32,
     /// Whether this server is the origin.
     pub is_own: bool,
+    /// Whether the audience contains this server. If not, the timeline passes every number unseen.
+    pub is_followed: bool,
+    /// See [`Self::get_relay_start`]. `OPEN_END` stands for none.
+    relay_start: u32,
     was_announced_at_start: bool,
     /// Caches a positive result of `Logs::supersede_shown_logs`.
     is_newest: bool,
@@ -169,8 +174,9 @@ pub struct Logs {
     by_id: FxHashMap<LogId, LogIndex>,
     /// By server index.
     by_origin: Vec<SmallVec<[LogIndex; 2]>>,
-    /// The number of entries of `by_origin` that are not empty.
-    origin_count: usize,
+    origin_counts: scope::OriginCounts,
+    /// See [`Self::pin_origin`].
+    pinned_origins: BTreeSet<ServerId>,
     /// By the tree of the first replica.
     by_tree: Vec<Vec<LogIndex>>,
     /// A superset of the logs with sequence numbers that the timeline has yet to pass.
@@ -253,11 +259,6 @@ impl Logs {
         self.incomplete.iter().copied().filter(|&index| self[index].count_missing() > 0)
     }
 
-    /// Counts the servers of which a log is known.
-    pub fn count_origins(&self) -> usize {
-        self.origin_count
-    }
-
     /// Returns the highest index of a server of which a log is known, plus 1.
     pub fn get_origin_index_end(&self) -> usize {
         self.by_origin.len()
@@ -291,10 +292,12 @@ impl Logs {
     }
 
     fn add_log(&mut self, id: LogId, descriptor: LogDescriptor) -> LogIndex {
+        if self.list_origin_logs(id.origin).is_empty() {
+            self.record_new_origin(id.origin);
+        }
         *self.by_id.entry(id).or_insert_with(|| {
             let (index, origin_index) = (self.logs.len(), usize::from(id.origin.0));
             self.by_origin.resize_with(self.by_origin.len().max(origin_index + 1), SmallVec::new);
-            self.origin_count += usize::from(self.by_origin[origin_index].is_empty());
             self.by_origin[origin_index].push(index);
             self.by_tree[self.federation.get_log_tree(id.origin, descriptor.placement.tree_offset, 0)].push(index);
             self.logs.push(Log {
@@ -302,12 +305,14 @@ impl Logs {
                 state: LogState { text_model: descriptor.text_model, ..LogState::default() },
                 extension: LogExtension { placement: descriptor.placement, ..LogExtension::default() },
                 coverage: Coverage::default(),
-                relayed_needs: Vec::new(),
+                relayed_needs: Box::default(),
                 absent_needs: RangeSet::default(),
                 aged_end: 0,
                 awaits_closed_answer: false,
                 remote_expired_end: 0,
                 is_own: id.origin == self.server,
+                is_followed: descriptor.placement.audience.contains_server(&self.federation, id.origin, self.server),
+                relay_start: OPEN_END,
                 was_announced_at_start: false,
                 is_newest: false,
                 is_saved: false,
@@ -340,6 +345,9 @@ impl Logs {
     pub fn raise_known_end(&mut self, index: LogIndex, end: u32) {
         if end > self[index].state.known_end {
             self.edit_state(index).known_end = end;
+            if !self[index].is_followed {
+                self.logs[index].state.shown_end = end;
+            }
             self.writer.is_rolled_back |= self[index].is_own;
             self.writer.has_new_rollback |= self[index].is_own;
             self.writer
@@ -350,7 +358,7 @@ impl Logs {
     }
 
     pub fn set_relayed_needs(&mut self, index: LogIndex, needs: RelayedNeeds) {
-        self.logs[index].relayed_needs = needs;
+        self.logs[index].relayed_needs = needs.into();
     }
 
     /// The end of the wait also marks the log as changed.
@@ -406,7 +414,7 @@ impl Logs {
         state.last_lineage_sequence = state.last_lineage_sequence.max(message.id.sequence);
         // The entries become ready in reverse, so that the first one advances first.
         for (other, entry) in self.read_lineage(store, message).into_iter().rev() {
-            let incarnation = self[other].id.incarnation;
+            let (incarnation, is_followed) = (self[other].id.incarnation, self[other].is_followed);
             if !self[index].state.predecessors.contains(&incarnation) {
                 self.edit_state(index).predecessors.push(incarnation);
             }
@@ -420,7 +428,7 @@ impl Logs {
                 LineageEntry::Gap { sequences, .. } => {
                     // After a restore, the timeline may still have to pass text that has expired.
                     let unexpired = sequences.start.max(state.expired_end.min(state.shown_end))..sequences.end;
-                    state.gaps.extend((!unexpired.is_empty()).then_some(unexpired));
+                    state.gaps.extend((is_followed && !unexpired.is_empty()).then_some(unexpired));
                     sequences.end
                 }
             };
@@ -444,7 +452,7 @@ impl Logs {
     /// Returns the uncovered sequence numbers that this node needs for itself. Some of them may be stored.
     pub fn find_own_needs(&self, index: LogIndex) -> RangeSet {
         let log = &self[index];
-        let start = if self.is_current(index) { OPEN_END } else { log.state.shown_end };
+        let start = if self.is_current(index) || !log.is_followed { OPEN_END } else { log.state.shown_end };
         let mut needs = RangeSet::from(start..log.get_request_end());
         needs.insert(log.state.backfill.clone());
         log.state.gaps.iter().for_each(|gap| needs.insert(gap.clone()));

@@ -104,6 +104,13 @@ impl Logs {
     /// Passes one run of messages or one gap.
     fn advance_log(&mut self, store: &mut Store, index: LogIndex, may_pass_header: bool) {
         let start = self[index].state.shown_end;
+        if !self[index].is_followed {
+            // A repair or a restore can leave it behind.
+            if start < self[index].state.known_end {
+                self.edit_state(index).shown_end = self[index].state.known_end;
+            }
+            return;
+        }
         let restored_end = self.find_restored_end(store, index, start);
         let (messages, mut end) =
             self.read_complete_run(store, index, start..self[index].state.known_end, restored_end);
@@ -217,7 +224,7 @@ impl Logs {
         } else if self.is_visible(message) {
             requirements = self.list_stripe_ends(store, index, message);
         }
-        requirements.into_iter().find(|&(other, end)| self[other].state.shown_end < end)
+        requirements.into_iter().find(|&(other, end)| self[other].is_followed && self[other].state.shown_end < end)
     }
 
     /// Returns each other stripe of log `index`, and its length when `message` was written. The stripes take turns, so messages are
@@ -301,7 +308,11 @@ impl Logs {
             let Some(header) = store.read_messages(log, 0..1, 1).pop() else { return true };
             let record = decode_lineage(&header.payload).unwrap_or_default();
             let Some(continued) = record.entries.first().filter(|_| record.continues_first_entry) else { break };
-            log.incarnation = continued.get_log().0;
+            let (incarnation, descriptor) = continued.get_log();
+            if !descriptor.placement.audience.contains_server(&self.federation, log.origin, self.server) {
+                break;
+            }
+            log.incarnation = incarnation;
         }
         false
     }

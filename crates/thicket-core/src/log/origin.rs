@@ -10,6 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::{Log, LogIndex, Logs};
+use crate::audience::Audience;
 use crate::message::{Draft, LogId, MAX_ROOM_CLOCK, Message, MessageId, RANK_CLOCK_SHIFT, RoomId};
 use crate::range_set::RangeSet;
 use crate::storage::{StateKey, Store};
@@ -41,6 +42,8 @@ pub(super) struct Writer {
     /// Set if another server knows sequence numbers of `current` that this process has not written, as after a resumed
     /// snapshot of the process. The next message then starts a new log, because the reported end may be false or still grow.
     pub is_current_outdated: bool,
+    /// The unsettled logs that the header of `current` omits, because all its followers read the records of the continued log.
+    inherited: Vec<LogIndex>,
     /// The incarnation of the last log whose header was written on this disk.
     pub last_header_incarnation: Option<u32>,
     pub checkpoints: Checkpoints,
@@ -75,12 +78,17 @@ impl Writer {
     }
 }
 
-fn build_predecessor_entries(logs: &[&Log], is_final: bool) -> Vec<LineageEntry> {
+/// Returns whether a lineage record in a log with `audience` may close `log`; see `scope`.
+fn can_close(audience: Audience, log: &Log) -> bool {
+    audience.is_superset(log.get_audience()) || log.state.known_end == 0 || log.is_settled()
+}
+
+fn build_predecessor_entries(logs: &[&Log], audience: Audience, is_final: bool) -> Vec<LineageEntry> {
     let build_entry = |log: &&Log| LineageEntry::Predecessor {
         incarnation: log.id.incarnation,
         descriptor: log.get_descriptor(),
         end: log.state.known_end,
-        is_final,
+        is_final: is_final && can_close(audience, log),
     };
     logs.iter().take(MAX_LINEAGE_ENTRIES).map(build_entry).collect()
 }
@@ -195,7 +203,7 @@ impl Logs {
         (self.writer.current, self.writer.next) = (stripes, Vec::new());
         self.writer.is_current_outdated = false;
         for log in self.writer.current.iter().map(|&index| &self[index]) {
-            if log.extension.placement != Placement::default() {
+            if log.extension.placement.to_bytes() != [0; 3] {
                 store.run_operation(|storage| storage.record_placement(log.id, log.extension.placement.to_bytes()));
             }
         }
@@ -299,6 +307,13 @@ impl Logs {
         for &incarnation in continued.iter().chain(&checkpoints) {
             self.find_or_load_log(store, LogId { incarnation, ..id });
         }
+        let audience = self[index].get_audience();
+        let continued_log = continued.and_then(|incarnation| self.find_log(LogId { incarnation, ..id }));
+        let is_inherited = |other: &LogIndex| {
+            !self[*other].is_settled()
+                && continued_log.is_some_and(|log| self[log].get_audience().is_superset(audience))
+        };
+        self.writer.inherited = self.list_own_logs().iter().copied().filter(is_inherited).collect();
         let find_log = |incarnation| self.find_log(LogId { incarnation, ..id }).map(|other| &self[other]);
         let continued = continued.and_then(find_log);
         let mut predecessors = Vec::from_iter(continued);
@@ -310,7 +325,8 @@ impl Logs {
             marker.map(|marker| &self[marker]).filter(|marker| predecessors.iter().all(|log| log.id != marker.id));
         // A long list is cut at its end.
         marker.into_iter().for_each(|marker| predecessors.insert(continued.iter().len(), marker));
-        let draft = build_lineage_draft(build_predecessor_entries(&predecessors, is_final), continued.is_some());
+        let draft =
+            build_lineage_draft(build_predecessor_entries(&predecessors, audience, is_final), continued.is_some());
         self.write_message(store, index, 0, draft, 0, |_| {});
     }
 
@@ -373,15 +389,23 @@ impl Logs {
 
     fn list_undeclared_logs(&self, successor: LogIndex, is_final: bool) -> Vec<&Log> {
         let unsettled = self.list_earlier_logs(successor).filter(|log| !log.is_settled());
-        // A log that another one already follows is ordered transitively, so it needs only a final entry.
+        // A log that another one already follows is ordered transitively, so it needs only a final entry. The followers of
+        // `successor` may not read that other log if it is scoped.
+        let is_needed = |log: &&Log| {
+            let is_named = self[successor].state.predecessors.contains(&log.id.incarnation)
+                || self.writer.inherited.iter().any(|&index| self[index].id == log.id);
+            is_final && can_close(self[successor].get_audience(), log) || self.federation.has_scoped_logs() && !is_named
+        };
         let (unordered, ordered): (Vec<_>, Vec<_>) =
             unsettled.partition(|log| log.state.ordered_end < log.state.known_end);
-        unordered.into_iter().chain(ordered.into_iter().filter(|_| is_final)).collect()
+        unordered.into_iter().chain(ordered.into_iter().filter(is_needed)).collect()
     }
 
     /// Appends a lineage record if earlier logs or messages have turned up since the header.
     pub fn declare_earlier_logs(&mut self, store: &mut Store) {
-        let entries = build_predecessor_entries(&self.list_undeclared_logs(self.get_current(), true), true);
+        let (logs, audience) =
+            (self.list_undeclared_logs(self.get_current(), true), self[self.get_current()].get_audience());
+        let entries = build_predecessor_entries(&logs, audience, true);
         if self.has_header() && !entries.is_empty() {
             self.append_message(store, build_lineage_draft(entries, false), 0);
         }

@@ -43,7 +43,8 @@ impl Logs {
             logs: Vec::new(),
             by_id: Default::default(),
             by_origin: Vec::new(),
-            origin_count: 0,
+            origin_counts: Default::default(),
+            pinned_origins: BTreeSet::new(),
             by_tree: vec![Vec::new(); config.federation.tree_count],
             incomplete: BTreeSet::new(),
             writer: Default::default(),
@@ -68,12 +69,15 @@ impl Logs {
             send_order: None,
             room_digests: Default::default(),
         };
+        logs.origin_counts.followed_count = logs.count_followed_founders();
         logs.writer.last_header_incarnation = stored.get_value(StateKey::LastHeaderIncarnation)?.flatten();
         logs.writer.checkpoints = stored.get_value(StateKey::Checkpoints)?.unwrap_or_default();
         for key in stored.list_keys() {
             if let StateKey::Log(id) = key {
                 let extension = stored.get_value(StateKey::LogExtension(id))?.unwrap_or_default();
                 logs.restore_log(id, stored.get_value(key)?.unwrap_or_default(), extension)?;
+            } else if let StateKey::PinnedOrigin(origin) = key {
+                logs.pinned_origins.insert(origin);
             } else if let StateKey::UndeclaredGaps(id) = key {
                 let ranges: Vec<_> = stored.get_value(key)?.unwrap_or_default();
                 logs.undeclared_gaps.insert(id, RangeSet::from_ranges(&ranges));
@@ -84,11 +88,12 @@ impl Logs {
         }
         logs.rebuild_own_rooms();
         logs.apply_state_repair(stored, store)?;
-        logs.start_log(
-            store,
-            LogDescriptor { text_model: config.text_model, ..LogDescriptor::default() },
-            draw_incarnation,
-        );
+        // After a power failure the subtree returns at once, and its requests need not pass each relay in turn.
+        for log in logs.logs.iter_mut().filter(|log| !log.is_followed && !log.is_settled()) {
+            log.relay_start = log.state.known_end;
+        }
+        let descriptor = LogDescriptor { text_model: config.text_model, ..LogDescriptor::default() };
+        logs.start_log(store, descriptor.with_audience(logs.choose_first_audience()), draw_incarnation);
         logs.finish_interrupted_log(store);
         Ok(logs)
     }
@@ -112,7 +117,8 @@ impl Logs {
         self.incomplete.extend((log.count_missing() > 0).then_some(index));
         log.was_announced_at_start = log.needs_announcement();
         // The server has always been in its configured rooms, but may have joined the others at any point of the log.
-        let covered = RangeSet::from(0..log.state.shown_end).get_difference(&log.get_gaps());
+        let covered =
+            RangeSet::from(0..log.state.shown_end * u32::from(log.is_followed)).get_difference(&log.get_gaps());
         covered.iter().for_each(|range| log.coverage.insert(range, &self.configured_rooms));
         self.cover_expired_range(index);
         self.mark_ready(index);

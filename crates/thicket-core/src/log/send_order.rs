@@ -51,10 +51,13 @@ impl Logs {
         let group = get_group(reference.incarnation);
         let older = find_reachable(group, edges.clone());
         let newer = find_reachable(group, edges.clone().map(|(newer, older)| (older, newer)));
-        // An inviter's copy of a message can overtake the header of its log, which is then the origin's newest.
+        // An inviter's copy of a message can overtake the header of its log, which is then the origin's newest. A log that this
+        // server does not follow can be of any age.
+        let is_followed = self.follows_origin(reference.origin);
         let named = FxHashSet::from_iter(edges.flat_map(|(newer, older)| [newer, older]));
         let awaits_header = |incarnation: u32| {
-            !named.contains(&incarnation)
+            is_followed
+                && !named.contains(&incarnation)
                 && logs.get(&LogId { incarnation, ..reference }).is_none_or(|(state, _)| state.shown_end == 0)
         };
         let compare_group = |other: u32| {
@@ -65,7 +68,7 @@ impl Logs {
         SendOrder {
             stripes: (0..=last_stripe).map(get_stripe).collect(),
             other_logs: logs.keys().map(|&id| (id, compare_group(get_group(id.incarnation)))).collect(),
-            unlisted_logs: (!awaits_header(group)).then_some(Ordering::Greater),
+            unlisted_logs: (is_followed && !awaits_header(group)).then_some(Ordering::Greater),
         }
     }
 }

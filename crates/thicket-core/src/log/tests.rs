@@ -594,7 +594,8 @@ fn logs_age_with_running_time_across_starts() {
 #[test]
 fn logs_of_first_release_keep_its_text_model() {
     // That release gave its model the code of the present one, which these records therefore have.
-    let succession = crate::wire::lineage::Succession { incarnation: 3, end: 2, is_final: true };
+    let succession =
+        crate::wire::lineage::Succession { incarnation: 3, end: 2, is_final: true, audience: crate::Audience::ALL };
     let payload = succession.build_header(2, LogDescriptor::default());
     let header = &Message { payload, ..Message::clone(&run_starts(3).1[4]) };
     for (header_model, named_model, expected) in [(0, 1, 0), (7, 0, 0), (1, 1, 1)] {
@@ -641,10 +642,11 @@ fn list_resolves_logs_that_both_know_and_reveals_a_wrong_guess() {
     parent.receive_messages(&Run::start(ORIGIN, 6, origin.copy_disk()).send_text(2));
     _ = [add_log(&mut child, 4, 40), add_log(&mut parent, 4, 40), add_log(&mut child, 8, 80)];
 
-    let listed = child.logs.select_listable_logs(0, false);
+    let listed = child.logs.select_listable_logs(0, false, false);
     let exchange_list = |kind, was_requested: fn(&Log) -> bool| {
         let list = child.logs.build_log_list(0, &listed, kind);
-        let (resolved, reply) = parent.logs.resolve_log_list(&list, |index| was_requested(&parent.logs[index]));
+        let (resolved, reply) =
+            parent.logs.resolve_log_list(&list, ServerId(0), |index| was_requested(&parent.logs[index]));
         let verified = child.logs.verify_list_reply(&listed, &reply)?;
         let ids = Vec::from_iter(verified.iter().map(|&index| child.logs[index].id));
         assert_eq!(ids, Vec::from_iter(resolved.iter().map(|&index| parent.logs[index].id)));

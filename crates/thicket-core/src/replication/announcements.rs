@@ -57,7 +57,8 @@ impl Peer {
         let mut channels =
             view.logs.list_origin_logs(origin).iter().filter_map(|&log| self.subscriptions.find_channel(log));
         // The first two may be lineage records.
-        view.config.federation.is_room_peer(origin, rooms)
+        view.logs[log].get_audience().is_scoped()
+            || view.config.federation.is_room_peer(origin, rooms)
             || channels.any(|channel| channel.peer_holds.get_span().end > 2)
     }
 
@@ -108,7 +109,7 @@ impl Peer {
     }
 
     /// The child would hold the messages of `log` for the origin's earlier logs, so those are no longer deferred either.
-    fn name_deferred_log(&mut self, view: &View, log: LogIndex) {
+    pub fn name_deferred_log(&mut self, view: &View, log: LogIndex) {
         if self.session.has_name(log) && !self.deferred_names.unexpected.contains(&log) {
             return;
         }
@@ -148,6 +149,9 @@ impl Peer {
         {
             remaining_count -= u64::from(!self.session.has_name(log));
             self.name_deferred_log(view, log);
+            if view.logs[log].get_audience().is_scoped() {
+                self.session.add_action(Action::Review(log));
+            }
             self.deferred_names.released_at = view.now;
         }
     }

@@ -16,6 +16,7 @@ mod pauses;
 mod peer;
 mod records;
 mod scheduler;
+mod scope;
 mod search;
 mod session;
 mod subscriptions;
@@ -179,17 +180,29 @@ impl Replicator {
 
     /// Spreads along the tree the existence of a log, or of messages, that no later log of the origin declares.
     fn announce_log(&mut self, view: &View, log: LogIndex) {
-        let replicas = view.list_replicas().filter(|_| view.logs[log].needs_announcement());
-        for tree in replicas.map(|replica| view.get_tree(log, replica)) {
-            for link in view.forest.list_tree_links(tree) {
+        if view.logs[log].is_settled() {
+            self.peers.values_mut().for_each(|peer| peer.session.report_closure(view, log));
+        }
+        for replica in view.list_replicas().filter(|_| view.logs[log].needs_announcement()) {
+            let tree = view.get_tree(log, replica);
+            let is_received = scope::receives_new_messages(view, &self.peers, log);
+            let is_in_scope = |&link: &LinkId| {
+                view.forest.get_supplying_parent(tree) == Some(link)
+                    || view.forest.get_child_rooms(tree, link).is_some_and(|rooms| view.logs.is_in_scope(log, rooms))
+            };
+            for link in view.forest.list_tree_links(tree).into_iter().filter(is_in_scope) {
                 let Some(peer) = self.peers.get_mut(&link) else { continue };
                 if peer.session.awaits_name_reply(view, log) || peer.session.awaits_name_verdict(view, log) {
                     continue;
                 }
                 if view.logs[log].state.declared_end.is_some() {
                     peer.subscriptions.share_extent(view, &mut peer.session, log);
-                } else {
+                } else if is_received {
                     peer.announce_log(view, log, tree);
+                    peer.share_relay_start(view, log, replica);
+                } else {
+                    // No message would end the deferral of this name.
+                    peer.name_deferred_log(view, log);
                 }
             }
         }
@@ -358,6 +371,7 @@ impl Replicator {
     pub fn audit_requests(&mut self, view: &View, logs: &[LogIndex]) {
         for peer in self.peers.values_mut() {
             peer.subscriptions.request_deferred_answers(view, &mut peer.session, logs);
+            logs.iter().for_each(|&log| peer.report_relayed_extent(view, log));
         }
     }
 
@@ -366,6 +380,7 @@ impl Replicator {
         let peers = self.peers.values_mut();
         for peer in peers.filter(|peer| !view.links[peer.session.link].path.has_allowance_at_either_end()) {
             peer.subscriptions.request_deferred_answers(view, &mut peer.session, logs);
+            logs.iter().for_each(|&log| peer.report_relayed_extent(view, log));
         }
     }
 

@@ -73,12 +73,19 @@ pub fn send_offers(view: &View, peer: &mut Peer, messages: impl IntoIterator<Ite
     }
 }
 
-/// Returns whether `peer` requests an open log of this server, and has been sent its header.
+/// Returns whether `peer` requests an open log of this server, and has been sent its header. The root of a scoped log may have
+/// no requester, so its children outside the scope count too.
 fn is_subscriber(view: &View, peer: &Peer) -> bool {
     let logs = view.logs.list_own_logs().iter().filter(|&&log| view.logs[log].needs_announcement());
+    let is_outside_scope = |&log: &LogIndex| {
+        let (tree, link) = (view.get_tree(log, 0), peer.session.link);
+        view.forest.get_parent(tree).is_none()
+            && view.forest.get_child_rooms(tree, link).is_some_and(|rooms| !view.logs.is_in_scope(log, rooms))
+    };
     let mut subscriptions =
-        logs.filter_map(|&log| peer.subscriptions.find_channel(log)).flat_map(|channel| &channel.subscriptions);
+        logs.clone().filter_map(|&log| peer.subscriptions.find_channel(log)).flat_map(|channel| &channel.subscriptions);
     subscriptions.any(|subscription| subscription.outgoing.is_some() && !subscription.pending.contains(0))
+        || logs.into_iter().any(is_outside_scope)
 }
 
 /// Returns whether a message waits for `peer`, or for its acknowledgement.

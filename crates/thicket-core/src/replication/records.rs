@@ -19,7 +19,7 @@ impl Replicator {
         let get_key = |target: StreamTarget| SubscriptionKey { log: target.log, replica: target.replica };
         match record {
             LogRecord::Name { log, .. } => {
-                view.logs.find_log(log).map_or(Ok(()), |log| session.add_name(log, false))?
+                view.logs.find_log(log).map_or(Ok(()), |log| session.add_peer_name(view, log))?
             }
             LogRecord::Successor { .. } => {}
             LogRecord::NameList(list) => session.handle_name_list(view, &list)?,
@@ -62,8 +62,10 @@ impl Replicator {
             LogRecord::Flush { tree } => subscriptions.handle_flush(view, session, tree),
             LogRecord::Extent { log, end } => {
                 let log = session.resolve_name(log)?;
-                subscriptions.handle_extent(session, log, end);
+                peer.handle_relay_start(view, log, end);
+                peer.subscriptions.handle_extent(&mut peer.session, log, end);
             }
+            LogRecord::Closed { log, end } => session.handle_closure(session.resolve_name(log)?, end),
             LogRecord::Gap { log, sequences } => {
                 check_below("end of gap", sequences.get_span().end, OPEN_END as usize)?;
                 session.add_action(Action::MarkUnavailable(session.resolve_name(log)?, sequences));

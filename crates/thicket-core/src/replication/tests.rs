@@ -233,7 +233,8 @@ fn gap_lists_only_unstored_messages_and_precedes_all_answers() {
 #[test]
 fn successor_names_a_log_only_if_it_rebuilds_the_header() {
     for text_model in [LogDescriptor::default().text_model, 77] {
-        let (mut fixture, succession) = (Fixture::new(&[]), Succession { incarnation: 2, end: 9, is_final: true });
+        let (mut fixture, succession) =
+            (Fixture::new(&[]), Succession { incarnation: 2, end: 9, is_final: true, audience: crate::Audience::ALL });
         let id = MessageId { log: LogId { incarnation: 2, ..LOG }, sequence: 0 };
         let payload = succession.build_header(LOG.incarnation, LogDescriptor::default());
         let header = Draft::from_lineage(payload).into_message(id, 0, text_model);

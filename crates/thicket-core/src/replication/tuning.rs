@@ -25,6 +25,8 @@ pub const NAME_BACKLOG_S: f64 = 20.0;
 pub const MIN_NAME_BACKLOG: u64 = 32;
 /// The name of a longer log never waits.
 pub const MAX_DEFERRED_LOG_LENGTH: u32 = 128;
+/// A relay that does not follow a scoped log requests this many of its existing messages before any neighbour needs them.
+pub const MAX_NEW_LOG_LENGTH: u32 = 8;
 /// A link without idle airtime still sends this many waiting names after each timeout.
 pub const OVERDUE_NAME_COUNT: u64 = 8;
 pub const NAME_RELEASE_TIMEOUT_S: f64 = 30.0;

@@ -26,6 +26,10 @@ pub enum Action {
     Review(LogIndex),
     /// The sequence numbers below this one exist. The log is also reviewed.
     RaiseEnd(LogIndex, u32),
+    /// See [`Logs::start_relaying`].
+    StartRelaying(LogIndex, u32),
+    /// See [`Logs::close_relayed_log`].
+    CloseLog(LogIndex, u32),
     /// Sets [`Log::awaits_closed_answer`](crate::log::Log::awaits_closed_answer).
     AwaitClosedAnswer(LogIndex, bool),
     /// The node holds every message of these rooms within the range.

@@ -73,6 +73,8 @@ pub(crate) enum StateKey {
     /// The last token with which this server has acknowledged messages, and the last of each run before that one.
     LastDiskToken,
     EarlierDiskTokens,
+    /// This server may have acknowledged messages in the scoped logs of that origin.
+    PinnedOrigin(ServerId),
 }
 
 impl StateKey {

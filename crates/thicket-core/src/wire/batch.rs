@@ -100,7 +100,7 @@ impl BatchCoder {
                 self.write_name(*predecessor, writer);
                 succession.encode(writer);
             }
-            LogRecord::Extent { log, end } => {
+            LogRecord::Extent { log, end } | LogRecord::Closed { log, end } => {
                 self.write_name(*log, writer);
                 writer.write_golomb(*end, SEQUENCE_ORDER);
             }
@@ -169,9 +169,10 @@ impl BatchCoder {
                 descriptor: LogDescriptor::decode(reader)?,
                 has_empty_header: reader.read_flag()?,
             },
-            type_code::SUCCESSOR => {
-                LogRecord::Successor { predecessor: self.read_name(reader)?, succession: Succession::decode(reader)? }
-            }
+            type_code::SUCCESSOR | type_code::SCOPED_SUCCESSOR => LogRecord::Successor {
+                predecessor: self.read_name(reader)?,
+                succession: Succession::decode(code == type_code::SCOPED_SUCCESSOR, reader)?,
+            },
             type_code::CANCEL => LogRecord::Cancel { stream: self.read_stream(reader)? },
             type_code::SUMMARY..=type_code::CONFIRM
             | type_code::ABSENT
@@ -192,7 +193,12 @@ impl BatchCoder {
             type_code::EXTENT => {
                 LogRecord::Extent { log: self.read_name(reader)?, end: read_sequence(reader, SEQUENCE_ORDER, 0)? }
             }
-            type_code::NAME_LIST => LogRecord::NameList(LogList::decode(self.tree_count, reader)?.into()),
+            type_code::CLOSED => {
+                LogRecord::Closed { log: self.read_name(reader)?, end: read_sequence(reader, SEQUENCE_ORDER, 0)? }
+            }
+            type_code::NAME_LIST | type_code::SCOPED_NAME_LIST => LogRecord::NameList(
+                LogList::decode(code == type_code::SCOPED_NAME_LIST, self.tree_count, reader)?.into(),
+            ),
             type_code::NAME_REPLY => LogRecord::NameReply(ListReply::decode(reader)?),
             type_code::NAME_VERDICT => LogRecord::NameVerdict { is_match: reader.read_flag()? },
             type_code::SUBSCRIBE => LogRecord::Subscribe(Subscription::decode(self.tree_count, reader)?.into()),

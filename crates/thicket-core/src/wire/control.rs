@@ -190,6 +190,11 @@ pub enum LogRecord {
         log: LogName,
         end: u32,
     },
+    /// A later log has closed this scoped one at `end`. The sender has named that log, or a later one.
+    Closed {
+        log: LogName,
+        end: u32,
+    },
     /// The sender has no copy of these messages, and expects none. Its answers may skip them.
     Gap {
         log: LogName,

@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use super::bits::{BitReader, BitWriter, DecodeResult};
-use super::descriptor::LogDescriptor;
+use super::descriptor::{LogDescriptor, read_scoped_audience, write_scoped_audience};
 use super::fields::read_sequence;
+use crate::audience::Audience;
 use crate::message::{LogId, Message, Payload};
 
 /// A statement by an origin about one of its earlier logs.
@@ -53,6 +54,8 @@ pub struct Succession {
     /// The fields of the header's [`LineageEntry::Predecessor`].
     pub end: u32,
     pub is_final: bool,
+    /// That of both logs. The record's type says whether it is scoped.
+    pub audience: Audience,
 }
 
 impl Succession {
@@ -66,13 +69,17 @@ impl Succession {
         writer.write_bits(self.incarnation, 32);
         writer.write_golomb(self.end, 4);
         writer.write_flag(self.is_final);
+        if self.audience.is_scoped() {
+            write_scoped_audience(self.audience, writer);
+        }
     }
 
-    pub fn decode(reader: &mut BitReader) -> DecodeResult<Self> {
+    pub fn decode(is_scoped: bool, reader: &mut BitReader) -> DecodeResult<Self> {
         Ok(Self {
             incarnation: reader.read_bits(32)?,
             end: read_sequence(reader, 4, 0)?,
             is_final: reader.read_flag()?,
+            audience: if is_scoped { read_scoped_audience(reader)? } else { Audience::ALL },
         })
     }
 }
@@ -82,7 +89,7 @@ pub fn encode_lineage(record: &LineageRecord) -> Payload {
     for entry in &record.entries {
         let (incarnation, descriptor) = entry.get_log();
         writer.write_bits(incarnation, 32);
-        descriptor.encode(&mut writer);
+        descriptor.encode_stored(&mut writer);
         writer.write_flag(matches!(entry, LineageEntry::Gap { .. }));
         match entry {
             LineageEntry::Predecessor { end, is_final, .. } => {
@@ -104,7 +111,7 @@ pub fn encode_lineage(record: &LineageRecord) -> Payload {
 pub fn decode_lineage(payload: &Payload) -> DecodeResult<LineageRecord> {
     let (mut reader, mut entries) = (BitReader::new(payload), Vec::new());
     while reader.get_remaining_bits() > 1 {
-        let (incarnation, descriptor) = (reader.read_bits(32)?, LogDescriptor::decode(&mut reader)?);
+        let (incarnation, descriptor) = (reader.read_bits(32)?, LogDescriptor::decode_stored(&mut reader)?);
         let (is_gap, sequence) = (reader.read_flag()?, read_sequence(&mut reader, 4, 0)?);
         entries.push(if is_gap {
             LineageEntry::Gap { incarnation, descriptor, sequences: sequence..read_sequence(&mut reader, 0, sequence)? }

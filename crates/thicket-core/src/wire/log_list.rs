@@ -17,8 +17,10 @@ const START_ORDER_COUNT: u32 = 16;
 /// One log for each of some origins of a tree, with too few bits to identify it. The receiver resolves it among the logs that it knows.
 #[derive(Clone, Debug, PartialEq)]
 pub struct LogList {
+    /// An origin can have an unsettled log of each kind. The record's type has this flag.
+    pub is_scoped: bool,
     pub tree: usize,
-    /// Indexes in the ascending list of all servers whose default tree is `tree`.
+    /// Indexes in the ascending list of all servers whose default tree is `tree`. If `is_scoped`, the sender's room peers come first.
     pub origins: RangeSet,
     pub tags: Tags,
 }
@@ -105,7 +107,7 @@ impl LogList {
         }
     }
 
-    pub fn decode(tree_count: u32, reader: &mut BitReader) -> DecodeResult<Self> {
+    pub fn decode(is_scoped: bool, tree_count: u32, reader: &mut BitReader) -> DecodeResult<Self> {
         let (tree, (origins, count)) = (reader.read_bounded(tree_count)? as usize, read_indexes(reader)?);
         let tags = match reader.read_unary(3)? {
             0 => Tags::Current,
@@ -115,7 +117,7 @@ impl LogList {
             }
             _ => Tags::AtStart,
         };
-        Ok(Self { tree, origins, tags })
+        Ok(Self { is_scoped, tree, origins, tags })
     }
 }
 

@@ -49,6 +49,9 @@ pub const SUCCESSOR: u32 = 43;
 pub const NAME_VERDICT: u32 = 44;
 pub const SUBSCRIBE: u32 = 45;
 pub const SUBSCRIBE_REPLY: u32 = 46;
+pub const SCOPED_SUCCESSOR: u32 = 47;
+pub const SCOPED_NAME_LIST: u32 = 48;
+pub const CLOSED: u32 = 49;
 pub const WATCH: u32 = 50;
 pub const PULL: u32 = 51;
 
@@ -58,6 +61,8 @@ pub fn get_type_code(record: &Record) -> u32 {
         Record::Log(LogRecord::Skipped { .. }) => SKIPPED,
         Record::Log(LogRecord::Open { .. }) => OPEN,
         Record::Log(LogRecord::Name { .. }) => NAME,
+        Record::Log(LogRecord::Successor { succession, .. }) if succession.audience.is_scoped() => SCOPED_SUCCESSOR,
+        Record::Log(LogRecord::Closed { .. }) => CLOSED,
         Record::Log(LogRecord::Successor { .. }) => SUCCESSOR,
         Record::Log(LogRecord::Cancel { .. }) => CANCEL,
         Record::Tree(_, TreeRecord::Summary(_)) => SUMMARY,
@@ -74,6 +79,7 @@ pub fn get_type_code(record: &Record) -> u32 {
         Record::Stall(..) => STALL,
         Record::Load(_) => LOAD,
         Record::Log(LogRecord::Extent { .. }) => EXTENT,
+        Record::Log(LogRecord::NameList(list)) if list.is_scoped => SCOPED_NAME_LIST,
         Record::Log(LogRecord::NameList(_)) => NAME_LIST,
         Record::Log(LogRecord::NameReply(_)) => NAME_REPLY,
         Record::Log(LogRecord::NameVerdict { .. }) => NAME_VERDICT,

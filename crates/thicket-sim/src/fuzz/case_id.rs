@@ -32,6 +32,8 @@ pub enum GeneratorVersion {
     ShortHistories,
     /// Adds federations with large rooms to [`FuzzMode::Rooms`].
     LargeRooms,
+    /// Adds scoped logs, which otherwise need hundreds of servers.
+    Scopes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,7 +46,7 @@ pub struct CaseId {
 impl CaseId {
     /// Uses the latest version of the generator.
     pub fn new(seed: u64, mode: FuzzMode) -> Self {
-        Self { seed, mode, version: GeneratorVersion::LargeRooms }
+        Self { seed, mode, version: GeneratorVersion::Scopes }
     }
 
     pub(super) fn has_room_changes(self) -> bool {
@@ -84,6 +86,12 @@ impl CaseId {
     /// Invite-only rooms that hide earlier messages from invitees.
     pub(super) fn has_hidden_history(self) -> bool {
         self.version >= GeneratorVersion::LargeRooms && self.seed % 7 == 6
+    }
+
+    /// Returns the size of the largest room whose servers are room peers, if the logs are scoped.
+    pub(super) fn get_peer_room_limit(self) -> Option<usize> {
+        (self.version >= GeneratorVersion::Scopes && self.seed % 3 == 1)
+            .then(|| [1, 3, 8, 30][(self.seed / 48 % 4) as usize])
     }
 
     /// The period is odd, so that half of these cases have a short history.

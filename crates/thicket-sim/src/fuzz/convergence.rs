@@ -5,6 +5,7 @@ use thicket_core::{BitClass, Gap, MessageId, TimelineEntry};
 use super::FuzzFailure;
 use super::conditions::count_metered_control_bits;
 use super::copies::check_second_copies;
+use super::scope::{check_announced_logs, check_audiences};
 use crate::analysis::Network;
 use crate::checker::CheckResult;
 use crate::scenario::{FaultKind, MICROSECONDS_PER_SECOND, NodeFault, NodeSelector, Scenario};
@@ -181,9 +182,11 @@ fn run_idle_window(simulator: &mut Simulator, max_frame_count: u64) -> Result<()
 /// Checks that each tree spans the federation and that no node waits for anything, unless a node is permanently cut off.
 fn check_settled(simulator: &Simulator) -> Result<(), FuzzFailure> {
     check_second_copies(simulator)?;
+    check_audiences(simulator)?;
     if has_permanent_outage(simulator) {
         return Ok(());
     }
+    check_announced_logs(simulator)?;
     for (index, tree) in simulator.list_trees().iter().enumerate() {
         if tree.roots.len() != count_backbones(simulator.get_scenario()) {
             return Err(FuzzFailure::NotSettled(format!("tree={index} roots={:?}", tree.roots)));

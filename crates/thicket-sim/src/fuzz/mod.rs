@@ -16,6 +16,7 @@ mod room_checks;
 mod rooms;
 mod roster;
 mod roster_checks;
+mod scope;
 mod shrink;
 mod topology;
 mod workload;
@@ -25,7 +26,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::path::Path;
 
 use rand::{RngExt, SeedableRng};
-use thicket_core::DEFAULT_TREE_COUNT;
+use thicket_core::{DEFAULT_TREE_COUNT, Federation};
 
 use crate::checker::Violation;
 use crate::scenario::{Link, MICROSECONDS_PER_SECOND, Scenario, convert_us_to_seconds};
@@ -63,6 +64,8 @@ pub enum FuzzFailure {
     Rooms(String),
     #[error("roster changes: {0}")]
     Roster(String),
+    #[error("out of scope: {0}")]
+    OutOfScope(String),
     #[error("panic: {0}")]
     Panic(String),
     #[error(transparent)]
@@ -139,7 +142,10 @@ impl FuzzCase {
     pub fn run_case(&self, output_directory: Option<&Path>) -> Result<(), FuzzFailure> {
         let run_simulator = || {
             let mut simulator = Simulator::with_config_override(&self.scenario, self.options, |config| {
-                config.history_limit = self.id.has_short_history().then_some(SHORT_HISTORY_LIMIT)
+                config.history_limit = self.id.has_short_history().then_some(SHORT_HISTORY_LIMIT);
+                if let Some(limit) = self.id.get_peer_room_limit() {
+                    config.federation = Federation::clone(&config.federation).with_scoped_logs(limit).into();
+                }
             })?;
             if self.id.has_status_checks() {
                 simulator.enable_status_checks();

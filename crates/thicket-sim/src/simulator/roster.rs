@@ -4,13 +4,17 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use thicket_core::directory::{Roster, RosterServer};
-use thicket_core::{ServerId, derive_public_key};
+use thicket_core::{Federation, ServerId, derive_public_key};
 
 use super::{SimulationError, Simulator};
 
 impl Simulator<'_> {
     pub fn get_roster(&self, node: usize) -> &Arc<Roster> {
         &self.hosts[node].config.roster
+    }
+
+    pub fn get_federation(&self, node: usize) -> &Federation {
+        &self.hosts[node].config.federation
     }
 
     /// Gives `node` the `roster`, also for its next start. Returns whether it is running and has taken the roster.

@@ -29,6 +29,7 @@ mod request_in_gap;
 mod restarts;
 mod room_recovery;
 mod scale;
+mod scope;
 mod shared_modems;
 mod spreading;
 mod status_accuracy;

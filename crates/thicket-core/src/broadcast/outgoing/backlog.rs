@@ -58,7 +58,7 @@ impl Outgoing {
         let find_first = |&log: &LogIndex| Some((self.live.get(&log)?.backlog.get_first()?.start, log));
         let Some((sequence, log)) = logs.iter().filter_map(find_first).min() else {
             self.backlog_origins.remove(&origin);
-            for &log in logs.iter().filter(|&&log| view.logs[log].state.declared_end.is_some()) {
+            for &log in logs.iter().filter(|&&log| view.logs[log].has_successor()) {
                 let end = view.logs[log].state.known_end;
                 if let Some(live) = self.live.get_mut(&log).filter(|live| live.flush_end < end) {
                     live.flush_end = end;

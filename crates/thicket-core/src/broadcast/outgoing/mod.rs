@@ -189,7 +189,7 @@ impl Outgoing {
                 self.queue.push_message(view.now, log, message, is_old);
             }
         }
-        if state.declared_end.is_some() && live.flush_end < state.known_end {
+        if view.logs[log].has_successor() && live.flush_end < state.known_end {
             self.backlog_origins.entry(origin).or_default();
         }
         let is_behind = has_messages && live.unresolved.count_below(state.known_end) >= MAX_UNANNOUNCED_BACKLOG;

@@ -23,7 +23,7 @@ pub fn resolve_short_id(logs: &Logs, id: ShortId) -> Option<(LogIndex, u32)> {
     let candidates = logs.list_origin_logs(id.origin).iter().copied();
     let log = candidates
         .filter(|&log| get_stripe_code(&logs[log]) == id.stripe_code)
-        .rfind(|&log| logs[log].state.declared_end.is_none())?;
+        .rfind(|&log| !logs[log].has_successor())?;
     let highest = logs[log].state.known_end.saturating_add(MAX_LEAD).min(OPEN_END - 3);
     Some((log, highest.checked_sub(highest.wrapping_sub(id.low_sequence.into()) % (1 << SEQUENCE_BITS))?))
 }

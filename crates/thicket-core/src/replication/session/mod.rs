@@ -1,5 +1,6 @@
 //! The short numbers by which the two ends of a session refer to logs, streams, users and rooms.
 
+mod closures;
 mod compression;
 mod decoding;
 mod epochs;
@@ -14,7 +15,7 @@ use compression::Decompressor;
 pub use compression::{Compressor, FrameContext, StreamTarget};
 pub use decoding::{LazyItem, ReceivedAnswer, resolve_room};
 pub use request_lists::{FormerStarts, OpenRequest};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 pub use successors::build_header;
 
 use super::fragments::Reassembler;
@@ -41,6 +42,8 @@ pub struct Session {
     names: FxHashMap<LogIndex, LogName>,
     /// The position of each unacknowledged record that stands for the header of an own log.
     sent_headers: VecDeque<(u64, LogIndex)>,
+    /// The scoped logs that the peer relays, and whose end it has to be told; see `closures`.
+    unclosed_logs: FxHashSet<LogIndex>,
     name_lists: name_lists::NameLists,
     pub request_lists: request_lists::RequestLists,
     pub compressor: Compressor,
@@ -68,6 +71,7 @@ impl Session {
             peer_names: Vec::new(),
             names: FxHashMap::default(),
             sent_headers: VecDeque::new(),
+            unclosed_logs: FxHashSet::default(),
             name_lists: Default::default(),
             request_lists: Default::default(),
             compressor: Compressor::default(),
@@ -130,14 +134,21 @@ impl Session {
         if let Some(&name) = self.names.get(&log) {
             return name;
         }
+        let has_closure = self.prepare_closure(view, log);
         let name = LogName { is_own: true, index: self.own_names.len() as u32 };
         self.own_names.push(log);
         self.names.insert(log, name);
         let record = self.build_name_record(view, log);
         let has_header = matches!(record, LogRecord::Successor { .. } | LogRecord::Name { has_empty_header: true, .. });
+        if matches!(record, LogRecord::Successor { .. }) {
+            self.record_successor(view, log);
+        }
         self.send_record(record);
         if has_header && view.logs[log].is_own {
             self.sent_headers.push_back((self.get_position(view), log));
+        }
+        if has_closure {
+            self.send_closure(view, log);
         }
         name
     }

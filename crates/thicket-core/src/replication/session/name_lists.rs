@@ -14,7 +14,7 @@ use crate::wire::bits::{DecodeError, DecodeResult, check_below};
 use crate::wire::control::LogRecord;
 use crate::wire::log_list::{ListReply, LogList, MAX_LIST_LENGTH, MAX_TAG_BITS};
 
-/// The logs of one `NameList`, in the order of their origins.
+/// The logs of one `NameList`, in the order of its entries.
 struct ListedLogs {
     /// The tree of their first replica.
     tree: usize,
@@ -23,8 +23,10 @@ struct ListedLogs {
 
 impl ListedLogs {
     fn has_origin_of(&self, view: &View, log: LogIndex) -> bool {
+        let is_scoped = |log: LogIndex| view.logs[log].get_audience().is_scoped();
         self.tree == view.get_tree(log, 0)
-            && self.logs.binary_search_by_key(&view.logs[log].id.origin, |&other| view.logs[other].id.origin).is_ok()
+            && self.logs.first().is_some_and(|&first| is_scoped(first) == is_scoped(log))
+            && self.logs.iter().any(|&other| view.logs[other].id.origin == view.logs[log].id.origin)
     }
 }
 
@@ -65,8 +67,9 @@ impl Session {
     pub fn send_name_lists(&mut self, view: &View, tree: usize) {
         let (is_resuming, is_voluntary) =
             (view.forest.is_resuming(), view.forest.get_supplying_parent(tree) != Some(self.link));
-        for first_tree in view.list_replicas().map(|replica| view.config.federation.get_first_tree(tree, replica)) {
-            let mut logs = view.logs.select_listable_logs(first_tree, is_resuming);
+        let first_trees = view.list_replicas().map(|replica| view.config.federation.get_first_tree(tree, replica));
+        for (first_tree, is_scoped) in first_trees.flat_map(|tree| [(tree, true), (tree, false)]) {
+            let mut logs = view.logs.select_listable_logs(first_tree, is_scoped, is_resuming);
             // The parent needs this server's own logs at once.
             logs.retain(|&log| !self.has_name(log) && !view.logs[log].is_own);
             if logs.len() < MIN_LISTED_LOGS {
@@ -103,7 +106,7 @@ impl Session {
             self.name_lists.resolved.len() as u64,
             MAX_TABLE_LENGTH / MAX_LIST_LENGTH,
         )?;
-        let (logs, reply) = view.logs.resolve_log_list(list, |log| {
+        let (logs, reply) = view.logs.resolve_log_list(list, view.config.links[self.link.0].peer, |log| {
             let former_starts = &self.request_lists.former_starts;
             !self.has_name(log) && view.list_replicas().any(|replica| former_starts.contains_key(&(log, replica)))
         });
@@ -135,7 +138,7 @@ impl Session {
         let error = DecodeError::InvalidValue { field: "unconfirmed name list count", value: 0 };
         let ListedLogs { logs, .. } = self.name_lists.resolved.pop_front().ok_or(error)?;
         self.review_origins(view, &logs);
-        logs.into_iter().filter(|_| is_match).try_for_each(|log| self.add_name(log, false))
+        logs.into_iter().filter(|_| is_match).try_for_each(|log| self.add_peer_name(view, log))
     }
 
     /// Has all logs reviewed that have waited for the list of `logs`.

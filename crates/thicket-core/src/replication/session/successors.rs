@@ -35,7 +35,8 @@ impl Session {
         else {
             return None;
         };
-        let succession = Succession { incarnation: header.id.log.incarnation, end, is_final };
+        let audience = view.logs[log].get_audience();
+        let succession = Succession { incarnation: header.id.log.incarnation, end, is_final, audience };
         let is_exact = succession.build_header(incarnation, view.logs[log].get_descriptor()) == header.payload;
         (is_exact && incarnation != succession.incarnation).then_some(LogRecord::Successor { predecessor, succession })
     }
@@ -48,7 +49,7 @@ impl Session {
         succession: Succession,
     ) -> DecodeResult<(Message, LogDescriptor)> {
         let predecessor = &view.logs[self.resolve_name(predecessor)?];
-        let descriptor = predecessor.get_descriptor();
+        let descriptor = predecessor.get_descriptor().with_audience(succession.audience);
         let log = LogId { incarnation: succession.incarnation, ..predecessor.id };
         Ok((build_header(log, descriptor, succession.build_header(predecessor.id.incarnation, descriptor)), descriptor))
     }

@@ -36,7 +36,11 @@ impl Needs {
             (if is_unfiltered { &mut needs.unfiltered } else { &mut needs.filtered }).union_with(&sequences);
         };
         log.relayed_needs.iter().for_each(|(sequences, rooms)| add_needs(sequences, rooms));
-        let absent_rooms = view.forest.get_absent_rooms(tree);
+        let subtree_rooms = view.forest.get_subtree_rooms(tree);
+        if let Some(start) = log.get_relay_start().filter(|_| view.logs.is_in_scope(key.log, subtree_rooms)) {
+            add_needs(&(start..OPEN_END).into(), subtree_rooms);
+        }
+        let absent_rooms = view.forest.get_absent_rooms(tree).filter(|rooms| view.logs.is_in_scope(key.log, rooms));
         absent_rooms.into_iter().for_each(|rooms| add_needs(&log.absent_needs, rooms));
         // An earlier root of the minority may have left with messages for the servers outside, and so may their origin.
         if view.forest.fetches_for_minority(tree)

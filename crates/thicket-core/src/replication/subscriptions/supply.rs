@@ -40,7 +40,7 @@ pub fn is_filtered_range_due(view: &View, channel: &Channel, replica: usize, seq
         || sequences.len() >= max_length
         || sequences.start < log.aged_end.max(channel.shared_extent).max(channel.flush_end)
         // A message of another log of the origin may be held for it.
-        || log.state.declared_end.is_some() && !channel.has_deferred_successor
+        || log.has_successor() && !channel.has_deferred_successor
         || log.is_stripe() && !is_metered_leaf() && is_stripe_awaited()
         || sequences.start < channel.peer_holds.get_span().end.max(channel.in_flight.get_span().end)
 }

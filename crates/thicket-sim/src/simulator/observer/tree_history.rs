@@ -6,7 +6,7 @@ use std::sync::Arc;
 use fixedbitset::FixedBitSet;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
-use thicket_core::{Federation, LinkId, LogId, MAX_TREE_COUNT, MessageId, Placement, ServerId};
+use thicket_core::{Audience, Federation, LinkId, LogId, MAX_TREE_COUNT, MessageId, Placement, ServerId};
 
 use crate::link_model::Arrival;
 use crate::scenario::{MICROSECONDS_PER_SECOND, Scenario};
@@ -94,8 +94,9 @@ impl<'a> TreeHistory<'a> {
 
     /// Records a send in `log`. A log that is not its origin's first needs time to be requested, like a tree that has changed.
     pub(super) fn record_send(&mut self, now_us: u64, log: LogId, placement: Placement) {
-        let is_first =
-            self.tree_offsets.insert((log.origin, placement.tree_offset)) && placement == Placement::default();
+        let is_first = self.tree_offsets.insert((log.origin, placement.tree_offset))
+            && placement
+                == Placement { audience: Audience::get_initial(&self.federation, log.origin), ..Placement::default() };
         self.logs.entry(log).or_insert((placement, if is_first { 0 } else { now_us + SETTLING_TIME_US }));
     }
 

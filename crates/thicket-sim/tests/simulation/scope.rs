@@ -1,0 +1,185 @@
+//! Scoped logs: a server hears only of the origins that write for it, and still gets every message that is due.
+
+use std::sync::Arc;
+
+use thicket_core::directory::{RoomSeed, Roster};
+use thicket_core::{BitClass, Config, Federation, LogId, RoomId, ServerId};
+use thicket_sim::fuzz::{FuzzFailure, FuzzMode, run_to_convergence};
+use thicket_sim::node_config::build_room_seed;
+use thicket_sim::scenario::{NodeFault, Priority, Room, Scenario};
+use thicket_sim::simulator::Simulator;
+
+use crate::support::*;
+
+const PEER_ROOM_LIMIT: usize = 4;
+const NODE_COUNT: usize = 22;
+const LEAF: usize = NODE_COUNT - 1;
+/// It shares no small room with `LEAF`.
+const STRANGER: usize = 6;
+const LEAF_ROOM: usize = 1;
+const STRANGER_ROOM: usize = 2;
+
+/// Returns a tree of nodes with one room of all, one of `LEAF` and node 5, and small rooms of the nodes from `STRANGER` on.
+fn build_scenario() -> Scenario {
+    let mut scenario = build_network(2000, (1..NODE_COUNT).map(|node| ((node - 1) / 4, node)));
+    scenario.links[LEAF - 1].a = 0;
+    scenario.rooms.truncate(1);
+    scenario.rooms.push(Room::new("leaf".into(), vec![5, LEAF]));
+    for node in STRANGER..STRANGER + 7 {
+        scenario.rooms.push(Room::new(format!("pair-{node}"), vec![node, node + 7]));
+    }
+    scenario
+}
+
+fn set_peer_room_limit(config: &mut Config, limit: usize) {
+    config.federation = Federation::clone(&config.federation).with_scoped_logs(limit).into();
+}
+
+fn start_scoped_simulator(scenario: &Scenario) -> Simulator<'_> {
+    Simulator::with_config_override(scenario, build_options(), |config| set_peer_room_limit(config, PEER_ROOM_LIMIT))
+        .unwrap()
+}
+
+fn list_announced_logs(simulator: &Simulator, node: usize) -> Vec<LogId> {
+    simulator.get_node(node).unwrap().list_announced_logs()
+}
+
+fn knows_log(simulator: &Simulator, node: usize, log: LogId) -> bool {
+    simulator.get_node(node).unwrap().find_placement(log).is_some()
+}
+
+/// Lets `STRANGER` send in its small room and restart, `count` times from `START_S` on. Returns when the last run has begun.
+fn add_stranger_restarts(scenario: &mut Scenario, count: usize) -> f64 {
+    for at_s in (0..count).map(|index| START_S + 120.0 * index as f64) {
+        scenario.add_room_message(at_s + 60.0, STRANGER, STRANGER_ROOM, Priority::Normal, &format!("at {at_s}"));
+        scenario.add_node_fault(at_s + 100.0, Some(5.0), STRANGER, NodeFault::Kill);
+    }
+    START_S + 120.0 * count as f64
+}
+
+#[test]
+fn ninety_restarts_of_a_stranger_cost_a_rejoin_and_a_lost_disk_nothing() {
+    for fault in [NodeFault::Kill, NodeFault::Wipe] {
+        let [few_bits, many_bits] = [2, 90].map(|restart_count| {
+            let mut scenario = build_scenario();
+            // This leaves a log for all servers, which the later ones do not close.
+            scenario.add_message(START_S, STRANGER, "for all");
+            let end_s = add_stranger_restarts(&mut scenario, restart_count) + 300.0;
+            scenario.add_node_fault(START_S + 50.0, Some(end_s - START_S - 50.0), LEAF, fault);
+            scenario.add_message(end_s + 600.0, STRANGER, "for all again");
+            let mut simulator = start_scoped_simulator(&scenario);
+            let mut count_bits = |time_s| {
+                run_until_second(&mut simulator, time_s);
+                get_link_status(&simulator, 0, LEAF).counters.sent_bits.get(BitClass::TreeControl) as f64
+            };
+            let bit_count = -count_bits(end_s - 1.0) + count_bits(end_s + 900.0);
+            assert_eq!(run_to_convergence(simulator).unwrap().recovered_out_of_order, 0);
+            bit_count
+        });
+        // Without scopes, each restart adds about 100 bits.
+        assert_at_most(many_bits - few_bits, 500.0);
+    }
+}
+
+#[test]
+fn server_that_was_off_gets_a_strangers_message_although_the_origin_has_restarted_and_died() {
+    let mut scenario = build_scenario();
+    scenario.add_node_fault(START_S - 10.0, Some(7200.0), LEAF, NodeFault::Kill);
+    scenario.add_message(START_S, STRANGER, "for all");
+    let end_s = add_stranger_restarts(&mut scenario, 6);
+    scenario.add_node_fault(end_s + 600.0, None, STRANGER, NodeFault::Kill);
+    let mut simulator = start_scoped_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, START_S + 7500.0);
+    assert!(events.find_shown_time_s(LEAF, "for all").is_some());
+}
+
+#[test]
+fn wiped_origin_recovers_its_scoped_logs() {
+    let mut scenario = build_scenario();
+    let end_s = add_stranger_restarts(&mut scenario, 6);
+    scenario.add_node_fault(end_s + 600.0, Some(5.0), STRANGER, NodeFault::Wipe);
+    let result = run_to_convergence(start_scoped_simulator(&scenario)).unwrap();
+    assert_eq!(result.lost_with_origin_disk, 0);
+}
+
+#[test]
+fn leaf_learns_of_a_stranger_only_with_its_first_message_for_the_leaf() {
+    let mut scenario = build_scenario();
+    scenario.add_room_message(START_S, STRANGER, STRANGER_ROOM, Priority::Normal, "for a peer");
+    scenario.add_room_message(START_S, 5, LEAF_ROOM, Priority::Normal, "for the leaf");
+    scenario.add_message(START_S + 300.0, STRANGER, "for all");
+    let mut simulator = start_scoped_simulator(&scenario);
+    for (time_s, expected) in [(START_S + 299.0, false), (START_S + 360.0, true)] {
+        run_until_second(&mut simulator, time_s);
+        assert!(knows_log(&simulator, LEAF, list_announced_logs(&simulator, 5)[0]));
+        assert_eq!(knows_log(&simulator, LEAF, list_announced_logs(&simulator, STRANGER)[0]), expected);
+    }
+    run_to_convergence(simulator).unwrap();
+}
+
+/// Adds `LEAF` to the room of `STRANGER` between two of its messages, each in a run of its own. Returns whether `LEAF` shows them.
+fn add_leaf_to_room(is_scoped: bool) -> [bool; 2] {
+    let (mut scenario, bodies) = (build_scenario(), ["earlier", "later"]);
+    for (at_s, body) in [START_S, START_S + 1200.0].into_iter().zip(bodies) {
+        scenario.add_room_message(at_s, STRANGER, STRANGER_ROOM, Priority::Normal, body);
+        scenario.add_node_fault(at_s + 100.0, Some(5.0), STRANGER, NodeFault::Kill);
+    }
+    let mut simulator = if is_scoped { start_scoped_simulator(&scenario) } else { start_simulator(&scenario) };
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, START_S + 600.0);
+    let mut seed = build_room_seed(RoomId::from_configured_index(STRANGER_ROOM), &scenario.rooms[STRANGER_ROOM]);
+    seed.servers.insert(ServerId(LEAF as u16));
+    let rooms = vec![RoomSeed { version: 1, ..seed }.into()];
+    let roster = Arc::new(Roster { rooms, ..Roster::clone(simulator.get_roster(0)) });
+    (0..NODE_COUNT).for_each(|node| assert!(simulator.set_roster(node, roster.clone()).unwrap()));
+    run_until_second(&mut simulator, START_S + 2400.0);
+    bodies.map(|body| events.find_shown_time_s(LEAF, body).is_some())
+}
+
+#[test]
+fn server_that_is_added_to_a_strangers_room_gets_its_later_messages() {
+    assert!(add_leaf_to_room(true)[1]);
+}
+
+#[test]
+#[should_panic(expected = "the added server lacks the history")]
+fn known_issue_server_that_is_added_to_a_strangers_room_lacks_its_history() {
+    assert_eq!(add_leaf_to_room(false), [true; 2]);
+    assert!(add_leaf_to_room(true)[0], "the added server lacks the history");
+}
+
+#[track_caller]
+fn assert_out_of_scope(scenario: &Scenario, defective_node: usize, limit: usize, expected: &str) {
+    let simulator = Simulator::with_config_override(scenario, build_options(), |config| {
+        set_peer_room_limit(
+            config,
+            if usize::from(config.server.0) == defective_node { limit } else { PEER_ROOM_LIMIT },
+        )
+    });
+    match run_to_convergence(simulator.unwrap()) {
+        Err(FuzzFailure::OutOfScope(message)) => assert!(message.contains(expected), "{message}"),
+        result => panic!("expected OutOfScope, but got {:?}", result.map(drop)),
+    }
+}
+
+#[test]
+fn detects_relay_that_withholds_a_log_before_any_message_is_lost() {
+    assert_out_of_scope(&build_scenario(), 0, 0, "does not know it");
+}
+
+#[test]
+fn detects_origin_that_writes_beyond_its_audience_to_a_dead_server() {
+    let mut scenario = build_scenario();
+    scenario.rooms.push(Room::new("large".into(), vec![STRANGER, LEAF, 17, 18, 19]));
+    for node in [LEAF, 17, 18, 19] {
+        scenario.add_node_fault(START_S - 10.0, None, node, NodeFault::Kill);
+    }
+    scenario.add_room_message(START_S, STRANGER, scenario.rooms.len() - 1, Priority::Normal, "unreachable");
+    assert_out_of_scope(&scenario, STRANGER, PEER_ROOM_LIMIT + 1, "not in its audience");
+}
+
+#[test]
+fn origin_without_a_follower_among_its_neighbours_has_its_records_stored() {
+    [7, 613].into_iter().for_each(|seed| assert_seeds_pass(seed..seed + 1, FuzzMode::Nets));
+}
