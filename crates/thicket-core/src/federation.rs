@@ -15,8 +15,9 @@ pub const MAX_TREE_COUNT: usize = 32;
 pub const MAX_REDUNDANCY: usize = 4;
 /// Few of the members of a larger room post in it, since its traffic has to fit the thinnest link.
 const MAX_PEER_ROOM_SERVERS: usize = 256;
-/// In a federation with fewer founding servers most are room peers, so every log is for all servers.
-const MIN_SCOPED_SERVERS: usize = 400;
+/// With fewer founding servers, most logs reach most links anyway, and each change of an audience delays messages. So every log is
+/// then for all servers. See `journal/scope.md`.
+const MIN_SCOPED_SERVERS: usize = 1500;
 
 /// The result of [`crate::plan_layout`]. One that no longer fits the links costs time, never a message.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

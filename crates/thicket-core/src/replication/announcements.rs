@@ -149,8 +149,11 @@ impl Peer {
         {
             remaining_count -= u64::from(!self.session.has_name(log));
             self.name_deferred_log(view, log);
-            if view.logs[log].get_audience().is_scoped() {
-                self.session.add_action(Action::Review(log));
+            // Without this in the same batch, a child that relays the log would pass the name on unpaced.
+            for replica in view.list_replicas() {
+                if view.forest.get_child_rooms(view.get_tree(log, replica), self.session.link).is_some() {
+                    self.share_relay_start(view, log, replica);
+                }
             }
             self.deferred_names.released_at = view.now;
         }

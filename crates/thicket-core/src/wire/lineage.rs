@@ -54,7 +54,7 @@ pub struct Succession {
     /// The fields of the header's [`LineageEntry::Predecessor`].
     pub end: u32,
     pub is_final: bool,
-    /// That of both logs. The record's type says whether it is scoped.
+    /// That of the new log. The record's type says whether it is scoped.
     pub audience: Audience,
 }
 

@@ -30,14 +30,16 @@ impl Session {
     /// Returns the `Successor` that names `log`, if the peer can rebuild `header` from one.
     fn build_successor(&self, view: &View, log: LogIndex, header: &Message) -> Option<LogRecord> {
         let &[incarnation] = view.logs[log].state.predecessors.as_slice() else { return None };
-        let predecessor = *self.names.get(&view.logs.find_log(LogId { incarnation, ..view.logs[log].id })?)?;
+        let earlier = view.logs.find_log(LogId { incarnation, ..view.logs[log].id })?;
+        let (predecessor, descriptor) = (*self.names.get(&earlier)?, view.logs[earlier].get_descriptor());
         let LineageEntry::Predecessor { end, is_final, .. } = decode_lineage(&header.payload).ok()?.entries.pop()?
         else {
             return None;
         };
         let audience = view.logs[log].get_audience();
         let succession = Succession { incarnation: header.id.log.incarnation, end, is_final, audience };
-        let is_exact = succession.build_header(incarnation, view.logs[log].get_descriptor()) == header.payload;
+        let is_exact = descriptor.with_audience(audience) == view.logs[log].get_descriptor()
+            && succession.build_header(incarnation, descriptor) == header.payload;
         (is_exact && incarnation != succession.incarnation).then_some(LogRecord::Successor { predecessor, succession })
     }
 
@@ -51,6 +53,13 @@ impl Session {
         let predecessor = &view.logs[self.resolve_name(predecessor)?];
         let descriptor = predecessor.get_descriptor().with_audience(succession.audience);
         let log = LogId { incarnation: succession.incarnation, ..predecessor.id };
-        Ok((build_header(log, descriptor, succession.build_header(predecessor.id.incarnation, descriptor)), descriptor))
+        Ok((
+            build_header(
+                log,
+                descriptor,
+                succession.build_header(predecessor.id.incarnation, predecessor.get_descriptor()),
+            ),
+            descriptor,
+        ))
     }
 }
