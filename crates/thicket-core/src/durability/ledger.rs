@@ -36,8 +36,8 @@ pub struct LogCopies {
     /// The header, and the lineage records that have entries. No server can show a message without those before it.
     lineage: RangeSet,
     holdings: BTreeMap<ServerId, RangeSet>,
-    /// The messages that all their recipients have acknowledged.
-    delivered: RangeSet,
+    /// For each holder, the messages that it has acknowledged as their only recipient. They need no other holder while it is present.
+    delivered: BTreeMap<ServerId, RangeSet>,
     /// The messages without a recipient. They need one holder, for a disk loss of this server.
     unaddressed: RangeSet,
     /// The value of `end` in the stored state.
@@ -67,9 +67,9 @@ impl LogCopies {
     }
 
     fn remove_messages(&mut self, sequences: &RangeSet) {
-        for set in [&mut self.messages, &mut self.unsent, &mut self.delivered, &mut self.unaddressed] {
-            set.subtract(sequences);
-        }
+        let sets = [&mut self.messages, &mut self.unsent, &mut self.unaddressed];
+        sets.into_iter().chain(self.delivered.values_mut()).for_each(|set| set.subtract(sequences));
+        self.delivered.retain(|_, set| !set.is_empty());
     }
 
     /// Adds the header and what is stored within `sequences`. Beyond [`MAX_READ_COUNT`] messages, it adds all numbers unread.
@@ -108,7 +108,9 @@ impl LogCopies {
         let present = self.holdings.keys().filter(|&&server| is_present(server));
         let (once, mut safe) = count_twice(&Vec::from_iter(present.map(|&server| self.find_held(server, sequences))));
         safe.union_with(&once.get_intersection(&self.unaddressed));
-        safe.union_with(&sequences.get_intersection(&self.delivered));
+        for (&server, delivered) in self.delivered.iter().filter(|&(&server, _)| is_present(server)) {
+            safe.union_with(&self.find_held(server, &sequences.get_intersection(delivered)));
+        }
         (once, safe)
     }
 }
@@ -223,12 +225,8 @@ impl Ledger {
             copies
         });
         copies.add_message(message);
-        if is_lineage && copies.lineage.contains(sequence) && sequence + 1 < copies.end {
-            // The recipients need this record too.
-            copies.delivered.remove(sequence..OPEN_END);
-            self.update_unsent(incarnation);
-        } else if sequence < copies.saved_end {
-            // A start finds only the messages beyond the saved end by itself.
+        // The holders of later messages need this lineage record too. A start finds only the messages beyond the saved end by itself.
+        if is_lineage && copies.lineage.contains(sequence) && sequence + 1 < copies.end || sequence < copies.saved_end {
             self.update_unsent(incarnation);
         }
     }
@@ -267,7 +265,7 @@ impl Ledger {
         self.has_unsaved_holders = true;
         for (&incarnation, copies) in &mut self.logs {
             if let Some(holding) = copies.holdings.remove(&server) {
-                copies.delivered.subtract(&holding);
+                copies.delivered.remove(&server);
                 copies.examined.subtract(&holding);
                 self.unsaved_logs.insert(incarnation);
                 update_log(copies, &self.holders);
@@ -343,11 +341,16 @@ impl Ledger {
                         continue;
                     }
                     let recipients = list_recipients(message);
-                    if recipients.iter().all(|&server| !copies.find_held(server, &sequence).is_empty()) {
-                        let set = if recipients.is_empty() { &mut copies.unaddressed } else { &mut copies.delivered };
-                        has_changed |= !set.is_superset(&sequence);
-                        set.union_with(&sequence);
-                    }
+                    // Two recipients that have it are two holders.
+                    let set = match recipients.first() {
+                        None => &mut copies.unaddressed,
+                        Some(&server) if recipients.len() == 1 && !copies.find_held(server, &sequence).is_empty() => {
+                            copies.delivered.entry(server).or_default()
+                        }
+                        Some(_) => continue,
+                    };
+                    has_changed |= !set.is_superset(&sequence);
+                    set.union_with(&sequence);
                 }
                 has_changed |= !absent.is_empty();
                 copies.remove_messages(&absent);

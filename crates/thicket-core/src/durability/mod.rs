@@ -1,7 +1,7 @@
 //! Learns, from their acknowledgements, which servers have stored this server's messages, and makes the copies that are missing.
 //!
-//! A message is *safe* once all its recipients have acknowledged it, or two other servers that are not gone, its *holders*. Closing
-//! the origin then loses nothing, even if one more server is destroyed. Nothing here is inferred from the trees, from coverage or
+//! A message is *safe* while two other servers that have acknowledged it, its *holders*, are present, or its only recipient is one.
+//! Closing the origin then loses nothing, even if one more server is destroyed. Nothing here is inferred from the trees, from coverage or
 //! from silence: a server acknowledges only what it has just read from its disk.
 //!
 //! The origin sends a query with exact sequence numbers to a neighbour. Each server on the way adds what it holds and passes the query

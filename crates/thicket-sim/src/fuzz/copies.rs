@@ -1,7 +1,6 @@
 //! Checks that a server which reports nothing unsent can be removed together with any other, and draws the faults that put its second copies at risk.
 
 use rand::RngExt;
-use rustc_hash::FxHashSet;
 use thicket_core::{MessageId, TimelineEntry};
 
 use super::FuzzFailure;
@@ -53,11 +52,10 @@ fn list_shown_messages<'a>(simulator: &'a Simulator, node: usize) -> impl Iterat
 }
 
 /// Checks each running server without unsent messages, whether or not it is connected. Each of its messages, with the header of its
-/// log, is at two other running servers or at all its recipients. It is also at one running server, unless a stopped one has shown it.
+/// log, is at two other running servers, or else at one while all its recipients run and have it. A stopped server may be destroyed.
 pub(super) fn check_second_copies(simulator: &Simulator) -> Result<(), FuzzFailure> {
     let Scenario { nodes, rooms, .. } = simulator.get_scenario();
-    let (running, stopped): (Vec<_>, Vec<_>) = (0..nodes.len()).partition(|&node| simulator.get_node(node).is_some());
-    let delivered = FxHashSet::from_iter(stopped.iter().flat_map(|&node| list_shown_messages(simulator, node)));
+    let running = Vec::from_iter((0..nodes.len()).filter(|&node| simulator.get_node(node).is_some()));
     for &origin in &running {
         let Some(unsent_count) = simulator.get_status(origin).and_then(|status| status.unsent_count) else { continue };
         let (name, roster) = (&nodes[origin].name, simulator.get_roster(origin));
@@ -72,7 +70,7 @@ pub(super) fn check_second_copies(simulator: &Simulator) -> Result<(), FuzzFailu
             let Some(message) = get_disk(origin).get_message(id) else { continue };
             let required_ids = [id, MessageId { sequence: 0, ..id }];
             let is_holder = |node| {
-                required_ids.iter().all(|&id| get_disk(node).has_message(id) || !get_disk(origin).has_message(id))
+                running.contains(&node) && required_ids.iter().all(|&id| get_disk(node).has_message(id) || !get_disk(origin).has_message(id))
             };
             let holder_count = running.iter().filter(|&&node| node != origin && is_holder(node)).count();
             // Once the roster has changed a room, the scenario no longer says who is in it.
@@ -82,13 +80,13 @@ pub(super) fn check_second_copies(simulator: &Simulator) -> Result<(), FuzzFailu
                 index.and_then(|index| rooms.get(index)).into_iter().flat_map(|room| room.nodes.iter().copied());
             let mut recipients = members.chain(message.addressing.recipients.iter().map(|server| server.0.into()));
             let lacking = recipients.find(|&node| !roster.servers[node].is_retired && !is_holder(node));
-            if holder_count == 0 && !delivered.contains(&id) {
+            if holder_count == 0 {
                 return Err(FuzzFailure::NotSettled(format!(
                     "node={name} has unsent_count=0 and the only copy of {id}"
                 )));
             } else if let Some(node) = lacking.filter(|_| holder_count < 2) {
                 return Err(FuzzFailure::NotSettled(format!(
-                    "node={name} has unsent_count=0, but {id} has holder_count={holder_count}, and node={} lacks it",
+                    "node={name} has unsent_count=0, but {id} has holder_count={holder_count}, and node={} is stopped or lacks it",
                     nodes[node].name
                 )));
             }

@@ -171,8 +171,7 @@ fn detects_reordering_marked_as_history_after_room_is_recovered() {
     for (offset_s, body) in [(100.0, "before"), (2000.0, "after"), (2100.0, "delayed"), (2200.0, "last")] {
         scenario.add_room_message(START_S + offset_s, 0, scenario.rooms.len() - 1, Priority::Normal, body);
     }
-    // The first idle window has the query for the last message, so the short drain leaves only one other.
-    run_scenario(&Scenario { drain_s: 7200.0, ..scenario.clone() });
+    run_scenario(&scenario);
     let (mut simulator, mut delayed_event) = (start_simulator(&scenario), None);
     simulator.set_event_filter(move |_, node, event| match &event {
         Event::Shown(message, _) if node == 2 && message.payload.bytes == b"delayed" => {

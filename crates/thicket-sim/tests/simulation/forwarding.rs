@@ -70,11 +70,12 @@ fn message_is_unforwarded_until_neighbor_stores_it_and_unsent_until_two_do() {
         let status = simulator.get_status(0).unwrap();
         let id = events.find_shown_id(0).unwrap();
         let copy_count = (1..5).filter(|&node| simulator.get_disk(node).contents.has_message(id)).count();
-        (status.unforwarded_count.unwrap(), status.unsent_count.unwrap(), copy_count)
+        let links = (0..5).flat_map(|node| simulator.get_status(node).unwrap().links);
+        let sent_count: u64 = links.map(|link| link.counters.sent_messages).sum();
+        (status.unforwarded_count.unwrap(), status.unsent_count.unwrap(), copy_count, sent_count)
     };
-    assert_eq!(get_counts(1.0), (1, 1, 0));
-    assert_eq!(get_counts(60.0).0, 0);
-    assert_eq!(get_counts(180.0), (0, 0, 2));
+    assert_eq!(get_counts(1.0), (1, 1, 0, 0));
+    assert_eq!(get_counts(60.0), (0, 0, 2, 2));
 }
 
 #[test]
@@ -443,12 +444,12 @@ fn cut_off_origin_counts_the_messages_that_need_a_holder_beyond_the_cut() {
     scenario.rooms.extend([vec![1, 2], vec![1]].map(|nodes| Room::new(format!("room{}", nodes.len()), nodes)));
     scenario.add_node_fault(START_S, None, 2, NodeFault::Kill);
     for (index, room) in [ALL_NODES_ROOM, 2, 3].repeat(5).into_iter().enumerate() {
-        scenario.add_room_message(SEND_S - 300.0 + index as f64, 1, room, Priority::Normal, &index.to_string());
+        scenario.add_room_message(SEND_S + index as f64, 1, room, Priority::Normal, &index.to_string());
     }
     scenario.add_cut(SEND_S + 120.0, 3000.0, 0);
     scenario.add_node_fault(SEND_S + 1800.0, Some(10.0), 1, NodeFault::Kill);
     let mut simulator = start_simulator(&scenario);
-    for (delay_s, expected_count) in [(119.0, 0), (300.0, 0), (1500.0, 15), (1811.0, 15), (3600.0, 0)] {
+    for (delay_s, expected_count) in [(100.0, 0), (300.0, 0), (1500.0, 15), (1811.0, 15), (3600.0, 0)] {
         run_until_second(&mut simulator, SEND_S + delay_s);
         assert_eq!(get_unsent_count(&simulator, 1), expected_count, "delay_s={delay_s}");
     }
@@ -658,8 +659,7 @@ fn fixed_fuzz_seeds_with_dead_recipient_pass() {
 }
 
 #[test]
-#[should_panic(expected = "the only copy is not counted")]
-fn known_issue_only_copy_is_uncounted_after_its_recipient_is_destroyed() {
+fn only_copy_is_counted_after_its_recipient_is_destroyed() {
     let mut scenario = build_chain(2, 1200);
     scenario.add_message(SEND_S, 0, "order");
     scenario.add_node_fault(SEND_S + 600.0, Some(3600.0), 1, NodeFault::Wipe);
@@ -668,4 +668,21 @@ fn known_issue_only_copy_is_uncounted_after_its_recipient_is_destroyed() {
     assert_eq!(get_unsent_count(&simulator, 0), 0);
     run_until_second(&mut simulator, SEND_S + 2400.0);
     assert_ne!(get_unsent_count(&simulator, 0), 0, "the only copy is not counted");
+}
+
+#[test]
+fn delivered_message_survives_its_recipient_its_origin_and_any_other_server() {
+    for other in [2, 3] {
+        let mut scenario = build_network(1200, [(0, 1), (0, 2), (0, 3), (1, 2), (2, 3), (2, 4), (3, 4), (1, 3)]);
+        scenario.rooms.push(Room::new("pair".to_owned(), vec![0, 1]));
+        scenario.add_room_message(SEND_S, 0, 2, Priority::Normal, "order");
+        scenario.add_node_fault(SEND_S + 600.0, Some(3600.0), 1, NodeFault::Wipe);
+        let mut simulator = start_simulator(&scenario);
+        run_until_second(&mut simulator, SEND_S + 2400.0);
+        assert_eq!(get_unsent_count(&simulator, 0), 0);
+        [0, other].into_iter().for_each(|node| simulator.stop_node(node));
+        let events = EventLog::attach_to(&mut simulator);
+        run_until_second(&mut simulator, SEND_S + 14_400.0);
+        assert!(events.find_shown_time_s(1, "order").is_some(), "other={other}");
+    }
 }
