@@ -335,7 +335,7 @@ pub struct Status {
     pub missing_count: u64,
     /// The estimated time until `missing_count` is 0, if it is falling.
     pub catch_up_remaining_s: Option<f64>,
-    /// This node's own messages that neither all their recipients nor two other servers are known to hold. At 0, the end of this
+    /// This node's own messages that neither two reachable servers nor their only, reachable recipient are known to hold. At 0, the end of this
     /// node and of any other one loses no message. `None` if storage cannot be read.
     pub unsent_count: Option<u64>,
     /// Those of them that no neighbour has stored yet.

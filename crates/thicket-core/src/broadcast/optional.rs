@@ -1,6 +1,8 @@
 //! Carries optional records between a parent and its children. They are not stored, and arrive in order for as long
 //! as the session lasts.
 
+use std::collections::VecDeque;
+
 use super::outgoing::Control;
 use super::{Action, Broadcaster};
 use crate::config::{Config, MAX_NET_STATIONS};
@@ -25,6 +27,19 @@ fn build_item(direction: Direction, station: usize, kind: u32, body: &Payload) -
     }
     writer.write_payload(body);
     (writer.get_bit_count() <= MAX_PART_BITS).then(|| NetItem::Optional { kind, bits: writer.into_payload() })
+}
+
+/// Appends the optional `item`, or puts it at the index of a queued one that has its kind and its first `key_bits`.
+pub(super) fn replace_item(queue: &mut VecDeque<NetItem>, item: NetItem, key_bits: usize) {
+    let read_key = |item: &NetItem| match item {
+        NetItem::Optional { kind, bits } => Some((*kind, BitReader::new(bits).read_payload(key_bits).ok()?)),
+        _ => None,
+    };
+    let key = read_key(&item);
+    match queue.iter_mut().find(|queued| key.is_some() && read_key(queued) == key) {
+        Some(queued) => *queued = item,
+        None => queue.push_back(item),
+    }
 }
 
 impl Broadcaster {
@@ -64,6 +79,17 @@ impl Broadcaster {
         };
         if let Some(outgoing) = self.get_outgoing_mut(StreamId { net: peer.net, direction }) {
             outgoing.requests_to_send.extend(build_item(direction, peer.station, kind, body));
+        }
+    }
+
+    /// Like [`Self::enqueue_optional`], but replaces the queued record of `kind` for `peer` that has the same first `key_bits`.
+    pub fn replace_optional(&mut self, config: &Config, peer: NetPeer, kind: u32, body: &Payload, key_bits: usize) {
+        if let Some((_, direction)) = self.list_peers(config).into_iter().find(|(other, _)| *other == peer)
+            && let Some(outgoing) = self.get_outgoing_mut(StreamId { net: peer.net, direction })
+            && let Some(item) = build_item(direction, peer.station, kind, body)
+        {
+            let station_bits = if direction == Direction::Down { STATION_BITS as usize } else { 0 };
+            replace_item(&mut outgoing.requests_to_send, item, station_bits + key_bits);
         }
     }
 

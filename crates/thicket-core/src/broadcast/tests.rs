@@ -400,6 +400,16 @@ fn child_does_not_trust_catch_up_stream_for_subscription_that_it_has_replaced() 
 }
 
 #[test]
+fn optional_record_replaces_queued_one_with_same_kind_and_key() {
+    let queue = &mut Default::default();
+    let build_item = |(kind, bytes): (u32, [u8; 2])| NetItem::Optional { kind, bits: bytes.to_vec().into() };
+    for record in [(13, [1, 0]), (13, [2, 0]), (14, [1, 0]), (13, [1, 7])] {
+        optional::replace_item(queue, build_item(record), 8);
+    }
+    assert_eq!(*queue, [(13, [1, 7]), (13, [2, 0]), (14, [1, 0])].map(build_item));
+}
+
+#[test]
 fn requested_answer_does_not_wait_for_all_optional_records() {
     let mut stream = Stream::new(2);
     stream.store_normal_messages([1]);

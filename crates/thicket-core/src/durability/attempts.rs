@@ -1,6 +1,7 @@
 //! Chooses the next query for the messages that are not safe. Each message goes through these steps, from the cheapest:
 //!
-//! 1. Two queries follow it along its tree. That finds the first two servers that it has passed, unless it is old or a root's.
+//! 1. A query follows it along its tree, and a second one if it was new, since the first may have overtaken it. That finds the
+//!    first two servers that it has passed, unless it is old or a root's.
 //! 2. A few of its recipients are asked.
 //! 3. A few neighbours are asked to store it and to pass it on.
 
@@ -19,7 +20,7 @@ use crate::wire::durability::{MAX_SELECTED_LOGS, MAX_SELECTED_MESSAGES, Route, S
 /// What has been tried for the unsent messages of one log.
 #[derive(Default)]
 struct LogAttempts {
-    /// The messages that one query has followed, and those that two have.
+    /// The messages that a first query has followed, and those for which step 1 has ended.
     followed: [RangeSet; 2],
     /// By the recipient that was asked.
     asked: BTreeMap<ServerId, RangeSet>,
@@ -213,7 +214,10 @@ impl Attempts {
             messages.iter().take_while(|message| hop.is_none() || builder.add_message(context.ledger, message))
         {
             let (sequence, [once, twice]) = (message.id.sequence, &mut self.get_attempts(message).followed);
-            (if once.contains(sequence) || hop.is_none() { twice } else { once }).insert(sequence..sequence + 1);
+            let copies = &context.ledger.logs[&message.id.log.incarnation];
+            let is_old = !copies.find_acknowledged(&(sequence..sequence + 1).into()).is_empty();
+            (if is_old || once.contains(sequence) || hop.is_none() { twice } else { once })
+                .insert(sequence..sequence + 1);
         }
         Some((hop?, Route::Follow))
     }

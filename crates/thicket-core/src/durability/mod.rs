@@ -115,6 +115,11 @@ impl Durability {
         }
     }
 
+    /// Returns whether a query waits here for messages of `origin`, so that [`Self::review_copies`] should follow their arrival.
+    pub fn is_fetching(&self, origin: ServerId) -> bool {
+        self.relay.is_fetching(origin)
+    }
+
     /// Call it for each new session with `server`, on a link or a net.
     pub fn start_session(&mut self, now: Instant, server: ServerId) {
         self.origin.start_session(now, server);
@@ -136,15 +141,15 @@ impl Durability {
     ) -> Vec<Action> {
         let mut actions = Vec::new();
         match record.body {
-            _ if record.origin != self.server => self.relay.handle_record(view, store, source, record, &mut actions),
+            _ if record.id.origin != self.server => self.relay.handle_record(view, store, source, record, &mut actions),
             Body::Query(_) | Body::Check { .. } => {}
             Body::Missing(indexes) => {
-                let offered = self.origin.find_offered(source, record.number);
+                let offered = self.origin.find_offered(source, record.id);
                 let missing = offered.map(|selection| selection.select_indexes(&indexes)).unwrap_or_default();
                 self.relay.enqueue_copies(source, self.server, &missing);
             }
             body @ (Body::Report(_) | Body::Verdict { .. }) => {
-                self.origin.handle_answer(view, store, record.number, body, &mut actions);
+                self.origin.handle_answer(view, store, record.id, body, &mut actions);
                 self.origin.send_requests(view, store, list_recipients, &mut actions);
             }
         }

@@ -12,7 +12,7 @@ use crate::range_set::{OPEN_END, RangeSet};
 use crate::storage::Store;
 use crate::time::Instant;
 use crate::token_bucket::TokenBucket;
-use crate::wire::durability::{Body, DiskToken, DurabilityRecord, Holding, Query, Selection};
+use crate::wire::durability::{Body, DiskToken, DurabilityRecord, Holding, Query, RequestId, Selection};
 
 enum Subject {
     Query(Step, Selection),
@@ -21,7 +21,7 @@ enum Subject {
 }
 
 struct Request {
-    number: u16,
+    id: RequestId,
     hop: Hop,
     subject: Subject,
     /// After this, the request no longer keeps others from being sent. Its answer is still accepted.
@@ -60,6 +60,9 @@ pub struct Origin {
     /// From when a query may follow new messages, and from when it may follow those that have had a query or a holder.
     routine_at: Instant,
     repeat_at: Instant,
+    /// From when an idle server may ignore both, and the bucket of those queries.
+    idle_query_at: Instant,
+    idle_share: TokenBucket,
     repair_share: TokenBucket,
     /// For the exhausted messages, while there are any, and for the check of each holder.
     exhausted_backoff: Option<Backoff>,
@@ -85,6 +88,8 @@ impl Origin {
             timeout_count: 0,
             routine_at: now,
             repeat_at: now,
+            idle_query_at: now,
+            idle_share: TokenBucket::default(),
             repair_share: TokenBucket::default(),
             exhausted_backoff: None,
             check_backoffs: BTreeMap::new(),
@@ -157,24 +162,24 @@ impl Origin {
         self.ledger.unload_safe_logs(view.config.server, view.logs);
     }
 
-    /// Returns the selection whose messages `source` may report as missing for request `number`.
-    pub fn find_offered(&self, source: Neighbor, number: u16) -> Option<&Selection> {
-        match self.requests.iter().find(|request| (request.hop.neighbor, request.number) == (source, number))?.subject {
+    /// Returns the selection whose messages `source` may report as missing for request `id`.
+    pub fn find_offered(&self, source: Neighbor, id: RequestId) -> Option<&Selection> {
+        match self.requests.iter().find(|request| (request.hop.neighbor, request.id) == (source, id))?.subject {
             Subject::Query(Step::Store, ref selection) => Some(selection),
             _ => None,
         }
     }
 
-    /// Applies a `Report` or a `Verdict` for request `number`.
+    /// Applies a `Report` or a `Verdict` for request `id`.
     pub fn handle_answer(
         &mut self,
         view: &DurabilityView,
         store: &mut Store,
-        number: u16,
+        id: RequestId,
         body: Body,
         actions: &mut Vec<Action>,
     ) {
-        let index = self.requests.iter().position(|request| request.number == number);
+        let index = self.requests.iter().position(|request| request.id == id);
         let Some(Request { subject, is_expired, suspects, .. }) = index.and_then(|index| self.requests.remove(index))
         else {
             return;
@@ -268,13 +273,16 @@ impl Origin {
         body: Body,
         actions: &mut Vec<Action>,
     ) {
-        let (now, number) = (view.now, self.next_number);
-        self.next_number = number.wrapping_add(1);
-        let record = DurabilityRecord { origin: view.config.server, number, body };
+        let is_free = |slot: &u8| self.requests.iter().all(|request| request.is_expired || request.id.slot != *slot);
+        let slot = (0..=u8::MAX).find(is_free).expect("MAX_PENDING_COUNT limits the pending requests");
+        let (now, id) = (view.now, RequestId { origin: view.config.server, slot, number: self.next_number });
+        self.next_number = id.number.wrapping_add(1);
+        let record = DurabilityRecord { id, body };
         let mut timeout_s = REQUEST_TIMEOUT_S * f64::from(1 << self.timeout_count);
         let bit_count = ROUND_BITS.max(2.0 * record.encode().bit_count as f64);
         let bps = hop.mean_bps * if view.has_backlog { BACKLOG_RATE_FACTOR } else { 1.0 };
-        self.repair_share.spend_seconds(now, bit_count / (REPAIR_SHARE * bps));
+        let share = if view.is_idle() && hop.is_unpaced() { IDLE_REPAIR_SHARE } else { REPAIR_SHARE };
+        self.repair_share.spend_seconds(now, bit_count / (share * bps));
         match &subject {
             // The rest of a long history is no routine.
             Subject::Query(Step::Follow, selection)
@@ -287,13 +295,19 @@ impl Origin {
                 self.repeat_at = now.add_seconds(interval_s.min(MAX_REPEAT_INTERVAL_S));
                 if now >= self.routine_at {
                     self.routine_at = now.add_seconds(interval_s);
+                } else {
+                    self.idle_share.spend_seconds(now, interval_s);
                 }
+                self.idle_query_at = match hop.is_unpaced() {
+                    true => self.idle_share.get_refill_time((IDLE_QUERY_COUNT - 1.0) * interval_s),
+                    false => self.routine_at,
+                };
             }
             Subject::Query(Step::Store, _) => timeout_s += COPY_TIMEOUT_S,
             _ => {}
         }
         let (expires_at, suspects) = (now.add_seconds(timeout_s), BTreeSet::new());
-        self.requests.push_back(Request { number, hop, subject, expires_at, is_expired: false, suspects });
+        self.requests.push_back(Request { id, hop, subject, expires_at, is_expired: false, suspects });
         actions.push(Action::Send(hop.neighbor, record));
     }
 
@@ -406,6 +420,7 @@ impl Origin {
         self.expire_requests(view.now, &hops);
         self.retry_exhausted(view, &hops);
         self.send_checks(view, &hops, actions);
+        let is_paced = !view.is_idle() || view.now < self.idle_query_at;
         for step in [Step::Follow, Step::Ask, Step::Store] {
             let pending_count = self
                 .list_pending()
@@ -414,12 +429,13 @@ impl Origin {
             let is_due = !hops.is_empty()
                 && pending_count < if step == Step::Store { 1 } else { MAX_PENDING_COUNT }
                 && self.repair_share.get_deficit_s(view.now) <= REPAIR_BURST_S
-                && (step != Step::Follow || view.now >= self.repeat_at);
+                && (step != Step::Follow || !is_paced || view.now >= self.repeat_at);
             if !is_due {
                 continue;
             }
             let mut candidates = self.list_candidates(view, &hops);
-            for log in candidates.iter_mut().filter(|_| step == Step::Follow && view.now < self.routine_at) {
+            for log in candidates.iter_mut().filter(|_| step == Step::Follow && is_paced && view.now < self.routine_at)
+            {
                 let mut older = self.ledger.logs[&log.incarnation].find_acknowledged(&log.sequences);
                 older.union_with(&self.attempts.find_followed(log.incarnation, &log.sequences));
                 log.sequences = older;

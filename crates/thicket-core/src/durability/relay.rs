@@ -12,10 +12,7 @@ use crate::range_set::{OPEN_END, RangeSet};
 use crate::storage::Store;
 use crate::time::Instant;
 use crate::token_bucket::TokenBucket;
-use crate::wire::durability::{Body, DurabilityRecord, Holding, MAX_HOLDING_COUNT, Query, Route, Selection};
-
-/// A request's origin and number.
-type RequestId = (ServerId, u16);
+use crate::wire::durability::{Body, DurabilityRecord, Holding, MAX_HOLDING_COUNT, Query, RequestId, Route, Selection};
 
 /// A request whose answer has not passed yet.
 struct Request {
@@ -81,10 +78,10 @@ impl Relay {
         view: &DurabilityView,
         store: &mut Store,
         source: Neighbor,
-        DurabilityRecord { origin, number, body }: DurabilityRecord,
+        DurabilityRecord { id, body }: DurabilityRecord,
         actions: &mut Vec<Action>,
     ) {
-        let (id, state) = ((origin, number), self.requests.get(&(origin, number)).map(|request| &request.state));
+        let (origin, state) = (id.origin, self.requests.get(&id).map(|request| &request.state));
         let passed = match state {
             Some(RequestState::Passed(next, selection)) if *next == source => Some(selection),
             _ => None,
@@ -123,7 +120,7 @@ impl Relay {
             }
             Body::Report(_) | Body::Verdict { .. } => None,
         };
-        actions.extend(next.map(|(neighbor, body)| Action::Send(neighbor, DurabilityRecord { origin, number, body })));
+        actions.extend(next.map(|(neighbor, body)| Action::Send(neighbor, DurabilityRecord { id, body })));
     }
 
     fn add_request(&mut self, now: Instant, id: RequestId, source: Neighbor, state: RequestState) {
@@ -140,7 +137,7 @@ impl Relay {
         &mut self,
         view: &DurabilityView,
         store: &mut Store,
-        id @ (origin, _): RequestId,
+        id @ RequestId { origin, .. }: RequestId,
         source: Neighbor,
         mut query: Query,
     ) -> Option<(Neighbor, Body)> {
@@ -199,6 +196,13 @@ impl Relay {
         self.copies.extend(added.into_iter().take(MAX_READ_COUNT.saturating_sub(self.copies.len())));
     }
 
+    /// Returns whether a query waits here for messages of `origin`.
+    pub fn is_fetching(&self, origin: ServerId) -> bool {
+        let first = RequestId { origin, slot: 0, number: 0 };
+        let mut requests = self.requests.range(first..).take_while(|(id, _)| id.origin == origin);
+        requests.any(|(_, request)| matches!(request.state, RequestState::Fetching { .. }))
+    }
+
     /// Continues the queries that wait for messages, and forgets the requests that have got no answer. Call it periodically.
     pub fn review_requests(&mut self, view: &DurabilityView, store: &mut Store, actions: &mut Vec<Action>) {
         self.requests.retain(|_, request| view.now.get_seconds_since(request.active_at) < RELAY_TIMEOUT_S);
@@ -206,10 +210,9 @@ impl Relay {
             RequestState::Fetching { query, .. } => Some((id, request.source, query.clone())),
             RequestState::Passed(..) => None,
         });
-        for (id @ (origin, number), source, query) in Vec::from_iter(waiting) {
+        for (id, source, query) in Vec::from_iter(waiting) {
             let next = self.advance_query(view, store, id, source, query);
-            actions
-                .extend(next.map(|(neighbor, body)| Action::Send(neighbor, DurabilityRecord { origin, number, body })));
+            actions.extend(next.map(|(neighbor, body)| Action::Send(neighbor, DurabilityRecord { id, body })));
         }
     }
 

@@ -58,6 +58,11 @@ impl DurabilityView<'_> {
         self.unreachable_servers.binary_search(&server).is_err() && !self.logs.is_server_retired(server)
     }
 
+    pub fn is_idle(&self) -> bool {
+        let is_recent = |time| self.now.get_seconds_since(time) < IDLE_DELAY_S;
+        !self.has_backlog && !self.forest.get_traffic_time().is_some_and(is_recent)
+    }
+
     pub fn get_tree(&self, id: LogId) -> usize {
         let federation = &self.config.federation;
         self.logs.find_log(id).map_or(federation.get_tree(id.origin, 0), |log| self.logs[log].get_tree(federation, 0))

@@ -25,7 +25,9 @@ pub const ROUND_BITS: f64 = 250.0;
 /// relay's children.
 pub const ROUTINE_SHARE: f64 = 0.001;
 pub const REPAIR_SHARE: f64 = 0.05;
-/// Both shrink by this factor while a long backlog needs the server's links.
+/// The latter for an idle server on a link without a budget.
+pub const IDLE_REPAIR_SHARE: f64 = 0.15;
+/// The shares shrink by this factor while a long backlog needs the server's links.
 pub const BACKLOG_RATE_FACTOR: f64 = 0.1;
 /// The limits on the interval between queries for new messages. The last applies under a budget.
 pub const MIN_ROUTINE_INTERVAL_S: f64 = 2.0;
@@ -33,6 +35,10 @@ pub const MAX_ROUTINE_INTERVAL_S: f64 = 600.0;
 pub const MAX_METERED_ROUTINE_INTERVAL_S: f64 = 3600.0;
 /// The same for the queries that follow a message again, or one whose holder is gone.
 pub const MAX_REPEAT_INTERVAL_S: f64 = 60.0;
+/// A server that has seen no message for this time is idle. Its next queries over a link without a budget then ignore those
+/// intervals, so that the count falls soon after the last message. It regains one such query in each routine interval.
+pub const IDLE_DELAY_S: f64 = 5.0;
+pub const IDLE_QUERY_COUNT: f64 = 4.0;
 /// Other requests may run this far ahead of their share.
 pub const REPAIR_BURST_S: f64 = 120.0;
 /// The limit on the unanswered requests of one kind. Only one query may make copies.

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Engine;
+use super::timers::Timer;
 use crate::durability::{Action, Durability, DurabilityView};
+use crate::log::LogIndex;
 use crate::message::{Message, Neighbor, Payload, Priority, RoomId, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
@@ -13,10 +15,20 @@ use crate::wire::durability::{DurabilityRecord, LINK_DURABILITY_KIND, NET_DURABI
 
 /// The limit for one call of [`Engine::resend_lineage_records`].
 const MAX_RESENT_RECORDS: usize = 64;
+/// A query that waits for copies is reviewed this long after one has arrived, which batches them.
+const COPY_REVIEW_DELAY_S: f64 = 2.0;
 
 type ListRecipients<'a> = &'a mut dyn FnMut(&Message) -> BTreeSet<ServerId>;
 
 impl Engine {
+    /// Call it for each newly stored message.
+    pub(super) fn record_copy(&mut self, now: Instant, store: &mut Store, log: LogIndex, message: &Message) {
+        self.durability.record_message(&self.logs, store, log, message);
+        if self.durability.is_fetching(message.id.log.origin) {
+            self.timers.schedule(Timer::Offer, now.add_seconds(COPY_REVIEW_DELAY_S));
+        }
+    }
+
     pub(super) fn review_copies(&mut self, now: Instant, store: &mut Store) {
         // A start reads the backlog from its first unforwarded message on, which includes later ones that need no further query.
         for log in self.logs.list_own_logs().to_vec() {
@@ -113,7 +125,8 @@ impl Engine {
             }
             Action::Send(Neighbor::Link(_), _) => {}
             Action::Send(Neighbor::Net(peer), record) => {
-                self.broadcaster.enqueue_optional(&self.config, peer, NET_DURABILITY_KIND, &record.encode())
+                let (body, key_bits) = (record.encode(), record.id.encode_slot().get_bit_count());
+                self.broadcaster.replace_optional(&self.config, peer, NET_DURABILITY_KIND, &body, key_bits)
             }
             Action::Copy(neighbor, id, sequences) => match (neighbor, self.logs.find_or_load_log(store, id)) {
                 (Neighbor::Link(link), Some(log)) => self.call_replicator(now, store, |replicator, view| {

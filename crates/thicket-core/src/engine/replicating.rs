@@ -185,7 +185,7 @@ impl Engine {
         if message.sent_minute > 0 {
             self.survey.record_message(now, message.id.log.origin, self.minute.saturating_sub(message.sent_minute));
         }
-        self.durability.record_message(&self.logs, store, log, message);
+        self.record_copy(now, store, log, message);
         self.show_or_hold(now, store, log, message);
         let tree = self.call_replicator(now, store, |replicator, view| {
             replicator.forward_message(view, log, message, is_live);

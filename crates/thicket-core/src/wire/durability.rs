@@ -152,19 +152,35 @@ pub enum Body {
     },
 }
 
-/// A request of `origin`, or an answer to its request with the same `number`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RequestId {
+    pub origin: ServerId,
+    /// No two requests that their origin still waits for have the same slot, so a record supersedes the earlier ones of its slot.
+    pub slot: u8,
+    pub number: u16,
+}
+
+impl RequestId {
+    /// Returns the bits with which all records of this slot start.
+    pub fn encode_slot(self) -> BitWriter {
+        let mut writer = BitWriter::default();
+        write_server(self.origin, &mut writer);
+        writer.write_golomb(self.slot.into(), 0);
+        writer
+    }
+}
+
+/// A request, or an answer to the request with the same `id`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct DurabilityRecord {
-    pub origin: ServerId,
-    pub number: u16,
+    pub id: RequestId,
     pub body: Body,
 }
 
 impl DurabilityRecord {
     pub fn encode(&self) -> Payload {
-        let mut writer = BitWriter::default();
-        write_server(self.origin, &mut writer);
-        writer.write_bits(self.number, NUMBER_BITS);
+        let mut writer = self.id.encode_slot();
+        writer.write_bits(self.id.number, NUMBER_BITS);
         match &self.body {
             Body::Query(Query { route, selection, holdings }) => {
                 writer.write_unary(0);
@@ -203,7 +219,9 @@ impl DurabilityRecord {
 
     pub fn decode(payload: &Payload) -> DecodeResult<Self> {
         let reader = &mut BitReader::new(payload);
-        let (origin, number) = (read_server(reader)?, reader.read_bits(NUMBER_BITS)? as u16);
+        let origin = read_server(reader)?;
+        let slot = check_below("request slot", reader.read_golomb(0)?, 1 << u8::BITS)? as u8;
+        let id = RequestId { origin, slot, number: reader.read_bits(NUMBER_BITS)? as u16 };
         let body = match reader.read_unary(5)? {
             0 => {
                 let route = match reader.read_unary(4)? {
@@ -218,7 +236,7 @@ impl DurabilityRecord {
             3 => Body::Check { holder: read_server(reader)?, token: DiskToken::read(reader)? },
             _ => Body::Verdict { is_intact: reader.read_flag()?, token: DiskToken::read(reader)? },
         };
-        Ok(Self { origin, number, body })
+        Ok(Self { id, body })
     }
 }
 
@@ -227,7 +245,7 @@ mod tests {
     use super::*;
 
     fn build_record(body: Body) -> DurabilityRecord {
-        DurabilityRecord { origin: ServerId(3), number: 513, body }
+        DurabilityRecord { id: RequestId { origin: ServerId(3), slot: 0, number: 513 }, body }
     }
 
     fn build_query(route: Route, sequences: RangeSet) -> Body {
@@ -252,7 +270,7 @@ mod tests {
             assert_eq!(DurabilityRecord::decode(&record.encode()).as_ref(), Ok(&record));
             record.encode().bit_count
         });
-        assert_eq!(bit_counts, [87, 83, 76, 121, 39, 68, 61]);
+        assert_eq!(bit_counts, [88, 84, 77, 122, 40, 69, 62]);
     }
 
     #[test]

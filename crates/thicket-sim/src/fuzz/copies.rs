@@ -70,7 +70,10 @@ pub(super) fn check_second_copies(simulator: &Simulator) -> Result<(), FuzzFailu
             let Some(message) = get_disk(origin).get_message(id) else { continue };
             let required_ids = [id, MessageId { sequence: 0, ..id }];
             let is_holder = |node| {
-                running.contains(&node) && required_ids.iter().all(|&id| get_disk(node).has_message(id) || !get_disk(origin).has_message(id))
+                running.contains(&node)
+                    && required_ids
+                        .iter()
+                        .all(|&id| get_disk(node).has_message(id) || !get_disk(origin).has_message(id))
             };
             let holder_count = running.iter().filter(|&&node| node != origin && is_holder(node)).count();
             // Once the roster has changed a room, the scenario no longer says who is in it.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use thicket_core::directory::{Access, Description, RoomSeed, UserId};
-use thicket_core::{Draft, Event, MessageId, MessageKind, RoomId, ServerId, Storage, TimelineEntry};
+use thicket_core::{Draft, Event, MessageId, MessageKind, RoomId, ServerId, Status, Storage, TimelineEntry};
 use thicket_sim::fuzz::FuzzMode;
 use thicket_sim::node_config::build_room_seed;
 use thicket_sim::scenario::{Budget, FaultKind, NodeFault, Priority, Room, Scenario};
@@ -65,17 +65,19 @@ fn message_is_unforwarded_until_neighbor_stores_it_and_unsent_until_two_do() {
     let scenario = build_root_with_unreachable_members("order");
     let mut simulator = start_simulator(&scenario);
     let events = EventLog::attach_to(&mut simulator);
-    let mut get_counts = |delay_s| {
-        run_until_second(&mut simulator, SEND_S + delay_s);
+    let count_sends = |status: &Status| status.links.iter().map(|link| link.counters.sent_messages).sum::<u64>();
+    for (time_s, expected_count) in [(SEND_S + 1.0, 1), (SEND_S + 60.0, 0)] {
+        run_until_second(&mut simulator, time_s);
         let status = simulator.get_status(0).unwrap();
-        let id = events.find_shown_id(0).unwrap();
-        let copy_count = (1..5).filter(|&node| simulator.get_disk(node).contents.has_message(id)).count();
-        let links = (0..5).flat_map(|node| simulator.get_status(node).unwrap().links);
-        let sent_count: u64 = links.map(|link| link.counters.sent_messages).sum();
-        (status.unforwarded_count.unwrap(), status.unsent_count.unwrap(), copy_count, sent_count)
-    };
-    assert_eq!(get_counts(1.0), (1, 1, 0, 0));
-    assert_eq!(get_counts(60.0), (0, 0, 2, 2));
+        assert_eq!((status.unforwarded_count, count_sends(&status)), (Some(expected_count), 1 - expected_count));
+        assert!(status.unsent_count >= status.unforwarded_count);
+    }
+    // The second copy crosses a link of 100 bps.
+    run_until_second(&mut simulator, SEND_S + 90.0);
+    let id = events.find_shown_id(0).unwrap();
+    let copy_count = (1..5).filter(|&node| simulator.get_disk(node).contents.has_message(id)).count();
+    let sent_count: u64 = (0..5).map(|node| count_sends(&simulator.get_status(node).unwrap())).sum();
+    assert_eq!((get_unsent_count(&simulator, 0), copy_count, sent_count), (0, 2, 2));
 }
 
 #[test]
@@ -433,8 +435,7 @@ fn requested_copy_is_renewed_over_metered_link_after_an_hour() {
     scenario.add_node_fault(SEND_S + 120.0, None, 0, NodeFault::Kill);
     let mut simulator = start_simulator(&scenario);
     run_until_second(&mut simulator, SEND_S + 1800.0);
-    // The recipients of the later message have acknowledged it.
-    assert_eq!(get_unsent_count(&simulator, 1), 1);
+    assert_eq!(get_unsent_count(&simulator, 1), 2);
     assert_origin_can_close(&scenario, SEND_S + 5400.0);
 }
 
