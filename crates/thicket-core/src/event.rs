@@ -23,6 +23,8 @@ pub enum Event {
     /// Another server knows of a message of this one that the disk lacks, so the disk is old or was lost. It is reported at most once
     /// a start. The node is catching up until its own messages are back or declared lost.
     RolledBack,
+    /// After a new, restored or rolled-back disk, this server has its own messages back or has declared them lost.
+    Recovered,
     /// A neighbour has stored this message of ours. A restart can repeat the report.
     Forwarded(MessageId),
     /// A message arrived that differs from the stored one with this ID, and was discarded.

@@ -53,8 +53,9 @@ pub use node::Node;
 pub use node_forms::{MAX_FORM_ANSWER_RECIPIENTS, MAX_FORM_BYTES};
 pub use status::*;
 pub use storage::{
-    AcknowledgementState, HistoryQuery, MemoryStorage, Order, Relation, SendOrder, StateEntry, Storage, StorageError,
-    StoredAcknowledgement, TimelineEntry, get_followed_rooms_key, parse_log_state_key,
+    AcknowledgementState, Finding, HistoryQuery, MemoryStorage, Order, RecoveryEvent, RecoveryPhase, RecoveryState,
+    Relation, Rollback, SendOrder, StateEntry, Storage, StorageError, StoredAcknowledgement, TimelineEntry,
+    get_followed_rooms_key, parse_log_state_key,
 };
 pub use time::Instant;
 pub use tree::plan_layout;

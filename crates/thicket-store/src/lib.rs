@@ -17,6 +17,7 @@ pub mod new_accounts;
 mod origin_ranks;
 mod reader;
 pub mod recovery;
+mod recovery_state;
 pub mod relations;
 pub mod repair;
 mod replacement;

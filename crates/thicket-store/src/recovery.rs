@@ -2,15 +2,15 @@
 //!
 //! The transaction that reveals lost commits also stores all their consequences, so no crash can separate the two.
 
-use rusqlite::{Connection, OptionalExtension, Result};
-use thicket_core::{LogId, MessageId, ServerId};
+use rusqlite::{Connection, Result};
+use thicket_core::{RecoveryEvent, Rollback, ServerId};
 
 use crate::client::accounts::{advance_access_version, lock_all_passwords};
 use crate::client::alerts::limit_refill;
 use crate::client::rooms::carry_over_rooms;
-use crate::new_accounts::{record_revealed_log, set_whole_lineage};
+use crate::new_accounts::{record_revealed_log, record_seen_accounts, set_whole_lineage};
+use crate::recovery_state::update_state;
 use crate::repair::RepairReport;
-use crate::rows::encode_log;
 
 /// Starts the history of a new database. It may stand in for a lost disk.
 pub(crate) fn initialize_database(connection: &Connection) -> Result<()> {
@@ -37,27 +37,24 @@ pub(crate) fn mark_rewritten(connection: &Connection) -> Result<()> {
 
 /// Unless the database `knows_lost_logs`, the return of any own log is expected until the server has caught up.
 pub(crate) fn begin_recovery(connection: &Connection, knows_lost_logs: bool) -> Result<()> {
-    if !knows_lost_logs {
-        forget_started_logs(connection)?;
-    }
-    let knows_lost_logs = knows_lost_logs && !expects_any_log(connection)?;
-    connection.execute("UPDATE recovery SET expects_rollback = 1, knows_lost_logs = ?", [knows_lost_logs]).map(drop)
+    update_state(connection, |state| match knows_lost_logs {
+        true => state.begin_refill_of_known_logs(),
+        false => state.begin_refill(draw_marker()),
+    })?;
+    restart_refill(connection)
 }
 
-/// Makes no log that exists now the proof of a rollback.
+/// Runs the trigger that records when the refill began, also if an earlier one has not ended.
+fn restart_refill(connection: &Connection) -> Result<()> {
+    connection.execute("UPDATE recovery SET expects_rollback = expects_rollback", []).map(drop)
+}
+
 pub(crate) fn forget_started_logs(connection: &Connection) -> Result<()> {
-    connection.execute_batch(
-        "DELETE FROM started_logs; UPDATE expected_logs SET written_end = NULL;
-         UPDATE recovery SET marker_log = random() & 0xffffffff, needs_marker = 1",
-    )
+    update_state(connection, |state| state.forget_started_logs(draw_marker()))
 }
 
-/// See [`Storage::take_marker_log`](thicket_core::Storage::take_marker_log). The log costs memory at every server, and an image
-/// without accounts has no access to return.
-pub(crate) fn take_marker_log(connection: &Connection) -> Result<Option<u32>> {
-    let sql = "UPDATE recovery SET needs_marker = 0 WHERE needs_marker
-               RETURNING iif(EXISTS (SELECT 1 FROM users), marker_log, NULL)";
-    connection.query_row(sql, [], |row| row.get(0)).optional().map(Option::flatten)
+fn draw_marker() -> u32 {
+    getrandom::u32().expect("the operating system has a random number generator")
 }
 
 fn read_flag(connection: &Connection, expression: &str) -> Result<bool> {
@@ -77,23 +74,28 @@ pub fn is_recovering(connection: &Connection) -> Result<bool> {
     read_flag(connection, "expects_rollback")
 }
 
-/// Records that the server has caught up. The idempotency keys of discarded messages are deleted, so that a retry
-/// saves the message again.
-pub fn finish_recovery(connection: &Connection) -> Result<()> {
-    connection.execute_batch(
-        "UPDATE recovery SET expects_rollback = 0, has_sent_loss_notice = 0;
-         DELETE FROM sent_messages AS sent WHERE NOT is_forwarded
-             AND NOT EXISTS (SELECT 1 FROM messages WHERE log = sent.log AND sequence = sent.sequence);
-         DELETE FROM repeated_keys AS sent
-             WHERE NOT EXISTS (SELECT 1 FROM messages WHERE log = sent.log AND sequence = sent.sequence)",
-    )
-}
-
-/// A database of an earlier release has not recorded `previous`. A restored one may have it from a state that is known to be lost.
-pub(crate) fn record_own_log(connection: &Connection, log: LogId, previous: Option<LogId>) -> Result<()> {
-    let sql = "INSERT OR IGNORE INTO started_logs SELECT ? UNION ALL SELECT ?2 FROM recovery
-               WHERE ?2 NOT NULL AND NOT expects_rollback AND NOT EXISTS (SELECT 1 FROM started_logs)";
-    connection.prepare_cached(sql)?.execute((encode_log(log), previous.map(encode_log))).map(drop)
+/// See [`Storage::apply_recovery_event`](thicket_core::Storage::apply_recovery_event).
+pub(crate) fn apply_event(connection: &Connection, event: RecoveryEvent) -> Result<()> {
+    match event {
+        RecoveryEvent::LogStarted(log) => record_seen_accounts(connection, log),
+        RecoveryEvent::LogRevealed { log, predecessor } => record_revealed_log(connection, log, predecessor),
+        RecoveryEvent::RolledBack(rollback) => {
+            match rollback {
+                // Users can replace their tokens themselves, but not their passwords.
+                Rollback::Suspected => revoke_all_tokens(connection)?,
+                Rollback::Proven => revoke_access(connection)?,
+            }
+            restart_refill(connection)?;
+            connection.execute("UPDATE recovery SET has_unreported_rollback = 1", []).map(drop)
+        }
+        // Without the idempotency key of a discarded message, a retry saves the message again.
+        RecoveryEvent::Finished => connection.execute_batch(
+            "DELETE FROM sent_messages AS sent WHERE NOT is_forwarded
+                 AND NOT EXISTS (SELECT 1 FROM messages WHERE log = sent.log AND sequence = sent.sequence);
+             DELETE FROM repeated_keys AS sent
+                 WHERE NOT EXISTS (SELECT 1 FROM messages WHERE log = sent.log AND sequence = sent.sequence)",
+        ),
+    }
 }
 
 /// A database of an earlier release has not recorded its logs. Unless it is recovering, it has written its last own message itself.
@@ -103,45 +105,6 @@ pub(crate) fn infer_started_log(connection: &Connection, server: ServerId) -> Re
                    AND NOT EXISTS (SELECT 1 FROM started_logs)
                ORDER BY messages.id DESC LIMIT 1";
     connection.execute(sql, [server.0]).map(drop)
-}
-
-/// See [`Storage::record_rollback`](thicket_core::Storage::record_rollback).
-pub(crate) fn record_rollback(
-    connection: &Connection,
-    log: LogId,
-    predecessor: LogId,
-    is_covered: bool,
-) -> Result<bool> {
-    record_revealed_log(connection, log, predecessor)?;
-    let has_log = |table, log| {
-        connection.prepare_cached(&format!("SELECT 1 FROM {table} WHERE log = ?"))?.exists([encode_log(log)])
-    };
-    let is_marker =
-        connection.prepare_cached("SELECT 1 FROM recovery WHERE marker_log = ?")?.exists([predecessor.incarnation])?;
-    if has_log("expected_logs", log)? {
-        return Ok(is_covered);
-    } else if is_marker || has_log("started_logs", predecessor)? {
-        handle_proven_rollback(connection)?;
-    } else if is_covered {
-        return Ok(true);
-    } else if !expects_any_log(connection)? {
-        // The log is of this database's lost future, whose lineage will prove that, or of an earlier disk, from a neighbour that
-        // was away. Users can replace their tokens themselves, but not their passwords.
-        revoke_all_tokens(connection)?;
-        connection.execute(
-            "UPDATE recovery SET expects_rollback = 1, knows_lost_logs = 0, has_unreported_rollback = 1",
-            [],
-        )?;
-    }
-    connection.execute("UPDATE recovery SET needs_loss_notice = needs_loss_notice OR NOT has_sent_loss_notice", [])?;
-    Ok(true)
-}
-
-fn handle_proven_rollback(connection: &Connection) -> Result<()> {
-    revoke_access(connection)?;
-    begin_recovery(connection, false)?;
-    let sql = "UPDATE recovery SET has_unreported_rollback = 1, needs_loss_notice = needs_loss_notice OR NOT has_sent_loss_notice";
-    connection.execute(sql, []).map(drop)
 }
 
 /// Gives each expected log of `target` that `source` has written its length there.
@@ -154,15 +117,6 @@ pub(crate) fn record_written_ends(source: &Connection, target: &Connection) -> R
     for row in source.prepare(sql)?.query_map([], |row| <(i64, u32)>::try_from(row))? {
         target
             .execute("UPDATE expected_logs SET written_end = max(?2, coalesce(written_end, 0)) WHERE log = ?1", row?)?;
-    }
-    Ok(())
-}
-
-/// Handles the storing of this server's message `id`, which may show that a restore has kept the accounts of an old image.
-pub(crate) fn check_own_message(connection: &Connection, id: MessageId) -> Result<()> {
-    let mut statement = connection.prepare_cached("SELECT 1 FROM expected_logs WHERE log = ? AND written_end <= ?")?;
-    if statement.exists((encode_log(id.log), id.sequence))? {
-        handle_proven_rollback(connection)?;
     }
     Ok(())
 }
@@ -211,15 +165,8 @@ pub(crate) fn request_loss_notice(connection: &Connection) -> Result<()> {
 }
 
 /// Returns whether users have yet to be told that messages which had not left this server may be lost.
-pub fn needs_loss_notice(connection: &Connection) -> Result<bool> {
+pub(crate) fn needs_loss_notice(connection: &Connection) -> Result<bool> {
     read_flag(connection, "needs_loss_notice")
-}
-
-/// Follows the notice, so a crash can repeat that but not drop it.
-pub fn mark_loss_notice_sent(connection: &Connection) -> Result<()> {
-    connection
-        .execute("UPDATE recovery SET needs_loss_notice = 0, has_sent_loss_notice = expects_rollback", [])
-        .map(drop)
 }
 
 pub(crate) fn keep_roster_updates(connection: &Connection, payloads: &[Vec<u8>]) -> Result<()> {

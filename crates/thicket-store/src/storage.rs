@@ -9,8 +9,8 @@ use rusqlite::{Connection, params};
 use thicket_core::directory::Account;
 use thicket_core::{
     AcknowledgementState, Delivery, Gap, HistoryQuery, LogId, Message, MessageId, MessageKind, Order, Priority,
-    RANK_CLOCK_SHIFT, RANK_ORIGIN_SHIFT, Relation, RoomId, SendOrder, ServerId, StateEntry, Storage, StorageError,
-    StoredAcknowledgement,
+    RANK_CLOCK_SHIFT, RANK_ORIGIN_SHIFT, RecoveryEvent, RecoveryState, Relation, RoomId, SendOrder, ServerId,
+    StateEntry, Storage, StorageError, StoredAcknowledgement,
 };
 
 use crate::client::{accounts, room_requests, rooms};
@@ -60,8 +60,6 @@ pub struct SqliteStorage {
     /// `None` if it cannot be created, as on a full disk.
     change_count_file: Option<ChangeCountFile>,
     change_count: ChangeCount,
-    /// The log that this process has started last.
-    own_log: Option<LogId>,
     /// Set by a write that no other server can repeat, until [`Self::sync_change_count`].
     needs_count_sync: bool,
     /// Declared last, so that the lock is released after the connection closes.
@@ -80,7 +78,6 @@ impl SqliteStorage {
             server: None,
             change_count_file: ChangeCountFile::open(&data_directory.join(DATABASE_FILE_NAME)).ok(),
             change_count: ChangeCount::default(),
-            own_log: None,
             needs_count_sync: false,
             readers: ReaderPool::with_checksums(data_directory, enable_page_comparison(&connection, data_directory)),
             connection,
@@ -407,10 +404,7 @@ impl Storage for SqliteStorage {
     }
 
     fn insert_message(&mut self, message: &Arc<Message>) -> Result<bool, StorageError> {
-        if self.server == Some(message.id.log.origin) {
-            self.needs_count_sync = true;
-            self.write(|connection| crate::recovery::check_own_message(connection, message.id))?;
-        }
+        self.needs_count_sync |= self.server == Some(message.id.log.origin);
         self.write(|connection| insert_message_row(connection, "messages", message))
     }
 
@@ -531,6 +525,10 @@ impl Storage for SqliteStorage {
         Ok(user.map(|user| Account { id: user.account_id, is_disabled: user.is_disabled, is_reclaiming, is_new }))
     }
 
+    fn has_accounts(&mut self) -> Result<bool, StorageError> {
+        self.read(|connection| connection.prepare("SELECT 1 FROM users")?.exists([]))
+    }
+
     fn read_room_history(&mut self, room: RoomId, query: HistoryQuery) -> Result<Vec<Arc<Message>>, StorageError> {
         self.read(|connection| {
             let kinds = if query.has_only_revisions { "kind IN (7, 9)" } else { "(has_text OR kind IN (9, 10))" };
@@ -558,24 +556,20 @@ impl Storage for SqliteStorage {
         })
     }
 
-    fn record_own_log(&mut self, log: LogId, previous: Option<LogId>) -> Result<(), StorageError> {
-        // The header records its log again.
-        if self.own_log.replace(log) != Some(log) {
-            self.write(|connection| crate::new_accounts::record_seen_accounts(connection, log))?;
-        }
-        self.write(|connection| crate::recovery::record_own_log(connection, log, previous))
-    }
-
     fn record_placement(&mut self, log: LogId, placement: [u8; 3]) -> Result<(), StorageError> {
         self.write(|connection| crate::repair::record_placement(connection, log, placement))
     }
 
-    fn take_marker_log(&mut self) -> Result<Option<u32>, StorageError> {
-        self.write(crate::recovery::take_marker_log)
+    fn load_recovery_state(&mut self) -> Result<RecoveryState, StorageError> {
+        self.read(crate::recovery_state::load_state)
     }
 
-    fn record_rollback(&mut self, log: LogId, predecessor: LogId, is_covered: bool) -> Result<bool, StorageError> {
-        self.write(|connection| crate::recovery::record_rollback(connection, log, predecessor, is_covered))
+    fn put_recovery_state(&mut self, state: &RecoveryState) -> Result<(), StorageError> {
+        self.write(|connection| crate::recovery_state::update_state(connection, |stored| stored.clone_from(state)))
+    }
+
+    fn apply_recovery_event(&mut self, event: RecoveryEvent) -> Result<(), StorageError> {
+        self.write(|connection| crate::recovery::apply_event(connection, event))
     }
 
     fn take_restored_message(&mut self) -> Result<Option<Message>, StorageError> {

@@ -52,6 +52,7 @@ use completeness::Completeness;
 pub use nets::NetTransmit;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
+use recovery::Recovery;
 use spreading::Spreading;
 use start::StartRecovery;
 use timers::{Timer, TimerTable};
@@ -111,8 +112,7 @@ pub(crate) struct Engine {
     outdated_enclosures: BTreeMap<MessageId, RoomId>,
     spreading: Spreading,
     start_recovery: StartRecovery,
-    /// Whether the store has the consequences of every rollback that this run can learn of.
-    has_recorded_rollback: bool,
+    recovery: Recovery,
     /// When to take more of the messages that a restore has queued.
     restore_at: Instant,
     pub receipts: ReceiptQueries,
@@ -159,7 +159,7 @@ impl Engine {
             directory: Directory::load(now, &config, store, ChaCha12Rng::from_rng(&mut rng))?,
             admission: Admission::load(now, &config, &logs, store),
             start_recovery: StartRecovery::new(now),
-            has_recorded_rollback: false,
+            recovery: Recovery::load(store),
             restore_at: recovery::find_restore_time(now, store),
             catch_up: CatchUp::default(),
             completeness: Completeness::new(&logs),
@@ -224,6 +224,7 @@ impl Engine {
         if self.start_recovery.has_reports && self.logs.needs_header() {
             self.logs.write_header(store, self.logs.get_current());
         }
+        self.advance_recovery(now, store);
         self.update_directory(now, store);
         self.review_collection(now, store);
         self.repeat_delegated_acknowledgement(now, store);
@@ -267,7 +268,7 @@ impl Engine {
     }
 
     pub fn save_logs(&mut self, store: &mut Store) {
-        self.record_rollback(store);
+        self.judge_revealed_logs(store);
         self.durability.save_state(store);
         self.logs.save(store, |tree| self.forest.get_subtree_rooms(tree));
     }

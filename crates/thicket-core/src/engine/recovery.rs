@@ -2,13 +2,37 @@
 
 use std::sync::Arc;
 
+use rand::RngExt;
+
 use super::Engine;
-use crate::message::{LogId, MessageId, MessageKind, ServerId};
-use crate::storage::Store;
+use crate::event::Event;
+use crate::message::{Draft, LogId, MessageId, MessageKind, Priority, RoomId, ServerId};
+use crate::storage::{Finding, RecoveryEvent, RecoveryPhase, RecoveryState, Rollback, Store};
 use crate::time::Instant;
 
 /// The queued messages of a restore that one transaction stores, so that they delay a send only briefly.
 const RESTORE_BATCH_COUNT: usize = 250;
+
+pub(super) struct Recovery {
+    /// A copy of the stored state. The logs write `started_logs` and the marker themselves, so those may be outdated.
+    state: RecoveryState,
+    /// Whether the store has the consequences of every suspected rollback that this run can learn of.
+    is_covered: bool,
+}
+
+impl Recovery {
+    pub fn load(store: &mut Store) -> Self {
+        Self { state: store.run_operation(|storage| storage.load_recovery_state()), is_covered: false }
+    }
+
+    fn update_state<T>(&mut self, store: &mut Store, update: impl FnOnce(&mut RecoveryState) -> T) -> T {
+        store.update_recovery_state(|state| {
+            let result = update(state);
+            self.state.clone_from(state);
+            result
+        })
+    }
+}
 
 /// Returns `now` if a restore has queued messages.
 pub(super) fn find_restore_time(now: Instant, store: &mut Store) -> Instant {
@@ -44,11 +68,50 @@ impl Engine {
         self.restore_at = find_restore_time(now, store);
     }
 
-    /// Tells the store of the own logs that have turned out to be longer than it knew, in the same transaction.
-    pub(super) fn record_rollback(&mut self, store: &mut Store) {
+    /// Stores the consequences of the own logs that have turned out to be longer than the disk knew, in the same transaction.
+    pub(super) fn judge_revealed_logs(&mut self, store: &mut Store) {
         for (log, predecessor) in self.logs.take_revealed_logs() {
-            self.has_recorded_rollback =
-                store.run_operation(|storage| storage.record_rollback(log, predecessor, self.has_recorded_rollback));
+            store.apply_recovery_event(RecoveryEvent::LogRevealed { log, predecessor });
+            let is_covered = self.recovery.is_covered;
+            let finding =
+                self.recovery.update_state(store, |state| state.judge_revealed_log(log, predecessor, is_covered));
+            self.recovery.is_covered |= finding != Finding::ExpectedLog;
+            // The first finding has settled whether this loss gets a notice.
+            if !(is_covered && finding == Finding::KnownLoss) {
+                self.apply_finding(store, finding);
+            }
+        }
+    }
+
+    /// Call it for each message that another server has supplied.
+    pub(super) fn check_written_end(&mut self, store: &mut Store, id: MessageId) {
+        if self.recovery.state.is_beyond_written_end(id) {
+            self.apply_finding(store, Finding::Rollback(Rollback::Proven));
+        }
+    }
+
+    fn apply_finding(&mut self, store: &mut Store, finding: Finding) {
+        self.recovery.update_state(store, |state| state.apply_finding(finding, || self.rng.random()));
+        if let Finding::Rollback(rollback) = finding {
+            store.apply_recovery_event(RecoveryEvent::RolledBack(rollback));
+        }
+    }
+
+    /// Sends the notice of a disk loss once the neighbours have reported, and ends the refill once the own messages are back.
+    pub(super) fn advance_recovery(&mut self, now: Instant, store: &mut Store) {
+        self.judge_revealed_logs(store);
+        if self.recovery.state.needs_loss_notice && self.start_recovery.has_reports {
+            self.recovery.update_state(store, RecoveryState::record_loss_notice);
+            let (room, kind, priority) = (RoomId::FEDERATION, MessageKind::DISK_LOSS, Priority::Normal);
+            let draft = Draft { room, kind, priority, user: Arc::default(), payload: Default::default() };
+            let (last_rank, outgoing) =
+                (self.logs.get_last_rank(store, room), self.directory.prepare_draft(now, store, draft));
+            self.append_outgoing(store, outgoing, Some(last_rank));
+        }
+        if self.recovery.state.phase != RecoveryPhase::Current && self.has_own_messages() {
+            self.recovery.update_state(store, RecoveryState::finish_refill);
+            store.apply_recovery_event(RecoveryEvent::Finished);
+            self.events.push(Event::Recovered);
         }
     }
 

@@ -160,6 +160,7 @@ impl Engine {
         is_live: bool,
     ) -> bool {
         let sequence_count = (message.id.sequence + 1).saturating_sub(self.logs[log].state.known_end);
+        self.check_written_end(store, message.id);
         let insertion = self.logs.store_message(store, log, message);
         if insertion == Insertion::New && is_live {
             self.admission.record_message(now, message, sequence_count);

@@ -240,6 +240,7 @@ impl Engine {
     }
 
     fn store_forwarded_message(&mut self, now: Instant, store: &mut Store, message: &Arc<Message>) {
+        self.check_written_end(store, message.id);
         // A message does not describe its log, and nobody can be waiting here for a log that is unknown.
         let Some(log) = self.logs.find_or_load_log(store, message.id.log) else {
             store.run_operation(|storage| storage.insert_message(message));

@@ -13,7 +13,7 @@ use super::{Log, LogIndex, Logs};
 use crate::audience::Audience;
 use crate::message::{Draft, LogId, MAX_ROOM_CLOCK, Message, MessageId, RANK_CLOCK_SHIFT, RoomId};
 use crate::range_set::RangeSet;
-use crate::storage::{StateKey, Store};
+use crate::storage::{RecoveryEvent, StateKey, Store};
 use crate::wire::descriptor::{LogDescriptor, Placement};
 use crate::wire::lineage::{LineageEntry, LineageRecord, decode_lineage, encode_lineage};
 use crate::wire::room_clock::is_clock_reference;
@@ -194,7 +194,10 @@ impl Logs {
         let previous = self.writer.last_header_incarnation.map(|incarnation| LogId { origin, incarnation });
         let mut own_logs = self.list_own_logs().iter().map(|&index| &self[index]);
         let interrupted = own_logs.find(|log| log.state.lacks_header && log.state.known_end > 0).map(|log| log.id);
-        store.run_operation(|storage| storage.record_own_log(LogId { origin, incarnation }, interrupted.or(previous)));
+        store.update_recovery_state(|state| {
+            state.record_started_log(LogId { origin, incarnation }, interrupted.or(previous))
+        });
+        store.apply_recovery_event(RecoveryEvent::LogStarted(LogId { origin, incarnation }));
         // A disk's first header names its first log, even if that stays empty and is not saved. An image of the disk can then
         // tell the logs of its own future from those of a lost disk.
         if previous.is_none() {
@@ -289,7 +292,7 @@ impl Logs {
         let is_final = self[index].state.known_end == 0 || self.is_current(index) && !self[index].is_saved;
         // An interrupted log may be from a backup, and then has a lost remainder that proves nothing.
         if self.is_current(index) {
-            store.run_operation(|storage| storage.record_own_log(id, None));
+            store.update_recovery_state(|state| state.record_started_log(id, None));
         }
         let descriptor = LogDescriptor { text_model: self[index].state.text_model, ..LogDescriptor::default() };
         let continued = self.writer.last_header_incarnation.replace(id.incarnation).filter(|&incarnation| {
@@ -301,7 +304,7 @@ impl Logs {
         store.put_value(StateKey::LastHeaderIncarnation, &self.writer.last_header_incarnation);
         store.put_value(StateKey::Checkpoints, &self.writer.checkpoints);
         // The others may have another header of an interrupted log.
-        let marker = self.is_current(index).then(|| store.run_operation(|storage| storage.take_marker_log())).flatten();
+        let marker = self.is_current(index).then(|| store.take_marker_log()).flatten();
         let marker = marker.map(|incarnation| self.find_or_add_log(store, LogId { incarnation, ..id }, descriptor));
 
         for &incarnation in continued.iter().chain(&checkpoints) {

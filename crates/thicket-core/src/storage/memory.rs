@@ -10,10 +10,10 @@ use super::relations::TargetIndex;
 use super::state_journal::StateJournal;
 use super::undo_map::UndoMap;
 use super::{
-    Account, AcknowledgementState, HistoryQuery, Order, Relation, StateEntry, Storage, StorageError,
-    StoredAcknowledgement,
+    Account, AcknowledgementState, HistoryQuery, Order, RecoveryEvent, RecoveryState, Relation, Rollback, SendOrder,
+    StateEntry, Storage, StorageError, StoredAcknowledgement,
 };
-use crate::message::{Delivery, Gap, LogId, Message, MessageId, RoomId};
+use crate::message::{Delivery, Gap, LogId, Message, MessageId, RoomId, ServerId};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum TimelineEntry {
@@ -26,6 +26,13 @@ struct Row {
     sequence: u32,
     is_shown: bool,
     message: Arc<Message>,
+}
+
+/// What the recovery has written.
+#[derive(Clone, Default)]
+struct Recovery {
+    state: RecoveryState,
+    rollbacks: Vec<Rollback>,
 }
 
 /// Call [`Storage::roll_back`] to model a crash, and clone the store to model a snapshot.
@@ -53,6 +60,9 @@ pub struct MemoryStorage {
     replaced_messages: Vec<Arc<Message>>,
     relations: TargetIndex<Relation>,
     acknowledgements: TargetIndex<(Order, StoredAcknowledgement)>,
+    recovery: Recovery,
+    /// The value of `recovery` that the open transaction has replaced.
+    replaced_recovery: Option<Recovery>,
 }
 
 impl MemoryStorage {
@@ -82,6 +92,20 @@ impl MemoryStorage {
 
     pub fn count_logs(&self) -> usize {
         self.logs.len()
+    }
+
+    pub fn get_recovery_state(&self) -> &RecoveryState {
+        &self.recovery.state
+    }
+
+    /// Lists the rollbacks for which an application would have revoked access, oldest first.
+    pub fn list_rollbacks(&self) -> &[Rollback] {
+        &self.recovery.rollbacks
+    }
+
+    fn edit_recovery(&mut self) -> &mut Recovery {
+        self.replaced_recovery.get_or_insert_with(|| self.recovery.clone());
+        &mut self.recovery
     }
 
     /// Returns the previous message with the ID of `message`. Changes nothing if there is none.
@@ -270,8 +294,61 @@ impl Storage for MemoryStorage {
         Ok(messages)
     }
 
+    /// This store raises no ranks.
+    fn needs_send_order(&mut self, _: &Message, _: Delivery) -> Result<bool, StorageError> {
+        Ok(false)
+    }
+
+    fn apply_send_order(&mut self, _: &Message, _: &SendOrder) -> Result<(), StorageError> {
+        Ok(())
+    }
+
+    fn find_loss_rank(&mut self, _: RoomId) -> Result<Option<u64>, StorageError> {
+        Ok(None)
+    }
+
+    fn has_accounts(&mut self) -> Result<bool, StorageError> {
+        Ok(!self.accounts.is_empty())
+    }
+
+    /// No earlier release has written this store.
+    fn read_legacy_records(&mut self, _: ServerId) -> Result<Vec<Message>, StorageError> {
+        Ok(Vec::new())
+    }
+
+    /// Only a repair reads the placements.
+    fn record_placement(&mut self, _: LogId, _: [u8; 3]) -> Result<(), StorageError> {
+        Ok(())
+    }
+
+    fn load_recovery_state(&mut self) -> Result<RecoveryState, StorageError> {
+        Ok(self.recovery.state.clone())
+    }
+
+    fn put_recovery_state(&mut self, state: &RecoveryState) -> Result<(), StorageError> {
+        self.edit_recovery().state.clone_from(state);
+        Ok(())
+    }
+
+    fn apply_recovery_event(&mut self, event: RecoveryEvent) -> Result<(), StorageError> {
+        if let RecoveryEvent::RolledBack(rollback) = event {
+            self.edit_recovery().rollbacks.push(rollback);
+        }
+        Ok(())
+    }
+
+    /// A snapshot replaces this store without a restore, so the queue is empty.
+    fn take_restored_message(&mut self) -> Result<Option<Message>, StorageError> {
+        Ok(None)
+    }
+
+    fn find_restored_message(&mut self, _: RangeInclusive<LogId>) -> Result<Option<MessageId>, StorageError> {
+        Ok(None)
+    }
+
     fn commit(&mut self) -> Result<(), StorageError> {
         let has_writes = self.state.has_writes()
+            || self.replaced_recovery.is_some()
             || !self.uncommitted_messages.is_empty()
             || self.directory.has_writes()
             || self.archived_logs.has_writes()
@@ -284,6 +361,7 @@ impl Storage for MemoryStorage {
             return Err(StorageError::Full("the disk is full".to_owned()));
         }
         self.state.commit();
+        self.replaced_recovery = None;
         self.uncommitted_messages.clear();
         self.directory.commit();
         self.archived_logs.commit();
@@ -303,6 +381,9 @@ impl Storage for MemoryStorage {
         self.directory.roll_back();
         self.archived_logs.roll_back();
         self.state.roll_back();
+        if let Some(recovery) = self.replaced_recovery.take() {
+            self.recovery = recovery;
+        }
         self.last_ranks.extend(self.replaced_ranks.drain(..).rev());
         while let Some(row) = self.uncommitted_deletions.pop() {
             let id = row.message.id;

@@ -3,6 +3,7 @@
 mod account;
 mod latched;
 mod memory;
+mod recovery_state;
 mod relations;
 mod send_order;
 mod state;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 pub use account::{ACCOUNT_ID_BITS, Account, AccountId};
 pub(crate) use latched::Store;
 pub use memory::{MemoryStorage, TimelineEntry};
+pub use recovery_state::{Finding, RecoveryEvent, RecoveryPhase, RecoveryState, Rollback};
 pub use relations::{AcknowledgementState, Order, Relation, StoredAcknowledgement};
 pub use send_order::SendOrder;
 pub(crate) use state::{StateKey, StoredState, describe_damage};
@@ -92,25 +94,18 @@ pub trait Storage {
     /// Returns whether the timeline has message `id`. A preview does not count.
     fn is_shown(&mut self, id: MessageId) -> Result<bool, StorageError>;
 
-    /// Returns whether `message`, which has just been shown, needs [`Self::apply_send_order`]. The default is for a store that
-    /// keeps only the order of arrival.
-    fn needs_send_order(&mut self, _message: &Message, _delivery: Delivery) -> Result<bool, StorageError> {
-        Ok(false)
-    }
+    /// Returns whether `message`, which has just been shown, needs [`Self::apply_send_order`].
+    fn needs_send_order(&mut self, message: &Message, delivery: Delivery) -> Result<bool, StorageError>;
 
     /// Sorts `message` among those of its origin in its room's history. Its log is the reference of `order`.
-    fn apply_send_order(&mut self, _message: &Message, _order: &SendOrder) -> Result<(), StorageError> {
-        Ok(())
-    }
+    fn apply_send_order(&mut self, message: &Message, order: &SendOrder) -> Result<(), StorageError>;
 
     /// Returns the highest [rank](Message::get_rank) that has been shown in `room`, also of a deleted message, or 0.
     fn get_last_rank(&mut self, room: RoomId) -> Result<u64, StorageError>;
 
     /// Returns the last rank that `room` had at the latest sign of a disk loss after which other servers may raise one of its
     /// messages, or one that this server is yet to write. A storage that raises no ranks has none.
-    fn find_loss_rank(&mut self, _room: RoomId) -> Result<Option<u64>, StorageError> {
-        Ok(None)
-    }
+    fn find_loss_rank(&mut self, room: RoomId) -> Result<Option<u64>, StorageError>;
 
     /// Returns the sequence numbers of each gap of `log` in the timeline, oldest first.
     fn list_gaps(&mut self, log: LogId) -> Result<Vec<Range<u32>>, StorageError>;
@@ -152,48 +147,32 @@ pub trait Storage {
     /// Returns the account of the local user `name`. The application owns the accounts.
     fn find_account(&mut self, name: &str) -> Result<Option<Account>, StorageError>;
 
+    fn has_accounts(&mut self) -> Result<bool, StorageError>;
+
     /// Returns the messages that were shown in `room`, [are chat](crate::MessageKind::is_chat) and match `query`, as they were
     /// inserted. They are in descending order of rank, which the storage may have [raised](Self::apply_send_order).
     fn read_room_history(&mut self, room: RoomId, query: HistoryQuery) -> Result<Vec<Arc<Message>>, StorageError>;
 
     /// Returns the directory records that an earlier release stored for `server`, without those that it only relayed.
-    fn read_legacy_records(&mut self, _server: ServerId) -> Result<Vec<Message>, StorageError> {
-        Ok(Vec::new())
-    }
-
-    /// Called in a transaction that starts this server's `log` or writes its header. `previous` is the log that it follows.
-    fn record_own_log(&mut self, _log: LogId, _previous: Option<LogId>) -> Result<(), StorageError> {
-        Ok(())
-    }
+    fn read_legacy_records(&mut self, server: ServerId) -> Result<Vec<Message>, StorageError>;
 
     /// Called in the transaction that starts this server's `log`, unless its encoded `placement` is the default
     /// one, which is zeros.
-    fn record_placement(&mut self, _log: LogId, _placement: [u8; 3]) -> Result<(), StorageError> {
-        Ok(())
-    }
+    fn record_placement(&mut self, log: LogId, placement: [u8; 3]) -> Result<(), StorageError>;
 
-    /// Returns the incarnation of a log that stays empty, if the header that is being written has to name one. A copy of the
-    /// storage from before that header then recognizes it as one of its own lost future.
-    fn take_marker_log(&mut self) -> Result<Option<u32>, StorageError> {
-        Ok(None)
-    }
+    /// It is kept apart from [`Self::load_state`], since a restore and a repair have to change it.
+    fn load_recovery_state(&mut self) -> Result<RecoveryState, StorageError>;
 
-    /// Called in the transaction that learns that the disk has lost messages of this server's `log`, so that the application can
-    /// store its own consequences. They continue `predecessor`, which may be `log` itself. Returns whether the consequences cover
-    /// any further loss that this run of the node learns of. `is_covered` is the result of the previous call.
-    fn record_rollback(&mut self, _log: LogId, _predecessor: LogId, _is_covered: bool) -> Result<bool, StorageError> {
-        Ok(true)
-    }
+    fn put_recovery_state(&mut self, state: &RecoveryState) -> Result<(), StorageError>;
+
+    /// Stores the application's consequences of `event`. It follows the change of the state.
+    fn apply_recovery_event(&mut self, event: RecoveryEvent) -> Result<(), StorageError>;
 
     /// Removes the first of the other servers' messages that a restore has queued, because its backup lacked them.
-    fn take_restored_message(&mut self) -> Result<Option<Message>, StorageError> {
-        Ok(None)
-    }
+    fn take_restored_message(&mut self) -> Result<Option<Message>, StorageError>;
 
     /// Returns the lowest ID of `logs` in that queue.
-    fn find_restored_message(&mut self, _logs: RangeInclusive<LogId>) -> Result<Option<MessageId>, StorageError> {
-        Ok(None)
-    }
+    fn find_restored_message(&mut self, logs: RangeInclusive<LogId>) -> Result<Option<MessageId>, StorageError>;
 
     /// Makes all writes of the open transaction durable, or none. Does nothing if no transaction is open.
     fn commit(&mut self) -> Result<(), StorageError>;

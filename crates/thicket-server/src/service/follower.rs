@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use thicket_core::{Event, Message, MessageId};
 use thicket_store::client::messages;
-use thicket_store::recovery::{finish_recovery, is_recovering, mark_loss_notice_sent, needs_loss_notice};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::MissedTickBehavior;
@@ -102,6 +101,8 @@ impl Follower {
                 }
             }
             Event::Forwarded(id) => drop(self.forwarded_ids.insert(id)),
+            // A restore keeps the flags of messages that have only now returned from a neighbour.
+            Event::Recovered => self.scan_start = Some(MessageId::MIN),
             Event::ServerMessage(message) => self.service.user_lists.receive_message(message),
             Event::Hint(hint) => self.service.hints.receive_hint(&hint),
             _ => {}
@@ -141,32 +142,13 @@ impl Follower {
         }
         let is_catching_up = self.service.status.fetch_status().await?.catching_up;
         self.service.sender.update_retry_period().await?;
-        if self.service.database.read(is_recovering).await?
-            && self.service.context.node.inspect(|node, _| node.has_own_messages()).await?
-        {
-            self.service.database.write(finish_recovery).await?;
-            // A restore keeps the flags of messages that have only now returned from a neighbour.
-            self.scan_start = Some(MessageId::MIN);
-        }
         self.service.feed.set_catching_up(is_catching_up);
         self.service.deliveries.store_answers().await?;
-        self.send_loss_notice().await?;
         let access_version = Some(self.service.feed.get_access_version());
         if self.reconciled_version != access_version && self.service.room_changes.reconcile_local_users().await? {
             self.reconciled_version = access_version;
         }
         self.scan_unforwarded_messages().await
-    }
-
-    async fn send_loss_notice(&self) -> Result<()> {
-        let Service { database, context, sender, .. } = &*self.service;
-        if database.read(needs_loss_notice).await?
-            && context.node.inspect(|node, _| node.has_neighbor_reports()).await?
-            && sender.report_disk_loss().await.is_ok()
-        {
-            database.write(mark_loss_notice_sent).await?;
-        }
-        Ok(())
     }
 
     /// Only sets flags, because the node's answer can revert to false after a restart.

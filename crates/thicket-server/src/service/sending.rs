@@ -174,14 +174,6 @@ impl Sender {
         Ok(sent.id)
     }
 
-    /// Tells every server that messages which had not left this one may be gone.
-    pub(super) async fn report_disk_loss(&self) -> Result<MessageId> {
-        let (room, kind, priority) = (RoomId::FEDERATION, MessageKind::DISK_LOSS, Priority::Normal);
-        let draft = Draft { room, kind, priority, user: Arc::default(), payload: Default::default() };
-        let result = self.context.node.call(|node, now| node.send_message(now, draft)).await?;
-        result.map_err(|error| Error::from_send_error(error, self.context.node.get_clock()))
-    }
-
     /// Starts [`RETRY_PERIOD`] once the server is fetching lost messages of its own. Returns whether it is, and that period lasts.
     pub(super) async fn update_retry_period(&self) -> Result<bool> {
         let period = self.context.node.get_clock().convert_to_real(RETRY_PERIOD);

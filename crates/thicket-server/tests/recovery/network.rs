@@ -11,7 +11,7 @@ use thicket_core::directory::RosterServer;
 use thicket_core::{Config, Draft, Event, Instant, LinkId, MessageId, MessageKind, Node, Priority, RoomId, ServerId};
 use thicket_server::testing::load_node_config;
 use thicket_store::client::messages::{SentMessage, insert_sent_message, mark_forwarded};
-use thicket_store::recovery::{finish_recovery, is_recovering, mark_loss_notice_sent, needs_loss_notice};
+
 use thicket_store::repair::{Repair, RepairReport, report_repair};
 use thicket_store::rusqlite::{self, Connection};
 use thicket_store::timeline::{TimelineItem, TimelineQuery, read_rows};
@@ -174,13 +174,6 @@ impl Network {
             if let Event::Forwarded(id) = event {
                 node.get_storage_mut().write(|connection| mark_forwarded(connection, id)).unwrap();
             }
-        }
-        if node.has_neighbor_reports() && node.get_storage_mut().read(needs_loss_notice).unwrap() {
-            node.send_message(now, build_draft(RoomId::FEDERATION, MessageKind::DISK_LOSS, "")).unwrap();
-            node.get_storage_mut().write(mark_loss_notice_sent).unwrap();
-        }
-        if node.has_own_messages() && node.get_storage_mut().read(is_recovering).unwrap() {
-            node.get_storage_mut().write(finish_recovery).unwrap();
         }
         node.commit(now).unwrap();
     }

@@ -208,6 +208,9 @@ fn check_settled(simulator: &Simulator) -> Result<(), FuzzFailure> {
                 return Err(FuzzFailure::NotSettled(format!("node={} {field}={value}", node.name)));
             }
         }
+        if let Some(error) = simulator.find_recovery_error(index) {
+            return Err(FuzzFailure::NotSettled(format!("node={} {error}", node.name)));
+        }
     }
     Ok(())
 }

@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex};
 
 use rustc_hash::FxHashMap;
 use thicket_core::{
-    AcknowledgementState, Delivery, Gap, LogId, MemoryStorage, Message, MessageId, MessageKind, Order, Relation,
-    StateEntry, Storage, StorageError, StoredAcknowledgement,
+    AcknowledgementState, Delivery, Gap, LogId, MemoryStorage, Message, MessageId, MessageKind, Order, RecoveryEvent,
+    RecoveryState, Relation, RoomId, SendOrder, ServerId, StateEntry, Storage, StorageError, StoredAcknowledgement,
 };
 
 use super::gaps::SEARCH_PERIOD_US;
@@ -85,7 +85,7 @@ impl Storage for Disk {
         self.contents.is_shown(id)
     }
 
-    fn get_last_rank(&mut self, room: thicket_core::RoomId) -> Result<u64, StorageError> {
+    fn get_last_rank(&mut self, room: RoomId) -> Result<u64, StorageError> {
         self.contents.get_last_rank(room)
     }
 
@@ -142,10 +142,54 @@ impl Storage for Disk {
 
     fn read_room_history(
         &mut self,
-        room: thicket_core::RoomId,
+        room: RoomId,
         query: thicket_core::HistoryQuery,
     ) -> Result<Vec<Arc<Message>>, StorageError> {
         self.contents.read_room_history(room, query)
+    }
+
+    fn needs_send_order(&mut self, message: &Message, delivery: Delivery) -> Result<bool, StorageError> {
+        self.contents.needs_send_order(message, delivery)
+    }
+
+    fn apply_send_order(&mut self, message: &Message, order: &SendOrder) -> Result<(), StorageError> {
+        self.contents.apply_send_order(message, order)
+    }
+
+    fn find_loss_rank(&mut self, room: RoomId) -> Result<Option<u64>, StorageError> {
+        self.contents.find_loss_rank(room)
+    }
+
+    fn has_accounts(&mut self) -> Result<bool, StorageError> {
+        self.contents.has_accounts()
+    }
+
+    fn read_legacy_records(&mut self, server: ServerId) -> Result<Vec<Message>, StorageError> {
+        self.contents.read_legacy_records(server)
+    }
+
+    fn record_placement(&mut self, log: LogId, placement: [u8; 3]) -> Result<(), StorageError> {
+        self.contents.record_placement(log, placement)
+    }
+
+    fn load_recovery_state(&mut self) -> Result<RecoveryState, StorageError> {
+        self.contents.load_recovery_state()
+    }
+
+    fn put_recovery_state(&mut self, state: &RecoveryState) -> Result<(), StorageError> {
+        self.contents.put_recovery_state(state)
+    }
+
+    fn apply_recovery_event(&mut self, event: RecoveryEvent) -> Result<(), StorageError> {
+        self.contents.apply_recovery_event(event)
+    }
+
+    fn take_restored_message(&mut self) -> Result<Option<Message>, StorageError> {
+        self.contents.take_restored_message()
+    }
+
+    fn find_restored_message(&mut self, logs: RangeInclusive<LogId>) -> Result<Option<MessageId>, StorageError> {
+        self.contents.find_restored_message(logs)
     }
 
     fn commit(&mut self) -> Result<(), StorageError> {

@@ -5,6 +5,7 @@ use std::mem;
 use rand::RngExt;
 use thicket_core::{ConfigError, MemoryStorage, Node};
 
+use super::disk_losses::DiskLoss;
 use super::observer::Observation;
 use super::{Disk, SimulationError, Simulator};
 use crate::fault_schedule::{FaultPhase, FaultStep};
@@ -129,8 +130,9 @@ impl Simulator<'_> {
             self.scenario.faults[index].kind
         {
             let snapshot = self.snapshots.remove(&(index, node));
-            self.hosts[node].detached_disk.contents =
-                snapshot.map_or_else(MemoryStorage::default, |disk| disk.contents);
+            let replacement = snapshot.map_or_else(MemoryStorage::default, |disk| disk.contents);
+            self.disk_losses.insert(node, DiskLoss::new(node, &self.hosts[node].detached_disk.contents, &replacement));
+            self.hosts[node].detached_disk.contents = replacement;
             self.snapshots.retain(|&(fault_index, _), _| fault_index != index);
         }
     }

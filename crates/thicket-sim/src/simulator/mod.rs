@@ -3,6 +3,7 @@
 //! The same scenario and options give the same records, on any number of threads. Times are in microseconds.
 
 mod disk;
+mod disk_losses;
 mod driver;
 mod faults;
 mod figures;
@@ -132,6 +133,8 @@ pub struct Simulator<'a> {
     faults: FaultSchedule<'a>,
     /// Disks for `restore_node`, by fault index and node.
     snapshots: FxHashMap<(usize, usize), Disk>,
+    /// By node.
+    disk_losses: FxHashMap<usize, disk_losses::DiskLoss>,
     wakeups: EventQueue<(EventSource, u16)>,
     /// By node, its valid entry in `wakeups`, which is not later than [`Host::get_wakeup`].
     wakeup_entries: Vec<Option<(u64, EventSource)>>,
@@ -211,6 +214,7 @@ impl<'a> Simulator<'a> {
             links,
             faults: FaultSchedule::new(scenario),
             snapshots: FxHashMap::default(),
+            disk_losses: FxHashMap::default(),
             wakeups: EventQueue::default(),
             wakeup_entries: vec![None; scenario.nodes.len()],
             remaining_lines: 0..scenario.get_actions().len(),

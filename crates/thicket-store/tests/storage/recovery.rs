@@ -3,10 +3,10 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use thicket_core::{Finding, RecoveryEvent};
 use thicket_store::client::accounts::{self, find_token, find_user};
 use thicket_store::client::messages::{SentMessage, find_by_key, insert_sent_message};
 use thicket_store::client::rooms::{list_user_rooms, set_member};
-use thicket_store::recovery::finish_recovery;
 use thicket_store::{DATABASE_FILE_NAME, RestoreSummary, create_backup, list_roster_payloads, restore_backup};
 
 use super::reconciliation::{damage_leaves, repair_database};
@@ -27,20 +27,35 @@ impl Fixture {
         for name in ["amina", "omar"] {
             add_user(&connection, name);
         }
-        finish_recovery(&connection).unwrap();
+        finish_recovery(&data_directory);
         create_backup(&data_directory, &backup_path).unwrap();
         Self { directory, data_directory, backup_path }
     }
 
     fn reveal_rollback(&self) {
         let mut storage = SqliteStorage::open(&self.data_directory).unwrap();
-        storage.record_rollback(LOG, LOG, false).and_then(|_| storage.commit()).unwrap();
+        let mut state = storage.load_recovery_state().unwrap();
+        let finding = state.judge_revealed_log(LOG, LOG, false);
+        state.apply_finding(finding, || 0);
+        storage.put_recovery_state(&state).unwrap();
+        if let Finding::Rollback(rollback) = finding {
+            storage.apply_recovery_event(RecoveryEvent::RolledBack(rollback)).unwrap();
+        }
+        storage.commit().unwrap();
     }
 
     fn restore(&self, backup_path: &Path) -> (RestoreSummary, CommandConnection) {
         let summary = restore_backup(backup_path, &self.data_directory, &create_identity(), UnsentPolicy::Discard);
         (summary.unwrap(), open_writer(&self.data_directory))
     }
+}
+
+fn finish_recovery(data_directory: &Path) {
+    let mut storage = SqliteStorage::open(data_directory).unwrap();
+    let mut state = storage.load_recovery_state().unwrap();
+    state.finish_refill();
+    storage.put_recovery_state(&state).unwrap();
+    storage.apply_recovery_event(RecoveryEvent::Finished).and_then(|()| storage.commit()).unwrap();
 }
 
 fn add_user(connection: &Connection, name: &str) {
@@ -91,7 +106,7 @@ fn restore_keeps_later_revocations_accounts_keys_and_roster_updates() {
     assert_eq!(list_roster_payloads(&connection).unwrap(), [update.payload.bytes]);
     let has_key = |key| find_by_key(&connection, "amina", "", key).unwrap().is_some();
     assert_eq!(["forwarded", "discarded"].map(has_key), [true, true]);
-    finish_recovery(&connection).unwrap();
+    finish_recovery(&fixture.data_directory);
     assert_eq!(["forwarded", "discarded"].map(has_key), [true, false]);
 }
 
@@ -167,7 +182,9 @@ fn restore_keeps_accounts_beside_damaged_table() {
         let fixture = Fixture::new();
         add_user(&open_writer(&fixture.data_directory), "lena");
         let mut storage = SqliteStorage::open(&fixture.data_directory).unwrap();
-        storage.record_own_log(LOG, None).and_then(|()| storage.put_archived_log(LOG, b"state")).unwrap();
+        let mut state = storage.load_recovery_state().unwrap();
+        state.record_started_log(LOG, None);
+        storage.put_recovery_state(&state).and_then(|()| storage.put_archived_log(LOG, b"state")).unwrap();
         storage.commit().and_then(|()| storage.close()).unwrap();
         damage_leaves(&fixture.data_directory, &[(table, 0)]);
         let (_, connection) = fixture.restore(&fixture.backup_path);

@@ -140,8 +140,7 @@ fn restore_over_image_of_earlier_release_keeps_no_access() {
         // Otherwise the image's lost future reveals it.
         let mut storage = SqliteStorage::open(image.path()).unwrap();
         storage.claim_database(&identity).unwrap();
-        storage.insert_message(&later_message).unwrap();
-        assert_eq!(storage.read(thicket_store::recovery::has_unreported_rollback), Ok(!is_backup_later));
+        assert_eq!(storage.load_recovery_state().unwrap().is_beyond_written_end(id), !is_backup_later);
     }
 }
 

@@ -1,7 +1,6 @@
 //! Fills a database with the interleaved history of many origins, each written by the production core.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::rc::Rc;
@@ -9,8 +8,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use thicket_core::{
-    AcknowledgementState, Config, Delivery, Draft, Gap, Instant, LogId, Message, MessageId, MessageKind, Node, Order,
-    Priority, Relation, RoomId, ServerId, StateEntry, Storage, StorageError, StoredAcknowledgement,
+    AcknowledgementState, Config, Delivery, Draft, Gap, Instant, LogId, MemoryStorage, Message, MessageId, MessageKind,
+    Node, Order, Priority, RecoveryEvent, RecoveryState, Relation, RoomId, SendOrder, ServerId, StateEntry, Storage,
+    StorageError, StoredAcknowledgement,
 };
 use thicket_server::keys::generate_secret;
 use thicket_server::roster::Roster;
@@ -33,33 +33,29 @@ pub fn build_draft(index: usize) -> Draft {
 
 /// One origin's view: its own protocol state, and the shared database for its messages.
 struct OriginStorage {
-    state: BTreeMap<Vec<u8>, Vec<u8>>,
-    archived_logs: BTreeMap<LogId, Vec<u8>>,
+    contents: MemoryStorage,
     database: Rc<RefCell<SqliteStorage>>,
 }
 
 impl Storage for OriginStorage {
     fn load_state(&mut self) -> Result<Vec<StateEntry>, StorageError> {
-        Ok(self.state.clone().into_iter().collect())
+        self.contents.load_state()
     }
 
     fn put_state(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
-        self.state.insert(key.to_vec(), value.to_vec());
-        Ok(())
+        self.contents.put_state(key, value)
     }
 
     fn delete_state(&mut self, key: &[u8]) -> Result<(), StorageError> {
-        self.state.remove(key);
-        Ok(())
+        self.contents.delete_state(key)
     }
 
     fn put_archived_log(&mut self, log: LogId, value: &[u8]) -> Result<(), StorageError> {
-        self.archived_logs.insert(log, value.to_vec());
-        Ok(())
+        self.contents.put_archived_log(log, value)
     }
 
     fn read_archived_logs(&mut self, logs: RangeInclusive<LogId>) -> Result<Vec<(LogId, Vec<u8>)>, StorageError> {
-        Ok(self.archived_logs.range(logs).map(|(&log, value)| (log, value.clone())).collect())
+        self.contents.read_archived_logs(logs)
     }
 
     fn insert_message(&mut self, message: &Arc<Message>) -> Result<bool, StorageError> {
@@ -140,15 +136,59 @@ impl Storage for OriginStorage {
 
     fn read_room_history(
         &mut self,
-        room: thicket_core::RoomId,
+        room: RoomId,
         query: thicket_core::HistoryQuery,
     ) -> Result<Vec<Arc<Message>>, StorageError> {
         self.database.borrow_mut().read_room_history(room, query)
     }
 
-    /// [`write_history`] commits for all origins at once.
+    fn needs_send_order(&mut self, message: &Message, delivery: Delivery) -> Result<bool, StorageError> {
+        self.contents.needs_send_order(message, delivery)
+    }
+
+    fn apply_send_order(&mut self, message: &Message, order: &SendOrder) -> Result<(), StorageError> {
+        self.contents.apply_send_order(message, order)
+    }
+
+    fn find_loss_rank(&mut self, room: RoomId) -> Result<Option<u64>, StorageError> {
+        self.contents.find_loss_rank(room)
+    }
+
+    fn has_accounts(&mut self) -> Result<bool, StorageError> {
+        self.contents.has_accounts()
+    }
+
+    fn read_legacy_records(&mut self, server: ServerId) -> Result<Vec<Message>, StorageError> {
+        self.contents.read_legacy_records(server)
+    }
+
+    fn record_placement(&mut self, log: LogId, placement: [u8; 3]) -> Result<(), StorageError> {
+        self.contents.record_placement(log, placement)
+    }
+
+    fn load_recovery_state(&mut self) -> Result<RecoveryState, StorageError> {
+        self.contents.load_recovery_state()
+    }
+
+    fn put_recovery_state(&mut self, state: &RecoveryState) -> Result<(), StorageError> {
+        self.contents.put_recovery_state(state)
+    }
+
+    fn apply_recovery_event(&mut self, event: RecoveryEvent) -> Result<(), StorageError> {
+        self.contents.apply_recovery_event(event)
+    }
+
+    fn take_restored_message(&mut self) -> Result<Option<Message>, StorageError> {
+        self.contents.take_restored_message()
+    }
+
+    fn find_restored_message(&mut self, logs: RangeInclusive<LogId>) -> Result<Option<MessageId>, StorageError> {
+        self.contents.find_restored_message(logs)
+    }
+
+    /// [`write_history`] commits the messages of all origins at once.
     fn commit(&mut self) -> Result<(), StorageError> {
-        Ok(())
+        self.contents.commit()
     }
 
     fn roll_back(&mut self) {}
@@ -177,8 +217,7 @@ pub fn write_history(data_directory: &Path, roster: &Roster, message_count: usiz
         node.commit(now)?;
         Ok(node)
     };
-    let create_storage =
-        |_| OriginStorage { state: BTreeMap::new(), archived_logs: BTreeMap::new(), database: database.clone() };
+    let create_storage = |_| OriginStorage { contents: MemoryStorage::default(), database: database.clone() };
     let mut storages: Vec<_> = roster.servers.iter().skip(FIRST_ORIGIN.into()).map(create_storage).collect();
     for _ in 0..start_count {
         let mut nodes = storages.into_iter().zip(FIRST_ORIGIN..).map(start_node).collect::<Result<Vec<_>>>()?;
@@ -192,6 +231,8 @@ pub fn write_history(data_directory: &Path, roster: &Roster, message_count: usiz
         database.borrow_mut().commit()?;
     }
     let mut database = database.borrow_mut();
-    storages.iter().flat_map(|storage| &storage.state).try_for_each(|(key, value)| database.put_state(key, value))?;
+    for storage in &mut storages {
+        storage.load_state()?.iter().try_for_each(|(key, value)| database.put_state(key, value))?;
+    }
     Ok(database.commit()?)
 }
