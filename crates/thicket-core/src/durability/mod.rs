@@ -11,6 +11,7 @@ mod attempts;
 mod disk_history;
 mod ledger;
 mod origin;
+mod pacing;
 mod relay;
 mod routes;
 mod tuning;
@@ -104,8 +105,9 @@ impl Durability {
     }
 
     /// Call it for each newly stored message.
-    pub fn record_message(&mut self, logs: &Logs, store: &mut Store, log: LogIndex, message: &Message) {
+    pub fn record_message(&mut self, now: Instant, logs: &Logs, store: &mut Store, log: LogIndex, message: &Message) {
         let LogId { origin, incarnation } = message.id.log;
+        self.origin.pacing.record_message(now, origin == self.server);
         if origin == self.server && !self.is_standalone {
             self.origin.ledger.add_message(logs, store, log, message);
         } else if message.id.sequence == 0 {

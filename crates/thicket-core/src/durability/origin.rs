@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use super::Action;
 use super::attempts::{Attempts, Candidates, Plan, PlanContext, Step};
 use super::ledger::{Holder, Ledger};
+use super::pacing::Pacing;
 use super::routes::{DurabilityView, Hop};
 use super::tuning::*;
 use crate::message::{LogId, Message, Neighbor, ServerId};
@@ -57,12 +58,7 @@ pub struct Origin {
     next_number: u16,
     /// The number of requests in a row that have got no answer in time.
     timeout_count: u32,
-    /// From when a query may follow new messages, and from when it may follow those that have had a query or a holder.
-    routine_at: Instant,
-    repeat_at: Instant,
-    /// From when an idle server may ignore both, and the bucket of those queries.
-    idle_query_at: Instant,
-    idle_share: TokenBucket,
+    pub pacing: Pacing,
     repair_share: TokenBucket,
     /// For the exhausted messages, while there are any, and for the check of each holder.
     exhausted_backoff: Option<Backoff>,
@@ -86,10 +82,7 @@ impl Origin {
             requests: VecDeque::new(),
             next_number: first_number,
             timeout_count: 0,
-            routine_at: now,
-            repeat_at: now,
-            idle_query_at: now,
-            idle_share: TokenBucket::default(),
+            pacing: Pacing::default(),
             repair_share: TokenBucket::default(),
             exhausted_backoff: None,
             check_backoffs: BTreeMap::new(),
@@ -289,19 +282,7 @@ impl Origin {
                 if (selection.count_messages() as usize) < MAX_QUERY_MESSAGES / 2
                     && bit_count < MAX_SELECTION_BITS as f64 =>
             {
-                let max_interval_s =
-                    if hop.has_budget { MAX_METERED_ROUTINE_INTERVAL_S } else { MAX_ROUTINE_INTERVAL_S };
-                let interval_s = (ROUND_BITS / (ROUTINE_SHARE * bps)).clamp(MIN_ROUTINE_INTERVAL_S, max_interval_s);
-                self.repeat_at = now.add_seconds(interval_s.min(MAX_REPEAT_INTERVAL_S));
-                if now >= self.routine_at {
-                    self.routine_at = now.add_seconds(interval_s);
-                } else {
-                    self.idle_share.spend_seconds(now, interval_s);
-                }
-                self.idle_query_at = match hop.is_unpaced() {
-                    true => self.idle_share.get_refill_time((IDLE_QUERY_COUNT - 1.0) * interval_s),
-                    false => self.routine_at,
-                };
+                self.pacing.record_query(view, &hop, bps)
             }
             Subject::Query(Step::Store, _) => timeout_s += COPY_TIMEOUT_S,
             _ => {}
@@ -420,7 +401,6 @@ impl Origin {
         self.expire_requests(view.now, &hops);
         self.retry_exhausted(view, &hops);
         self.send_checks(view, &hops, actions);
-        let is_paced = !view.is_idle() || view.now < self.idle_query_at;
         for step in [Step::Follow, Step::Ask, Step::Store] {
             let pending_count = self
                 .list_pending()
@@ -429,12 +409,13 @@ impl Origin {
             let is_due = !hops.is_empty()
                 && pending_count < if step == Step::Store { 1 } else { MAX_PENDING_COUNT }
                 && self.repair_share.get_deficit_s(view.now) <= REPAIR_BURST_S
-                && (step != Step::Follow || !is_paced || view.now >= self.repeat_at);
+                && (step != Step::Follow || self.pacing.may_follow_old_messages(view));
             if !is_due {
                 continue;
             }
             let mut candidates = self.list_candidates(view, &hops);
-            for log in candidates.iter_mut().filter(|_| step == Step::Follow && is_paced && view.now < self.routine_at)
+            for log in
+                candidates.iter_mut().filter(|_| step == Step::Follow && !self.pacing.may_follow_new_messages(view))
             {
                 let mut older = self.ledger.logs[&log.incarnation].find_acknowledged(&log.sequences);
                 older.union_with(&self.attempts.find_followed(log.incarnation, &log.sequences));

@@ -35,6 +35,10 @@ pub const MAX_ROUTINE_INTERVAL_S: f64 = 600.0;
 pub const MAX_METERED_ROUTINE_INTERVAL_S: f64 = 3600.0;
 /// The same for the queries that follow a message again, or one whose holder is gone.
 pub const MAX_REPEAT_INTERVAL_S: f64 = 60.0;
+/// While this server keeps sending, its count cannot reach 0 anyway. So if it has stored a message of another server within the first
+/// time, a query for new messages waits until it has sent none for one interval, or for at most this many intervals.
+pub const OTHER_TRAFFIC_TIMEOUT_S: f64 = 60.0;
+pub const MAX_DEFERRED_INTERVALS: f64 = 6.0;
 /// A server that has seen no message for this time is idle. Its next queries over a link without a budget then ignore those
 /// intervals, so that the count falls soon after the last message. It regains one such query in each routine interval.
 pub const IDLE_DELAY_S: f64 = 5.0;

@@ -23,7 +23,7 @@ type ListRecipients<'a> = &'a mut dyn FnMut(&Message) -> BTreeSet<ServerId>;
 impl Engine {
     /// Call it for each newly stored message.
     pub(super) fn record_copy(&mut self, now: Instant, store: &mut Store, log: LogIndex, message: &Message) {
-        self.durability.record_message(&self.logs, store, log, message);
+        self.durability.record_message(now, &self.logs, store, log, message);
         if self.durability.is_fetching(message.id.log.origin) {
             self.timers.schedule(Timer::Offer, now.add_seconds(COPY_REVIEW_DELAY_S));
         }
