@@ -344,7 +344,11 @@ impl Ledger {
                     // Two recipients that have it are two holders.
                     let set = match recipients.first() {
                         None => &mut copies.unaddressed,
-                        Some(&server) if recipients.len() == 1 && !copies.find_held(server, &sequence).is_empty() => {
+                        Some(&server)
+                            if recipients.len() == 1
+                                && is_present(&self.holders, server, HOLDER_TIMEOUT_S)
+                                && !copies.find_held(server, &sequence).is_empty() =>
+                        {
                             copies.delivered.entry(server).or_default()
                         }
                         Some(_) => continue,

@@ -247,6 +247,10 @@ impl Origin {
         for request in self.requests.iter_mut().filter(|request| !request.is_expired) {
             let has_hop = hops.iter().any(|hop| hop.neighbor == request.hop.neighbor);
             request.is_expired = now >= request.expires_at || !has_hop;
+            // Another route may reach the same server, which costs less than the next step.
+            if let (false, Subject::Query(Step::Ask, selection)) = (has_hop, &request.subject) {
+                self.attempts.restart_selection(selection, &self.ledger);
+            }
             self.timeout_count = (self.timeout_count + u32::from(now >= request.expires_at)).min(MAX_TIMEOUT_DOUBLINGS);
         }
         let mut excess_count =
@@ -274,7 +278,8 @@ impl Origin {
         let mut timeout_s = REQUEST_TIMEOUT_S * f64::from(1 << self.timeout_count);
         let bit_count = ROUND_BITS.max(2.0 * record.encode().bit_count as f64);
         let bps = hop.mean_bps * if view.has_backlog { BACKLOG_RATE_FACTOR } else { 1.0 };
-        let share = if view.is_idle() && hop.is_unpaced() { IDLE_REPAIR_SHARE } else { REPAIR_SHARE };
+        let share =
+            if view.get_idle_s() >= IDLE_DELAY_S && hop.is_unpaced() { IDLE_REPAIR_SHARE } else { REPAIR_SHARE };
         self.repair_share.spend_seconds(now, bit_count / (share * bps));
         match &subject {
             // The rest of a long history is no routine.

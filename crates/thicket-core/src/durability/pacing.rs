@@ -12,8 +12,9 @@ pub struct Pacing {
     /// From when a query may follow new messages, and from when it may follow those that have had a query or a holder.
     routine_at: Instant,
     repeat_at: Instant,
-    /// From when an idle server may ignore both, and the bucket of those queries.
-    idle_query_at: Instant,
+    /// For how long this server has to be idle to ignore both. It is infinite on a net and under a budget.
+    idle_delay_s: f64,
+    /// Each query that has ignored them spends one interval.
     idle_share: TokenBucket,
     /// When this server sent its first and its last message since a query was last allowed to follow new ones.
     sent_times: Option<(Instant, Instant)>,
@@ -30,7 +31,9 @@ impl Pacing {
     }
 
     fn is_exempt(&self, view: &DurabilityView) -> bool {
-        view.is_idle() && view.now >= self.idle_query_at
+        let spent_count = self.idle_share.get_deficit_s(view.now) / self.interval_s.max(MIN_ROUTINE_INTERVAL_S);
+        let delay_s = IDLE_DELAY_S.max(self.idle_delay_s) * IDLE_DELAY_FACTOR.powf(spent_count);
+        view.get_idle_s() > delay_s
     }
 
     pub fn may_follow_old_messages(&self, view: &DurabilityView) -> bool {
@@ -52,8 +55,8 @@ impl Pacing {
 
     /// Call it for each short query that follows messages over `hop`, of which this server can use `bps`.
     pub fn record_query(&mut self, view: &DurabilityView, hop: &Hop, bps: f64) {
-        let (now, is_routine) = (view.now, self.is_routine_due(view.now));
-        if self.may_follow_new_messages(view) {
+        let (now, is_routine, is_exempt) = (view.now, self.is_routine_due(view.now), self.is_exempt(view));
+        if is_routine || is_exempt {
             self.sent_times = None;
         }
         let max_interval_s = if hop.has_budget { MAX_METERED_ROUTINE_INTERVAL_S } else { MAX_ROUTINE_INTERVAL_S };
@@ -61,12 +64,9 @@ impl Pacing {
         self.repeat_at = now.add_seconds(self.interval_s.min(MAX_REPEAT_INTERVAL_S));
         if is_routine {
             self.routine_at = now.add_seconds(self.interval_s);
-        } else if self.is_exempt(view) {
+        } else if is_exempt {
             self.idle_share.spend_seconds(now, self.interval_s);
         }
-        self.idle_query_at = match hop.is_unpaced() {
-            true => self.idle_share.get_refill_time((IDLE_QUERY_COUNT - 1.0) * self.interval_s),
-            false => Instant::NEVER,
-        };
+        self.idle_delay_s = if hop.is_unpaced() { IDLE_BITS / bps } else { f64::INFINITY };
     }
 }

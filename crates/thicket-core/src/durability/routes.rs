@@ -58,9 +58,10 @@ impl DurabilityView<'_> {
         self.unreachable_servers.binary_search(&server).is_err() && !self.logs.is_server_retired(server)
     }
 
-    pub fn is_idle(&self) -> bool {
-        let is_recent = |time| self.now.get_seconds_since(time) < IDLE_DELAY_S;
-        !self.has_backlog && !self.forest.get_traffic_time().is_some_and(is_recent)
+    /// Returns for how long this server has seen no message.
+    pub fn get_idle_s(&self) -> f64 {
+        let traffic_at = if self.has_backlog { Some(self.now) } else { self.forest.get_traffic_time() };
+        traffic_at.map_or(f64::INFINITY, |time| self.now.get_seconds_since(time))
     }
 
     pub fn get_tree(&self, id: LogId) -> usize {

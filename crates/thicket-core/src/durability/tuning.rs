@@ -39,10 +39,12 @@ pub const MAX_REPEAT_INTERVAL_S: f64 = 60.0;
 /// time, a query for new messages waits until it has sent none for one interval, or for at most this many intervals.
 pub const OTHER_TRAFFIC_TIMEOUT_S: f64 = 60.0;
 pub const MAX_DEFERRED_INTERVALS: f64 = 6.0;
-/// A server that has seen no message for this time is idle. Its next queries over a link without a budget then ignore those
-/// intervals, so that the count falls soon after the last message. It regains one such query in each routine interval.
+/// A server that has seen no message for this time is idle.
 pub const IDLE_DELAY_S: f64 = 5.0;
-pub const IDLE_QUERY_COUNT: f64 = 4.0;
+/// Once a link without a budget could also have carried this many bits meanwhile, a query over it ignores those intervals, so
+/// that the count falls soon after the last message. Each such query multiplies the delay by the factor, which each interval undoes.
+pub const IDLE_BITS: f64 = 6000.0;
+pub const IDLE_DELAY_FACTOR: f64 = 3.0;
 /// Other requests may run this far ahead of their share.
 pub const REPAIR_BURST_S: f64 = 120.0;
 /// The limit on the unanswered requests of one kind. Only one query may make copies.

@@ -13,8 +13,9 @@ use crate::time::Instant;
 /// The queued messages of a restore that one transaction stores, so that they delay a send only briefly.
 const RESTORE_BATCH_COUNT: usize = 250;
 
+#[derive(Default)]
 pub(super) struct Recovery {
-    /// A copy of the stored state. The logs write `started_logs` and the marker themselves, so those may be outdated.
+    /// A copy of the stored state for what each transaction reads. It lacks `started_logs`, which grows with the starts.
     state: RecoveryState,
     /// Whether the store has the consequences of every suspected rollback that this run can learn of.
     is_covered: bool,
@@ -22,13 +23,15 @@ pub(super) struct Recovery {
 
 impl Recovery {
     pub fn load(store: &mut Store) -> Self {
-        Self { state: store.run_operation(|storage| storage.load_recovery_state()), is_covered: false }
+        let mut recovery = Self::default();
+        recovery.update_state(store, |_| {});
+        recovery
     }
 
     fn update_state<T>(&mut self, store: &mut Store, update: impl FnOnce(&mut RecoveryState) -> T) -> T {
         store.update_recovery_state(|state| {
             let result = update(state);
-            self.state.clone_from(state);
+            self.state = RecoveryState { started_logs: Default::default(), ..state.clone() };
             result
         })
     }

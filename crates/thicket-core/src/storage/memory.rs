@@ -13,7 +13,7 @@ use super::{
     Account, AcknowledgementState, HistoryQuery, Order, RecoveryEvent, RecoveryState, Relation, Rollback, SendOrder,
     StateEntry, Storage, StorageError, StoredAcknowledgement,
 };
-use crate::message::{Delivery, Gap, LogId, Message, MessageId, RoomId, ServerId};
+use crate::message::{Delivery, Gap, LogId, Message, MessageId, MessageKind, RoomId, ServerId};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum TimelineEntry {
@@ -33,6 +33,7 @@ struct Row {
 struct Recovery {
     state: RecoveryState,
     rollbacks: Vec<Rollback>,
+    notice_ids: Vec<MessageId>,
 }
 
 /// Call [`Storage::roll_back`] to model a crash, and clone the store to model a snapshot.
@@ -80,7 +81,7 @@ impl MemoryStorage {
         self.uncommitted_messages.last().copied()
     }
 
-    /// Returns the committed timeline, oldest entry first.
+    /// Returns the committed timeline, oldest entry first, without the entries of [`Self::list_loss_notices`].
     pub fn get_timeline(&self) -> &[TimelineEntry] {
         &self.timeline[..self.committed_timeline_length]
     }
@@ -101,6 +102,11 @@ impl MemoryStorage {
     /// Lists the rollbacks for which an application would have revoked access, oldest first.
     pub fn list_rollbacks(&self) -> &[Rollback] {
         &self.recovery.rollbacks
+    }
+
+    /// Lists the shown notices of any server's disk loss, oldest first.
+    pub fn list_loss_notices(&self) -> &[MessageId] {
+        &self.recovery.notice_ids
     }
 
     fn edit_recovery(&mut self) -> &mut Recovery {
@@ -181,7 +187,9 @@ impl Storage for MemoryStorage {
             return Err(StorageError::Other(format!("message {} is not stored", message.id)));
         };
         let is_new = rows[index].message.kind == message.kind && !std::mem::replace(&mut rows[index].is_shown, true);
-        if is_new {
+        if is_new && message.kind == MessageKind::DISK_LOSS {
+            self.edit_recovery().notice_ids.push(message.id);
+        } else if is_new {
             self.timeline.push(TimelineEntry::Message(message.id, delivery));
             if message.kind.is_chat() && !message.room.is_seeded() {
                 self.shown_by_room.entry(message.room).or_default().push(message.id);
@@ -382,7 +390,10 @@ impl Storage for MemoryStorage {
         self.archived_logs.roll_back();
         self.state.roll_back();
         if let Some(recovery) = self.replaced_recovery.take() {
-            self.recovery = recovery;
+            let notice_ids = std::mem::replace(&mut self.recovery, recovery).notice_ids;
+            let uncommitted = notice_ids[self.recovery.notice_ids.len()..].iter();
+            // They are marked as not shown below.
+            self.timeline.extend(uncommitted.map(|&id| TimelineEntry::Message(id, Delivery::InOrder)));
         }
         self.last_ranks.extend(self.replaced_ranks.drain(..).rev());
         while let Some(row) = self.uncommitted_deletions.pop() {

@@ -1,6 +1,6 @@
 //! Remembers what each disk loss has destroyed, and checks what the node's recovery has concluded from it.
 
-use thicket_core::{MemoryStorage, MessageId, MessageKind, RecoveryPhase, TimelineEntry};
+use thicket_core::{MemoryStorage, MessageId, RecoveryPhase, TimelineEntry};
 
 use super::Simulator;
 
@@ -24,8 +24,7 @@ fn list_own_ids(disk: &MemoryStorage, node: usize) -> impl Iterator<Item = Messa
 }
 
 fn list_notice_ids(disk: &MemoryStorage, node: usize) -> impl Iterator<Item = MessageId> {
-    list_own_ids(disk, node)
-        .filter(|&id| disk.get_message(id).is_some_and(|message| message.kind == MessageKind::DISK_LOSS))
+    disk.list_loss_notices().iter().copied().filter(move |id| usize::from(id.log.origin.0) == node)
 }
 
 impl DiskLoss {

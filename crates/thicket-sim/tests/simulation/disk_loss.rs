@@ -96,20 +96,15 @@ fn assert_catching_up_until_history_is_back(mut scenario: Scenario, node: usize,
     let mut simulator = start_simulator(&scenario);
     run_until_second(&mut simulator, START_S + 899.0);
     let count_messages = |simulator: &Simulator| {
-        let disk = &simulator.get_disk(node).contents;
-        let is_text = |id| disk.get_message(id).is_some_and(|message| message.kind == thicket_core::MessageKind::Text);
-        disk.get_timeline()
-            .iter()
-            .filter(|entry| matches!(entry, TimelineEntry::Message(id, _) if is_text(*id)))
-            .count()
+        let timeline = simulator.get_disk(node).contents.get_timeline();
+        timeline.iter().filter(|entry| matches!(entry, TimelineEntry::Message(..))).count()
     };
     let expected_count = count_messages(&simulator);
     run_until_second(&mut simulator, START_S + 911.0);
     let deadline_us = convert_seconds_to_us(deadline_s);
     assert!(simulator.run_until(deadline_us, |simulator| !simulator.get_node(node).unwrap().is_catching_up()).unwrap());
     assert_eq!(count_messages(&simulator), expected_count);
-    // One more entry is the notice of the disk loss.
-    assert_eq!(simulator.get_disk(node).contents.get_timeline().len(), expected_count + gap_count + 1);
+    assert_eq!(simulator.get_disk(node).contents.get_timeline().len(), expected_count + gap_count);
 }
 
 #[test]
