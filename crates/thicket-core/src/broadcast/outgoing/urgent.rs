@@ -81,6 +81,12 @@ impl Outgoing {
 
     /// Urgent messages go behind the transfer in progress and each other, and ahead of the rest.
     pub(super) fn add_transfer(&mut self, transfer: Transfer) {
+        // A request can be repeated while its answer is on its way.
+        if !transfer.is_live
+            && self.transfers.iter().any(|other| !other.is_live && other.message.id == transfer.message.id)
+        {
+            return;
+        }
         let get_rank = |transfer: &Transfer| (transfer.is_urgent, transfer.message.priority == Priority::Urgent);
         let is_overtaken = |other: &Transfer| other.rest.is_none() && get_rank(other) < get_rank(&transfer);
         let index = self.transfers.iter().position(is_overtaken).unwrap_or(self.transfers.len());

@@ -230,3 +230,30 @@ fn known_issue_dead_station_whose_budget_pays_for_few_frames_an_hour_is_reported
     run_until_second(&mut simulator, 60_000.0 + 3600.0);
     assert!(!simulator.get_status(OFFICE).unwrap().unreachable_servers.is_empty(), "the dead station is not reported");
 }
+
+/// Returns for how long any server is catching up after the arrival of a long message that a cut has delayed.
+fn measure_remaining_catch_up_s() -> f64 {
+    let mut scenario = build_slow_net_with_camps();
+    scenario.add_room_message(5550.0, 3, EVEN_NODES_ROOM, Priority::Normal, &"x".repeat(8000));
+    [1, 2].into_iter().for_each(|other| scenario.add_cut(5100.0, 900.0, find_link(&scenario, other, 3)));
+    let (mut simulator, mut sample_count) = (start_simulator(&scenario), 0);
+    for time_s in (6000..16_000).step_by(50) {
+        run_until_second(&mut simulator, time_s.into());
+        let has_arrived = (2..6).all(|node| !simulator.get_disk(node).contents.get_timeline().is_empty());
+        sample_count += u32::from(has_arrived && (0..9).any(|node| simulator.get_status(node).unwrap().is_catching_up));
+    }
+    assert_convergence(simulator);
+    50.0 * f64::from(sample_count)
+}
+
+#[test]
+fn repeated_requests_do_not_queue_long_message_again_and_again() {
+    // One transfer takes about 900 s.
+    assert_at_most(measure_remaining_catch_up_s(), 900.0);
+}
+
+#[test]
+#[should_panic(expected = "exceeds the limit")]
+fn known_issue_recipients_are_catching_up_while_long_message_is_sent_again() {
+    assert_known_excess(measure_remaining_catch_up_s(), 300.0, 900.0);
+}
