@@ -16,6 +16,8 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [spreading.md](spreading.md) | An origin that sends most of the traffic |
 | [completeness.md](completeness.md) | The rules that subscriptions, announcements and durability share |
 | [durability.md](durability.md) | Acknowledged copies instead of estimates, and how a holder proves that its disk is intact |
+| [freshness.md](freshness.md) | The time as of which a server is up to date, and the design that would replace the warnings |
+| [recovery-state.md](recovery-state.md) | The rules of a rollback in the core, where the fuzzer reaches them |
 | [catch-up.md](catch-up.md) | Returning after a cut |
 | [contacts.md](contacts.md) | Short contacts, urgent catch-up, and carrying messages for a camp that is away |
 | [repair.md](repair.md) | Relay death, the first minutes of a rejoin, and frames in flight at a disk loss |

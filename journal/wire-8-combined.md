@@ -36,4 +36,4 @@ They have to wait for `unforwarded_count` instead. Until then they show nothing.
 
 - Resending a cut-off parent's lineage records raised the worst delay of the overloaded net's known issue above its bound, to 7,363 s. Only records of earlier logs can have lost their acknowledgement, so only those are resent.
 - Requesting an acknowledgement for every report of unreachable servers failed `members_are_not_up_to_date_while_message_waits_for_net_on_its_way_to_root`: the message arrived by 7,250 s, and its
-  recipients reported catching up until 11,250 s. The request is now made only where shared airtime or a budget makes probes rare, which leaves that scenario as it was. **Why the status lingers is not traced,** so other timing can show it again.
+  recipients reported catching up until 11,250 s. The request is now made only where shared airtime or a budget makes probes rare, which leaves that scenario as it was. The status lingered because [the message was sent again](freshness.md#the-status-that-lingered-on-a-net-of-100-bps).

@@ -330,6 +330,11 @@ pub struct Status {
     pub busiest_rooms: Vec<usize>,
     /// Set from the start until history has stopped arriving, while messages are known to be missing, and while storage fails.
     pub is_catching_up: bool,
+    /// The time since this node was last known to have all that had reached the roots of the trees. Silence makes it grow. `None`
+    /// until the node has caught up after its start.
+    pub up_to_date_age_s: Option<f64>,
+    /// The same for the messages of every server that was not unreachable, also of one that is rarely heard.
+    pub all_up_to_date_age_s: Option<f64>,
     /// An upper bound of the sequence numbers that this node or a supplier knows to exist, and that are not yet shown or known
     /// to be for other rooms.
     pub missing_count: u64,

@@ -1,7 +1,6 @@
 //! The view of all camps: when each was last heard of, and how far behind it is.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use thicket_core::{ServerAnswer, ServerId, ServerObservation};
@@ -65,8 +64,7 @@ impl<'a> TimeConverter<'a> {
     }
 
     fn convert_age(&self, age_s: f64) -> u64 {
-        let age = self.context.node.get_clock().convert_to_real(Duration::from_secs_f64(age_s.max(0.0)));
-        self.now_ms.saturating_sub(age.as_millis() as u64)
+        self.context.node.get_clock().convert_age_to_unix_ms(age_s)
     }
 
     fn get_heard_time(&self, server: ServerId, observation: &ServerObservation) -> Option<u64> {

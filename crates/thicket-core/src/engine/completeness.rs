@@ -95,7 +95,7 @@ impl Engine {
         self.call_replicator(now, store, |replicator, view| replicator.audit_requests(view, &due_logs));
     }
 
-    fn is_cut_off(&self, now: Instant) -> bool {
+    pub(super) fn is_cut_off(&self, now: Instant) -> bool {
         !self.is_connected(now) || self.forest.is_in_minority()
     }
 

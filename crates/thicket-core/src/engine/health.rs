@@ -44,6 +44,7 @@ impl Engine {
                 self.completeness.has_recent_report |= self.has_delayed_messages();
                 self.delay_reports.handle_report(peer, delays)
             }
+            Some(HealthRecord::Silence(levels)) => self.freshness.handle_report(peer, levels),
             None => {}
         }
         Ok(())
@@ -54,6 +55,7 @@ impl Engine {
         self.lag_reports.end_session(peer);
         self.backlog_reports.end_session(peer);
         self.delay_reports.end_session(peer);
+        self.freshness.end_session(peer);
     }
 
     pub(super) fn send_report(&mut self, peer: ReportPeer, record: HealthRecord) {
@@ -106,6 +108,7 @@ impl Engine {
         self.report_lag(now, store, &heard_links);
         self.report_backlogs(now, store, &heard_links);
         self.report_delays(now, store, &heard_links);
+        self.report_freshness(now, &heard_links);
     }
 
     /// A parent's report goes on to the children in its own tree only. A tree has no cycle, so a report cannot sustain itself.

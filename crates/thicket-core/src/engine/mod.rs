@@ -24,6 +24,7 @@ mod completeness;
 mod delays;
 mod durability;
 mod forms;
+mod freshness;
 mod health;
 mod maintenance;
 mod nets;
@@ -63,7 +64,7 @@ use crate::config::Config;
 use crate::directory::Directory;
 use crate::durability::Durability;
 use crate::event::Event;
-use crate::health::{BacklogReports, DelayReports, LagReports, Reachability, ReportPeer, Survey};
+use crate::health::{BacklogReports, DelayReports, Freshness, LagReports, Reachability, ReportPeer, Survey};
 use crate::hints::Hints;
 use crate::link::Links;
 use crate::log::Logs;
@@ -122,6 +123,7 @@ pub(crate) struct Engine {
     backlog_reports: BacklogReports,
     delay_reports: DelayReports,
     completeness: Completeness,
+    freshness: Freshness,
     survey: Survey,
     pub directory: Directory,
     timers: TimerTable,
@@ -163,6 +165,7 @@ impl Engine {
             restore_at: recovery::find_restore_time(now, store),
             catch_up: CatchUp::default(),
             completeness: Completeness::new(&logs),
+            freshness: Freshness::default(),
             collection: Collection::new(now),
             answers: Answers::default(),
             outdated_enclosures: BTreeMap::new(),

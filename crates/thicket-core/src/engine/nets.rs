@@ -85,6 +85,7 @@ impl Engine {
                     self.reachability.repeat_report(ReportPeer::NetChildren(net));
                     self.backlog_reports.repeat_report(ReportPeer::NetChildren(net));
                     self.delay_reports.repeat_report(ReportPeer::NetChildren(net));
+                    self.freshness.repeat_report(ReportPeer::NetChildren(net));
                 }
                 NetEvent::ChildLeft { net, station, is_absent } => {
                     if is_absent {

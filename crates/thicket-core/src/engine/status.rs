@@ -62,6 +62,8 @@ impl Engine {
             urgent_only_rooms: self.logs.get_own_rooms().iter().filter_map(RoomId::get_urgent_index).collect(),
             busiest_rooms: lag.map(|_| self.list_busiest_rooms()).unwrap_or_default(),
             is_catching_up: self.is_history_incomplete(now),
+            up_to_date_age_s: self.freshness.get_ages_s(now).map(|[age_s, _]| age_s),
+            all_up_to_date_age_s: self.freshness.get_ages_s(now).map(|[_, age_s]| age_s),
             missing_count,
             catch_up_remaining_s: self.catch_up.estimate_remaining_s(),
             unsent_count: Some(self.admission.backlog.count_messages().max(self.durability.count_unsent())),

@@ -15,6 +15,7 @@ const LAG_ORDER: u32 = 8;
 const BACKLOG_KIND: u32 = 5;
 const BACKLOG_ORDER: u32 = 4;
 const DELAYS_KIND: u32 = 10;
+const SILENCE_KIND: u32 = 11;
 /// More destinations in one tree are replaced by [`Destination::All`], which bounds the size and the number of reports.
 const MAX_DESTINATION_COUNT: usize = 8;
 
@@ -161,6 +162,24 @@ impl Delays {
     }
 }
 
+/// Bounds on the silence of the trees' links on the sender's side, on a logarithmic scale.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SilenceLevels {
+    /// For the links from the roots to the sender. It is 0 unless the receiver is a child.
+    pub upstream: u32,
+    pub all: u32,
+}
+
+impl SilenceLevels {
+    pub const MAX: u32 = 30;
+
+    fn read(reader: &mut BitReader) -> DecodeResult<Self> {
+        let mut read_level =
+            || Ok(check_below("silence level", reader.read_golomb(0)?, Self::MAX as usize + 1)? as u32);
+        Ok(Self { upstream: read_level()?, all: read_level()? })
+    }
+}
+
 /// The servers on the sender's side of a link that cannot be reached. Each list is in ascending order.
 #[derive(Clone, Debug, PartialEq)]
 pub enum UnreachableReport {
@@ -177,6 +196,7 @@ pub enum HealthRecord {
     Lag(Lag),
     Backlog(Backlog),
     Delays(Delays),
+    Silence(SilenceLevels),
 }
 
 impl HealthRecord {
@@ -205,6 +225,11 @@ impl HealthRecord {
                 delays.write(&mut writer);
                 DELAYS_KIND
             }
+            Self::Silence(levels) => {
+                writer.write_golomb(levels.upstream, 0);
+                writer.write_golomb(levels.all, 0);
+                SILENCE_KIND
+            }
         };
         (kind, writer.into_payload())
     }
@@ -221,6 +246,7 @@ impl HealthRecord {
             })),
             BACKLOG_KIND => Some(Self::Backlog(Backlog::read(&mut reader)?)),
             DELAYS_KIND => Some(Self::Delays(Delays::read(&mut reader)?)),
+            SILENCE_KIND => Some(Self::Silence(SilenceLevels::read(&mut reader)?)),
             _ => None,
         })
     }
@@ -246,6 +272,7 @@ mod tests {
         for (record, expected_kind, expected_bytes) in [
             (HealthRecord::Unreachable(UnreachableReport::All(servers.clone())), 0, &[0x48, 0x50, 0x80][..]),
             (HealthRecord::Unreachable(UnreachableReport::Changes(servers)), 4, &[0x48, 0x50, 0x80]),
+            (HealthRecord::Silence(SilenceLevels { upstream: 0, all: 4 }), 11, &[0x94]),
             (HealthRecord::Lag(Lag { delay_s: 180, message_count: 141 }), 1, &[0xda, 0x63, 0x40]),
             (HealthRecord::Backlog(Backlog { unannounced_count: 5, tree_counts: [(1, 2)].into() }), 5, &[0xab, 0xb0]),
         ] {

@@ -32,6 +32,12 @@ impl Clock {
         unix_time_ms.saturating_add_signed(self.injected_offset_ms.load(Ordering::Relaxed))
     }
 
+    /// Returns the wall clock as of `age_s` of protocol time ago.
+    pub fn convert_age_to_unix_ms(&self, age_s: f64) -> u64 {
+        let age = self.convert_to_real(Duration::from_secs_f64(age_s.max(0.0)));
+        self.get_unix_time_ms().saturating_sub(age.as_millis() as u64)
+    }
+
     pub(super) fn set_injected_offset(&self, offset_s: f64) {
         self.injected_offset_ms.store((offset_s * 1e3) as i64, Ordering::Relaxed);
     }

@@ -48,6 +48,11 @@ impl Metrics<'_> {
             ("connected", "1 while any other server answers", node.is_connected.into()),
             ("unreachable_servers", "Servers to which there is no path", node.unreachable_servers.len() as f64),
             ("behind_seconds", "Delay that a neighbour reports, or 0", node.lag.map_or(0, |lag| lag.delay_s).into()),
+            (
+                "up_to_date_age_seconds",
+                "Time since it was last known to be up to date, or NaN",
+                node.up_to_date_age_s.unwrap_or(f64::NAN),
+            ),
             ("shedding", "1 while overload drops all hints", node.is_shedding.into()),
         ] {
             self.add_gauges(name, help, [(Labels::new(), value)]);

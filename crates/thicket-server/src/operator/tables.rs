@@ -17,7 +17,7 @@ impl Table {
 }
 
 impl StatusReport {
-    pub(super) fn list_summary_fields(&self) -> [(&'static str, String); 8] {
+    pub(super) fn list_summary_fields(&self) -> [(&'static str, String); 9] {
         let counters = &self.node.counters;
         let is_late = self.node.lag.is_some() || self.alerts.iter().any(|alert| alert.id.ends_with(" queue"));
         let load = match (self.node.is_shedding, is_late) {
@@ -46,6 +46,7 @@ impl StatusReport {
                 },
             ),
             ("Catch-up", describe_catch_up(&self.node)),
+            ("Up to date", describe_freshness(&self.node)),
             ("Unsent", unsent.unwrap_or_else(|| "unknown, because the database cannot be read".to_owned())),
             (
                 "Load",
@@ -228,6 +229,14 @@ impl StatusReport {
             ]
         });
         Table::new("Trees", ["tree", "root", "depth", "parent link", "child links"], rows)
+    }
+}
+
+fn describe_freshness(status: &Status) -> String {
+    match [status.up_to_date_age_s, status.all_up_to_date_age_s].map(|age_s| age_s.map(format_seconds)) {
+        [Some(age), Some(all_age)] if age == all_age => format!("as of {age} ago"),
+        [Some(age), Some(all_age)] => format!("as of {age} ago; for the most rarely heard camp, as of {all_age} ago"),
+        _ => "not confirmed since the start".to_owned(),
     }
 }
 

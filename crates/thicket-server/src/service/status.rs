@@ -42,6 +42,7 @@ impl ServerStatus {
         {
             self.feed.publish_notice(Notice::Status { is_catching_up: status.is_catching_up });
         }
+        let convert_age = |age_s| self.context.node.get_clock().convert_age_to_unix_ms(age_s);
         Ok(StatusView {
             server: own_name.clone(),
             connected: status.is_connected,
@@ -49,6 +50,8 @@ impl ServerStatus {
             server_count: servers.len(),
             unreachable_servers: unreachable_servers.into_iter().collect(),
             catching_up: status.is_catching_up,
+            up_to_date_at_ms: status.up_to_date_age_s.map(convert_age),
+            all_up_to_date_at_ms: status.all_up_to_date_age_s.map(convert_age),
             missing_count: status.missing_count,
             catch_up_remaining_s: status.catch_up_remaining_s,
             unsent_count: status.unsent_count,

@@ -433,12 +433,17 @@ pub struct StatusView {
     pub unreachable_servers: Vec<String>,
     /// While this is true, the history may be incomplete.
     pub catching_up: bool,
+    /// As of this Unix time the server had all that had reached the centre of the federation. Silence leaves it behind. Null until
+    /// the server has caught up after its start.
+    pub up_to_date_at_ms: Option<u64>,
+    /// The same for the messages of every server that was not unreachable, also of one that is rarely heard.
+    pub all_up_to_date_at_ms: Option<u64>,
     /// An upper bound of the messages that are known to be missing.
     pub missing_count: u64,
     pub catch_up_remaining_s: Option<f64>,
     /// About how late new messages arrive, if a neighbour reports that they wait for minutes.
     pub behind_s: Option<u32>,
-    /// This server's messages that neither all their recipients nor two other servers are known to hold. Null if the database
+    /// This server's messages that neither two reachable servers nor their only recipient are known to hold. Null if the database
     /// cannot be read.
     pub unsent_count: Option<u64>,
     /// Those of them that wait for a neighbour.

@@ -167,7 +167,11 @@ async fn camp_that_is_behind_says_so_until_it_has_caught_up() {
         get_report(&field).await,
         &["warning: this camp is behind", "more than a link carries", "its busiest rooms (operations)"],
     );
+    let behind_at_ms = field.get_context().node.get_clock().get_unix_time_ms();
+    assert!(jean.fetch_json("/v1/status").await["up_to_date_at_ms"].as_u64() < Some(behind_at_ms));
     jean.wait_for_reply("/v1/status", |status| status["behind_s"].is_null()).await;
+    jean.wait_for_reply("/v1/status", |status| status["all_up_to_date_at_ms"].is_u64()).await;
+    assert_contains(get_report(&field).await, &["Up to date", "as of "]);
 }
 
 #[tokio::test]

@@ -10,6 +10,8 @@ use crate::checker::ViolationKind;
 use crate::scenario::{convert_seconds_to_us, convert_us_to_seconds};
 
 const SAMPLE_INTERVAL_S: f64 = 30.0;
+/// The time as of which a node is up to date allows 4 minutes for a report. Many slow hops take up to this much longer.
+const MAX_REPORT_DELAY_S: f64 = 600.0;
 
 /// What a status denies. A node learns of each only after a while.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,6 +24,8 @@ enum Omission {
     ReachableMessage(MessageId),
     /// There is no path to this server, which is not listed as unreachable.
     Cut(ServerId),
+    /// The node is up to date for all servers as of a time at which it had no path to this one, which is not listed as unreachable.
+    Silence(ServerId),
     /// There is a path without faults to this server, which is listed as unreachable.
     Reconnection(ServerId),
 }
@@ -29,6 +33,7 @@ enum Omission {
 impl Omission {
     fn get_timeout_s(self) -> f64 {
         match self {
+            Self::Silence(_) => 0.0,
             Self::HeldMessage(_) => 150.0,
             Self::SuppliedMessage(_) => 600.0,
             Self::ReachableMessage(_) | Self::Reconnection(_) => 1800.0,
@@ -65,7 +70,7 @@ impl Simulator<'_> {
         self.status_checker.next_sample_us = Some(self.now_us + convert_seconds_to_us(SAMPLE_INTERVAL_S));
         let (sample, now_s) = (self.take_sample(), convert_us_to_seconds(self.now_us));
         self.check_unsent_counts(&sample, now_s);
-        let mut omissions = self.list_cut_omissions(&sample);
+        let mut omissions = self.list_cut_omissions(&sample, now_s);
         for &(id, node) in &sample.unshown_messages {
             omissions.extend(self.list_message_omissions(&sample, id, node).map(|omission| (node, omission)));
         }
@@ -159,7 +164,7 @@ impl Simulator<'_> {
         status.map(list_omissions).into_iter().flatten().flatten()
     }
 
-    fn list_cut_omissions(&self, sample: &Sample) -> Vec<(usize, Omission)> {
+    fn list_cut_omissions(&self, sample: &Sample, now_s: f64) -> Vec<(usize, Omission)> {
         let mut omissions = Vec::new();
         for (node, status) in sample.statuses.iter().enumerate() {
             let Some(status) = status else { continue };
@@ -174,6 +179,14 @@ impl Simulator<'_> {
                     && !sample.possible_components.are_connected(node, other)
                 {
                     omissions.push((node, Omission::Cut(server)));
+                    let cut_s = self.status_checker.start_times_s.get(&(node, Omission::Cut(server)));
+                    if status
+                        .all_up_to_date_age_s
+                        .zip(cut_s)
+                        .is_some_and(|(age_s, &cut_s)| now_s - age_s > cut_s + MAX_REPORT_DELAY_S)
+                    {
+                        omissions.push((node, Omission::Silence(server)));
+                    }
                 }
             }
         }

@@ -10,6 +10,7 @@ mod fast_links;
 mod faults;
 mod forms;
 mod forwarding;
+mod freshness;
 mod fuzz_defaults;
 mod gaps;
 mod healthy_network;

@@ -178,21 +178,3 @@ fn long_message_is_reported_although_the_clock_of_its_origin_is_ahead() {
     assert!(simulator.get_disk(MEMBER).contents.get_timeline().is_empty(), "the message has arrived already");
     assert!(simulator.get_status(MEMBER).unwrap().is_catching_up, "the member is up to date after 6 minutes");
 }
-
-#[test]
-#[should_panic(expected = "the member is up to date")]
-fn known_issue_member_is_up_to_date_while_an_idle_metered_link_has_failed_unnoticed() {
-    let mut scenario = build_chain(3, 2000);
-    scenario.links[1].budget = Some(Budget { bytes: 30_000, window_s: 86_400.0 });
-    scenario.links[1].frame_overhead_bytes = 28;
-    let cut_s = START_S + 20_000.0;
-    scenario.add_cut(cut_s, 20_000.0, 1);
-    scenario.add_room_message(cut_s + 1.0, 2, ALL_NODES_ROOM, Priority::Urgent, "order");
-    let mut simulator = start_simulator(&scenario);
-    run_until_second(&mut simulator, cut_s + 600.0);
-    let status = simulator.get_status(0).unwrap();
-    assert!(
-        status.is_catching_up || !status.unreachable_servers.is_empty(),
-        "the member is up to date after 10 minutes"
-    );
-}

@@ -147,6 +147,8 @@ interface ServerStatus {
   catching_up: boolean;
   missing_count: number;
   catch_up_remaining_s: number | null;
+  up_to_date_at_ms: number | null;
+  all_up_to_date_at_ms: number | null;
   behind_s: number | null;
   server_count: number;
   unreachable_servers: string[];

@@ -3,9 +3,12 @@
 import { html, nothing } from "../libraries.js";
 import { isPageOutdated } from "../model/refresh.js";
 import { getRoomLink, getSelectedRoom, store } from "../model/store.js";
-import { getText } from "../strings.js";
+import { formatTime, getText } from "../strings.js";
 import { formatUnreadCount } from "./common.js";
 import { renderReminders } from "./forms/list.js";
+
+/** A healthy camp is up to date as of 10 to 15 minutes ago, which needs no banner. */
+const MAX_UNREPORTED_AGE_MS = 20 * 60_000;
 
 /** @param {number} seconds */
 function countMinutes(seconds) {
@@ -16,6 +19,12 @@ function countMinutes(seconds) {
 function describeCatchUp({ missing_count: count, catch_up_remaining_s: remainingS }) {
   const text = count > 0 ? getText("status.catching_up_count", { count }) : getText("status.catching_up");
   return remainingS ? `${text} ${getText("status.remaining", { minutes: countMinutes(remainingS) })}` : text;
+}
+
+/** @param {ServerStatus} status */
+function describeFreshness({ up_to_date_at_ms: timeMs }) {
+  const isOld = timeMs !== null && Date.now() - timeMs > MAX_UNREPORTED_AGE_MS;
+  return isOld && getText("status.up_to_date_at", { time: formatTime(timeMs) });
 }
 
 function listWarnings() {
@@ -34,6 +43,7 @@ function listWarnings() {
       getText("status.partition", { unreachable: status.unreachable_servers.length, count: status.server_count }),
     status.behind_s && getText("status.behind", { minutes: countMinutes(status.behind_s) }),
     status.catching_up && describeCatchUp(status),
+    describeFreshness(status),
     status.shedding && getText("status.overload"),
     status.private_rooms_closed && getText("error.private_rooms_closed"),
   ].filter(Boolean);

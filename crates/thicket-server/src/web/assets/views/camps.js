@@ -2,6 +2,7 @@
 
 import { callApi } from "../api.js";
 import { html, nothing, repeat } from "../libraries.js";
+import { store } from "../model/store.js";
 import { sleep } from "../scheduling.js";
 import { isSessionCurrent } from "../session.js";
 import { formatTime, getText } from "../strings.js";
@@ -33,10 +34,17 @@ function renderCamp(camp) {
   </tr>`;
 }
 
+function renderFreshness() {
+  const timeMs = typeof store.status === "object" && store.status.all_up_to_date_at_ms;
+  if (!timeMs) return nothing;
+  return html`<p id="camp-freshness">${getText("camps.all_up_to_date_at", { time: formatTime(timeMs) })}</p>`;
+}
+
 /** @param {Camp[]} camps */
 function renderTable(camps) {
   const number = camps.filter((camp) => camp.state === "up_to_date").length;
   return html`<p id="camp-summary" role="status">${getText("camps.summary", { number, total: camps.length })}</p>
+    ${renderFreshness()}
     <table>
       <thead>
         <tr>
