@@ -64,6 +64,7 @@ pub struct Origin {
     exhausted_backoff: Option<Backoff>,
     check_backoffs: BTreeMap<ServerId, Backoff>,
     reviewed_at: Instant,
+    poll_at: Instant,
     /// From when the list of unreachable servers can be trusted.
     settled_at: Instant,
     /// What the last review saw.
@@ -87,6 +88,7 @@ impl Origin {
             exhausted_backoff: None,
             check_backoffs: BTreeMap::new(),
             reviewed_at: now,
+            poll_at: now.add_seconds(HOLDER_POLL_INTERVAL_S),
             settled_at: now.add_seconds(SETTLING_DELAY_S),
             was_in_minority: false,
             neighbor_servers: BTreeSet::new(),
@@ -126,6 +128,11 @@ impl Origin {
         Vec::from_iter(retired.copied())
             .into_iter()
             .for_each(|server| self.ledger.remove_holder(view.logs, store, server));
+        if now >= self.poll_at {
+            self.poll_at = now.add_seconds(HOLDER_POLL_INTERVAL_S);
+            let unfollowed = self.ledger.holders.keys().copied().filter(|&server| !view.logs.follows_origin(server));
+            Vec::from_iter(unfollowed).into_iter().for_each(|server| self.suspect_holder(server, None));
+        }
         let mut has_changed = false;
         for (&server, holder) in &mut self.ledger.holders {
             let timeouts_s = [HOLDER_TIMEOUT_S, METERED_HOLDER_TIMEOUT_S, MINORITY_HOLDER_TIMEOUT_S];

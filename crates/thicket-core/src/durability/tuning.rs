@@ -12,6 +12,8 @@ pub const MINORITY_HOLDER_TIMEOUT_S: f64 = 86_400.0;
 pub const SETTLING_DELAY_S: f64 = 150.0;
 /// The same after a cut-off server has connected again.
 pub const RECONNECTION_DELAY_S: f64 = 45.0;
+/// A holder whose new logs are out of this server's scope is checked at this interval, since its restarts go unnoticed.
+pub const HOLDER_POLL_INTERVAL_S: f64 = 6.0 * 3600.0;
 /// A server answers for the tokens of this many of its runs.
 pub const MAX_RUN_COUNT: usize = 256;
 /// Beyond this many earlier logs whose messages are safe, the holdings of all those stay on disk until a holder is gone.

@@ -67,7 +67,7 @@ impl Engine {
     ) -> DecodeResult<()> {
         let record = DurabilityRecord::decode(body)?;
         tracing::trace!("t_ms={} server={} source={source:?} {record:?}", now.as_micros() / 1000, self.config.server.0);
-        self.logs.pin_origin(store, record.origin);
+        self.logs.pin_origin(store, record.id.origin);
         self.call_durability(now, store, |durability, view, store, list_recipients| {
             durability.handle_record(view, store, source, record, list_recipients)
         });

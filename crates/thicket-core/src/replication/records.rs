@@ -102,6 +102,9 @@ impl Replicator {
             LogRecord::Offer { log, sequences } => {
                 let log = session.resolve_name(log)?;
                 handle_offer(view, peer, log, &sequences)?;
+                // An older request of the peer may still list a message that it is about to send.
+                let missing = view.find_unstored(log, &sequences);
+                peer.subscriptions.record_holdings(view, &mut peer.session, log, &missing);
             }
         }
         Ok(())

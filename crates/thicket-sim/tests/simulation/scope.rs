@@ -183,3 +183,20 @@ fn detects_origin_that_writes_beyond_its_audience_to_a_dead_server() {
 fn origin_without_a_follower_among_its_neighbours_has_its_records_stored() {
     [7, 613].into_iter().for_each(|seed| assert_seeds_pass(seed..seed + 1, FuzzMode::Nets));
 }
+
+#[test]
+fn silent_rollback_of_holder_outside_the_scope_is_noticed_by_a_periodic_check() {
+    // The holders of this leaf's message are its parent 1 and the root 0. Its only recipient is dead.
+    let (mut scenario, sent_s) = (build_scenario(), START_S + 600.0);
+    scenario.add_node_fault(START_S, None, STRANGER + 7, NodeFault::Kill);
+    scenario.add_room_message(sent_s, STRANGER, STRANGER_ROOM, Priority::Normal, "order");
+    scenario.add_node_fault(sent_s + 600.0, Some(10.0), 0, NodeFault::Restore { snapshot_at_s: sent_s - 10.0 });
+    let mut simulator = start_scoped_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, sent_s + 7.0 * 3600.0);
+    let id = events.find_shown_id(STRANGER).unwrap();
+    let holder_count =
+        (0..NODE_COUNT).filter(|&node| node != STRANGER && simulator.get_disk(node).contents.has_message(id)).count();
+    assert!(holder_count >= 2, "holder_count={holder_count}");
+    assert_eq!(simulator.get_status(STRANGER).unwrap().unsent_count, Some(0));
+}
