@@ -75,6 +75,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 |---|---|
 | [baseline.md](baseline.md) | The commit that later versions are measured against |
 | [alternatives.md](alternatives.md) | Full mesh, flooding and Plumtree on the same links |
+| [changes-over-the-air.md](changes-over-the-air.md) | Links and stations that change without a restart, and mistakes that undo themselves |
 | [real-processes.md](real-processes.md) | The emulator, the cluster and several hosts |
 | [scale.md](scale.md) | Growth to 3,000 servers, and a simulated week |
 | [subscriptions.md](subscriptions.md) | What a move, a rejoin and an absence cost |

@@ -65,3 +65,34 @@ A server cannot turn its own links into a net: in a star, an outstation has one 
 stations, and all must agree on the list. `thicket provision` sees the whole file, so it does the conversion. It takes
 the least favourable value of each property, drops the 2-byte station header, and keeps an AX.25 header where there was
 one, since the TNC may need it.
+
+## One interface, and ARDOP
+
+Links and nets now open and close at run time, so the closed enum of UDP and KISS became the trait `Modem`. Devices with a byte stream share a queue, the reconnection and the
+status, and implement only `Protocol::run_connection`. The feedback is that queue: a driver takes a frame when its modem can transmit it, discards what has become outdated,
+and counts the frames that the modem reports as transmitted. The core still predicts when a frame ends. A connected modem or a mailbox fits as another `Protocol`, but will need the core
+to wait for that feedback, and to leave out parity, timed resends and probes. Neither is built.
+
+Measured on real `ardopcf` (e27af04), with two modems on the simulated audio channel:
+
+| Mode | Bytes | On the air | From one offer to the next | From its end to the receiving host |
+|---|---|---|---|---|
+| `4PSK.500.100` | 15 or 128 | 4.44 s | 4.89 s | 0.25 s |
+| `4PSK.2000.100` | 15 or 512 | 4.44 s | 4.89 s | 0.25 s |
+
+The modem sleeps for 0.4 s before every frame but its first. 0.22 s of the last column are the rig's. An earlier trial through ALSA's `file` device measured 9 s a frame: that device holds
+the whole frame back until it is closed, and the modem waits for the frame's length before it closes it. The rig therefore plays the modem's own recordings.
+
+The modem cuts its buffer into frames without regard to the host's blocks, so the adapter loads one datagram, waits for `BUFFER`, sends `FECSEND TRUE` and waits for `NEWSTATE DISC`.
+A hung modem thus never has both a frame and the order to send it, unless it hangs between those two steps. It cannot be kept from identifying itself every nine minutes.
+
+Three real servers on three real `ardopcf`, by `tests/modems/run_net.py`. Every message arrived once and in order.
+
+| Profile, seed | One message every | Deliveries | p50 | p90 | Slowest |
+|---|---|---:|---:|---:|---:|
+| `ardop-500`, 501 | 20 s | 66 | 18 s | 30 s | 46 s |
+| `ardop-2000`, 501 | 5 s | 262 | 17 s | 29 s | 106 s |
+| `ardop-500`, 502, with one modem stopped for a minute and another restarted | 20 s | 66 | 27 s | 141 s | 217 s |
+
+`thicket plan` gives a p50 of 17 s and a p90 of 26 s for the first. The stopped modem was reported after 16 s, and was in use again 1 s after it resumed.
+The channel was keyed for a quarter of the 4 minutes before the first message, since even an empty frame lasts 4.4 s.

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import numpy as np
-from modems import FIRST_KISS_PORT, PROFILES, Rig
+from modems import FIRST_KISS_PORT, KISS_PROFILES, Rig
 
 FRAME_END = b"\xc0"
 IMMEDIATE_ACCESS = b"\xc0\x02\xff\xc0\xc0\x03\x00\xc0"
@@ -30,7 +30,7 @@ def time_frames(sender: socket.socket, receiver: socket.socket, frame_bytes: int
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("profile", choices=PROFILES)
+    parser.add_argument("profile", choices=KISS_PROFILES)
     parser.add_argument("--frame-bytes", type=int, default=123)
     arguments = parser.parse_args()
 

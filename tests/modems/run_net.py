@@ -7,11 +7,13 @@ import argparse
 import json
 import os
 import random
+import shutil
 import subprocess
 import sys
 import threading
 import time
 from collections import Counter
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import asdict, dataclass, field
 from http.client import HTTPException
@@ -22,7 +24,7 @@ from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
 import numpy as np
-from modems import FIRST_KISS_PORT, PROFILES, START_TIMEOUT_S, Rig, is_listening, wait_until
+from modems import PROFILES, START_TIMEOUT_S, Rig, format_radio, is_listening, wait_until
 
 THICKET = os.environ.get("THICKET", "thicket")
 DEFAULT_TEXT = Path(__file__).parents[2] / "crates/thicket-codec/tests/data/operational.txt"
@@ -52,6 +54,12 @@ class Station:
         url = f"http://127.0.0.1:{FIRST_HTTP_PORT + self.index}/v1/{path}"
         return Request(url, body, {"Authorization": f"Bearer {self.token}"})
 
+    def post_message(self, body: str, priority: str = "normal") -> str:
+        """Returns the message's ID."""
+        content = json.dumps({"body": body, "priority": priority}).encode()
+        with urlopen(self.build_request("rooms/operations/messages", content)) as response:
+            return str(json.load(response)["message_id"])
+
     def record_events(self) -> None:
         with suppress(OSError, HTTPException), urlopen(self.build_request("events")) as stream:
             event_name = b""
@@ -75,22 +83,30 @@ def format_federation(profile: str, station_count: int, hidden_pairs: list[tuple
     lines = [f"[[camps]]\nname = '{names[index]}'\nlisten = '127.0.0.1:{FIRST_HTTP_PORT + index}'" for index in indexes]
     lines += ["[[rooms]]\nname = 'operations'", f"[[nets]]\nname = 'net'\nprofile = '{profile}'\nstations = {names}"]
     lines.append(f"hidden = {[[names[a], names[b]] for a, b in hidden_pairs]}")
-    lines += [f"radios.{names[index]}.kiss.tcp = '127.0.0.1:{FIRST_KISS_PORT + index}'" for index in indexes]
+    lines += [f"radios.{names[index]}.{format_radio(profile, index)}" for index in indexes]
     return "\n".join(lines) + "\n"
 
 
-def start_stations(rig: Rig, station_count: int, log_level: str) -> list[Station]:
+def provision_camps(rig: Rig, federation_text: str) -> None:
+    (rig.directory / "federation.toml").write_text(federation_text)
     command = [THICKET, "provision", "federation.toml", "--out", "site"]
     subprocess.run(command, check=True, cwd=rig.directory, stdout=subprocess.DEVNULL)
-    stations = []
-    for index in range(station_count):
-        path = str(rig.directory / f"site/camps/camp-{index}/thicket.toml")
+
+
+def start_stations(rig: Rig, indexes: Sequence[int], log_level: str) -> list[Station]:
+    """A camp keeps the files of its first start."""
+    stations, new_indexes = [], [index for index in indexes if not (rig.directory / f"camp-{index}").exists()]
+    for index in indexes:
+        if index in new_indexes:
+            shutil.copytree(rig.directory / f"site/camps/camp-{index}", rig.directory / f"camp-{index}")
+        path = str(rig.directory / f"camp-{index}/thicket.toml")
         command = [THICKET, "serve", "--config", path, "--log-level", log_level]
         stations.append(Station(index, path, rig.start_process(f"camp-{index}", command)))
-    if not wait_until(lambda: all(is_listening(FIRST_HTTP_PORT + i) for i in range(station_count)), START_TIMEOUT_S):
+    if not wait_until(lambda: all(is_listening(FIRST_HTTP_PORT + index) for index in indexes), START_TIMEOUT_S):
         raise SystemExit(f"a server did not start; see {rig.directory}/camp-*.log")
     for station in stations:
-        station.run_command("user", "add", "operator", "--room", "operations")
+        if station.index in new_indexes:
+            station.run_command("user", "add", "operator", "--room", "operations")
         station.token = station.run_command("user", "token", "operator").split()[-1]
         threading.Thread(target=station.record_events, daemon=True).start()
     return stations
@@ -147,9 +163,9 @@ def run_net(rig: Rig, arguments: argparse.Namespace) -> dict[str, Any]:
     hears = ~np.eye(arguments.stations, dtype=bool)
     for a, b in hidden_pairs:
         hears[a, b] = hears[b, a] = False
-    (rig.directory / "federation.toml").write_text(format_federation(arguments.profile, len(hears), hidden_pairs))
+    provision_camps(rig, format_federation(arguments.profile, len(hears), hidden_pairs))
     channel = rig.start_modems(arguments.profile, hears)
-    stations, start_s = start_stations(rig, arguments.stations, arguments.log_level), time.monotonic()
+    stations, start_s = start_stations(rig, range(arguments.stations), arguments.log_level), time.monotonic()
     time.sleep(arguments.start_s + arguments.idle_s)
 
     messages: dict[str, Message] = {}
@@ -162,10 +178,8 @@ def run_net(rig: Rig, arguments: argparse.Namespace) -> dict[str, Any]:
             stations.pop(killed_station).process.kill()
         station = generator.choice(stations)
         message = Message(station.index, generator.choice(bodies), time.monotonic())
-        request = station.build_request("rooms/operations/messages", json.dumps({"body": message.body}).encode())
         try:
-            with urlopen(request) as response:
-                messages[json.load(response)["message_id"]] = message
+            messages[station.post_message(message.body)] = message
         except HTTPError:
             refused_count += 1
         offset_s += generator.expovariate(1 / arguments.interval_s)

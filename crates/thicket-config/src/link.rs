@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use thicket_core::{Budget, Key, ServerId};
 
 use super::rate::deserialize_bps;
-use super::{UdpConfig, is_default};
+use super::{Hours, UdpConfig, is_default};
 
 pub const DEFAULT_FRAME_OVERHEAD_BYTES: u32 = 28;
 pub const DEFAULT_MTU_BYTES: u32 = 240;
@@ -99,6 +99,8 @@ pub struct LinkConfig {
     pub modem: Option<String>,
     pub budget: Option<BudgetConfig>,
     pub half_duplex: Option<HalfDuplexConfig>,
+    /// The times of day, in UTC, at which nothing is transmitted.
+    pub quiet_hours: Option<Hours>,
     pub udp: Option<UdpConfig>,
     pub kiss: Option<KissConfig>,
 }
@@ -119,9 +121,15 @@ impl LinkConfig {
             modem: None,
             budget: None,
             half_duplex: None,
+            quiet_hours: None,
             udp: None,
             kiss: None,
         }
+    }
+
+    /// Returns whether the link may share its frequency with voice.
+    pub fn is_radio(&self) -> bool {
+        self.kiss.is_some() || self.half_duplex.is_some()
     }
 
     /// Returns whether the link is a UDP path whose rate no HF or narrowband modem has.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use thicket_core::{Budget, Station};
 
 use super::rate::deserialize_optional_bps;
-use super::{BudgetConfig, DEFAULT_FRAME_OVERHEAD_BYTES, DEFAULT_MTU_BYTES, KissConfig, UdpConfig};
+use super::{BudgetConfig, DEFAULT_FRAME_OVERHEAD_BYTES, DEFAULT_MTU_BYTES, Hours, KissConfig, UdpConfig};
 
 pub const AX25_ADDRESS_BYTES: usize = 7;
 pub const AX25_HEADER_BYTES: usize = 2 * AX25_ADDRESS_BYTES + 2;
@@ -24,6 +24,17 @@ pub enum ModemProfile {
     MercuryDatac1,
     #[serde(rename = "mercury-datac3")]
     MercuryDatac3,
+    #[serde(rename = "ardop-500")]
+    Ardop500,
+    #[serde(rename = "ardop-2000")]
+    Ardop2000,
+}
+
+/// The command port of an ARDOP modem. Its data port is the next one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ArdopConfig {
+    pub tcp: SocketAddr,
 }
 
 /// What a net's modems do. The fields are those of [`NetConfig`].
@@ -65,7 +76,16 @@ impl ModemProfile {
             preamble_ms: 0,
             carrier_sense: false,
         };
+        // ARDOP does too, and its frames state their length.
+        let build_ardop = |block_bytes: u32, frame_interval_ms: u32| NetProperties {
+            latency_ms: 200,
+            frame_overhead_bytes: 0,
+            mtu_bytes: block_bytes,
+            ..build_mercury(block_bytes, frame_interval_ms)
+        };
         match self {
+            Self::Ardop500 => build_ardop(128, 4900),
+            Self::Ardop2000 => build_ardop(512, 4900),
             Self::DireWolf300 => build_direwolf(300, 128),
             Self::DireWolf1200 => build_direwolf(1200, 240),
             Self::MercuryDatac1 => build_mercury(510, 4840),
@@ -73,9 +93,22 @@ impl ModemProfile {
         }
     }
 
-    /// Returns the address at which the modem accepts KISS connections by default, on this machine.
+    /// Returns the argument of `FECMODE`, or `None` for a KISS modem.
+    pub fn get_ardop_mode(self) -> Option<&'static str> {
+        match self {
+            Self::Ardop500 => Some("4PSK.500.100"),
+            Self::Ardop2000 => Some("4PSK.2000.100"),
+            _ => None,
+        }
+    }
+
+    /// Returns the address at which the modem accepts connections by default, on this machine.
     fn get_default_address(self) -> SocketAddr {
-        let port = if matches!(self, Self::DireWolf300 | Self::DireWolf1200) { 8001 } else { 8100 };
+        let port = match self {
+            Self::DireWolf300 | Self::DireWolf1200 => 8001,
+            Self::MercuryDatac1 | Self::MercuryDatac3 => 8100,
+            Self::Ardop500 | Self::Ardop2000 => 8515,
+        };
         (Ipv4Addr::LOCALHOST, port).into()
     }
 }
@@ -85,8 +118,11 @@ impl ModemProfile {
 #[serde(deny_unknown_fields)]
 pub struct NetConfig {
     pub name: String,
-    /// The roster names of all stations, this server included. Every station must list the same ones.
+    /// The roster names of the stations that founded the net. Every station must list the same ones, in any order.
     pub stations: Vec<String>,
+    /// The stations that were added since, in that order. Another station may know of fewer or more of them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub later_stations: Vec<String>,
     pub profile: Option<ModemProfile>,
     #[serde(default, deserialize_with = "deserialize_optional_bps")]
     pub bps: Option<u32>,
@@ -99,12 +135,19 @@ pub struct NetConfig {
     /// Whether the modem waits for a clear channel, and takes the KISS commands for persistence and slot time.
     pub carrier_sense: Option<bool>,
     pub budget: Option<BudgetConfig>,
+    /// The times of day, in UTC, at which nothing is transmitted.
+    pub quiet_hours: Option<Hours>,
     /// Frames are sent to `remote`, and those of all other stations arrive from it.
     pub udp: Option<UdpConfig>,
     pub kiss: Option<KissConfig>,
+    pub ardop: Option<ArdopConfig>,
 }
 
 impl NetConfig {
+    pub fn list_stations(&self) -> impl Iterator<Item = &String> + Clone {
+        self.stations.iter().chain(&self.later_stations)
+    }
+
     /// Fails if there is no `profile` and a field without a default is missing.
     pub fn resolve_properties(&self) -> Result<NetProperties> {
         let profile = self.profile.map(ModemProfile::get_properties);
@@ -131,12 +174,20 @@ impl NetConfig {
 
     /// Returns `kiss`, with the default address of `profile` unless the net names an address or a serial port.
     pub fn resolve_kiss(&self) -> Option<KissConfig> {
-        let default_address = self.profile.filter(|_| self.udp.is_none()).map(ModemProfile::get_default_address);
+        let profile = self.profile.filter(|profile| self.udp.is_none() && profile.get_ardop_mode().is_none());
+        let default_address = profile.map(ModemProfile::get_default_address);
         let mut kiss = self.kiss.clone().or(default_address.map(|_| KissConfig::default()))?;
         kiss.tcp = kiss.tcp.or(default_address.filter(|_| kiss.serial.is_none()));
         Some(kiss)
     }
 
+    /// Returns the modem's command address and mode, if the profile is ARDOP's and the net has no `udp`.
+    pub fn resolve_ardop(&self) -> Option<(SocketAddr, &'static str)> {
+        let profile = self.profile.filter(|_| self.udp.is_none())?;
+        Some((self.ardop.map_or(profile.get_default_address(), |ardop| ardop.tcp), profile.get_ardop_mode()?))
+    }
+
+    /// `stations` are the founding ones. The caller appends the later ones.
     pub fn to_core_config(&self, mut stations: Vec<Station>) -> Result<thicket_core::NetConfig> {
         let properties = self.resolve_properties()?;
         stations.sort_by_key(|station| station.server);

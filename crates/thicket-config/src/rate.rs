@@ -5,7 +5,7 @@ use serde::{Deserialize, Deserializer};
 use toml::Value;
 
 /// A lower value is taken for a rate in kbit/s. At this rate a frame of the default size lasts 86 s.
-const MIN_BPS: u32 = 25;
+pub const MIN_BPS: u32 = 25;
 
 pub(super) fn deserialize_bps<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u32, D::Error> {
     let value = Value::deserialize(deserializer)?;

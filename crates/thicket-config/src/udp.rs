@@ -6,6 +6,9 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+/// Many NATs forget a UDP mapping after 30 s.
+pub const NAT_KEEP_ALIVE_S: f64 = 25.0;
+
 /// Links with the same `bind` share a socket.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

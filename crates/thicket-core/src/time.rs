@@ -23,7 +23,7 @@ impl Instant {
         self.get_seconds_since(Self(0))
     }
 
-    pub(crate) fn add_seconds(self, seconds: f64) -> Self {
+    pub fn add_seconds(self, seconds: f64) -> Self {
         Self(self.0.saturating_add((seconds * 1e6).ceil() as u64))
     }
 
@@ -32,7 +32,7 @@ impl Instant {
     }
 
     /// Returns 0 if `earlier` is later than `self`.
-    pub(crate) fn get_seconds_since(self, earlier: Self) -> f64 {
+    pub fn get_seconds_since(self, earlier: Self) -> f64 {
         self.0.saturating_sub(earlier.0) as f64 / 1e6
     }
 }

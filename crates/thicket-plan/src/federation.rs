@@ -135,14 +135,24 @@ impl FederationModel {
         let mut fields = json!({ "name": link.get_name(), "a": a, "b": b, "loss": link.loss });
         let [a_keep_alive_s, b_keep_alive_s] = FederationFile::get_keep_alive_intervals_s(link, ends);
         (fields["a_keep_alive_s"], fields["b_keep_alive_s"]) = (json!(a_keep_alive_s), json!(b_keep_alive_s));
-        link.settings.iter().for_each(|(name, value)| fields[name] = json!(value));
-        self.push_link(parse_json(&fields.to_string()).map_err(anyhow::Error::msg)?, &link.planning);
+        link.settings
+            .iter()
+            .filter(|(name, _)| *name != "quiet_hours")
+            .for_each(|(name, value)| fields[name] = json!(value));
+        let quiet_hours =
+            link.settings.get("quiet_hours").map(|value| value.clone().try_into::<Hours>()).transpose()?;
+        self.push_link(
+            parse_json(&fields.to_string()).map_err(anyhow::Error::msg)?,
+            &link.planning,
+            quiet_hours.as_ref(),
+        );
         Ok(())
     }
 
-    fn push_link(&mut self, link: Link, planning: &LinkPlanning) {
+    fn push_link(&mut self, link: Link, planning: &LinkPlanning, quiet_hours: Option<&Hours>) {
         let fault = FaultKind::CutLink { link: self.topology.links.len(), from: None };
-        self.schedules.extend(planning.hours.clone().map(|hours| (fault, hours)));
+        let schedules = planning.hours.clone().into_iter().chain(quiet_hours.map(Hours::build_complement));
+        self.schedules.extend(schedules.map(|hours| (fault.clone(), hours)));
         let fade = planning
             .fade
             .map(|fade| Fade { mean_interval_s: fade.mean_interval_s, mean_duration_s: fade.mean_duration_s });
@@ -178,7 +188,7 @@ impl FederationModel {
                     budget,
                     ..Link::new(format!("{}: {a_name}-{b_name}", net.name), a, b, properties.bps, properties.latency_ms)
                 };
-                self.push_link(link, &net.planning);
+                self.push_link(link, &net.planning, configs[0].quiet_hours.as_ref());
             }
         }
         if self.topology.links.len() > link_count {

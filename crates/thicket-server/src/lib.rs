@@ -4,6 +4,7 @@ pub mod accounts;
 mod api;
 pub mod camps;
 pub mod config;
+pub mod connections;
 pub mod driver;
 pub mod files;
 mod http;
@@ -25,6 +26,10 @@ pub mod testing;
 pub mod text;
 mod web;
 
+#[cfg(fuzzing)]
+pub use connections::fuzzing::check_link_request;
+#[cfg(fuzzing)]
+pub use links::ardop::fuzzing::check_ardop_streams;
 #[cfg(fuzzing)]
 pub use links::kiss::fuzzing::{check_ax25_header, check_kiss_stream};
 pub use server::{Server, ServerContext};

@@ -17,7 +17,6 @@ use tokio_util::sync::CancellationToken;
 use crate::config::{LoadedFiles, ResolvedConfig, ServerConfig};
 use crate::driver::{Clock, Driver, NodeHandle};
 use crate::http::start_client_apis;
-use crate::links::Adapters;
 use crate::operator::{log_status_changes, start_operator_listener};
 use crate::repair::{PreparedRepair, REPAIR_INTERVAL, is_damage, scan_database, wait_for_bad_pages, wait_for_repair};
 use crate::retention::enforce_retention;
@@ -29,6 +28,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// What the client APIs and the operator's endpoints share.
 #[derive(Clone)]
 pub struct ServerContext {
+    /// The configuration file, without the later changes of links and nets.
     pub config: Arc<ServerConfig>,
     pub server_id: ServerId,
     pub node: NodeHandle,
@@ -73,7 +73,7 @@ impl Server {
 
     async fn start_parts(config: ServerConfig) -> Result<Self> {
         let files = LoadedFiles::load(config)?;
-        let (config, codec) = (files.config.clone(), files.codec.clone());
+        let (config, codec) = (files.connections.file.clone(), files.codec.clone());
         if let Err(error) = rewrite_upgraded_database(&config.data_directory) {
             tracing::warn!(%error, "cannot check or rewrite the database's file; the next start tries again");
         }
@@ -92,10 +92,8 @@ impl Server {
         let listener =
             TcpListener::bind(config.listen).await.with_context(|| format!("cannot bind listen {}", config.listen))?;
         let client_address = listener.local_addr()?;
-        let (adapters, senders) = Adapters::open(&config.links, &config.nets)?;
-
-        let (node, run_driver) =
-            Driver::new(files, resolved, roster, storage, senders)?.into_runner(adapters.udp_sockets.clone())?;
+        let (driver, received_frames) = Driver::new(files, resolved, roster, storage)?;
+        let (node, run_driver) = driver.into_runner()?;
         let shutdown = CancellationToken::new();
         let shutdown_guard = shutdown.clone().drop_guard();
         let driver = tokio::task::spawn_blocking(move || {
@@ -109,7 +107,7 @@ impl Server {
         let (node, config) = (server.context.node.clone(), &server.context.config);
         server.background_tasks.spawn(enforce_retention(node, config.retention, config.data_directory.clone()));
         server.background_tasks.spawn(log_status_changes(server.context.node.clone()));
-        server.background_tasks.spawn(adapters.udp_sockets.maintain_links(server.context.node.clone()));
+        server.background_tasks.spawn(server.context.node.clone().forward_frames(received_frames));
         server.background_tasks.spawn(server.context.node.clone().republish_roster_updates());
         server.background_tasks.spawn(scan_database(server.context.clone()));
         match start_client_apis(server.context.clone(), listener).await {
@@ -120,7 +118,6 @@ impl Server {
                 return Err(damage.map_or(error, Into::into));
             }
         }
-        adapters.tncs.spawn_tasks(&server.context.node, &mut server.background_tasks);
         tracing::info!(name = server.context.config.name, listen = %client_address, "server started");
         Ok(server)
     }

@@ -203,7 +203,7 @@ fn federation_takes_fourth_camp_and_retires_one_while_chatting() {
     assert!(!south.read_bodies(room, "hq").contains(&"last".to_owned()));
 
     let logs = shell.run_script("for pid in $(cat *.pid); do kill -TERM $pid; wait $pid; done; cat *.log");
-    assert_eq!(logs.matches("server stopped").count(), 5);
+    assert_eq!(logs.matches("server stopped").count(), 4);
     shell.run_script("thicket restore east.db --config site/camps/east/thicket.toml");
     let private_keys = shell.run_script("cut -d ' ' -f 2 site/camps/*/server.key");
     assert!(private_keys.lines().chain(["report 0", "after retirement"]).all(|secret| !logs.contains(secret)));

@@ -6,6 +6,7 @@ mod events;
 mod forms;
 mod history;
 mod messages;
+mod radio;
 mod relations;
 mod rooms;
 mod search;
@@ -58,6 +59,7 @@ pub(crate) fn build_router(service: Arc<Service>) -> Router {
         history::list_routes(),
         search::list_routes(),
         events::list_routes(),
+        radio::list_routes(),
     ];
     let (router, mut document) =
         routes.into_iter().fold(Routes::with_openapi(Document::openapi()), Routes::merge).split_for_parts();

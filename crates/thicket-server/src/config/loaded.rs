@@ -7,13 +7,17 @@ use thicket_store::{DATABASE_FILE_NAME, ReaderPool, ServerIdentity, list_roster_
 
 use super::ServerConfig;
 use super::certificate::CertificatePeriods;
+use crate::connections::ConnectionSources;
 use crate::keys::{PublicKey, ServerKey};
 use crate::problems::Problems;
 use crate::roster::Roster;
 use crate::text::TextCodec;
 
 pub struct LoadedFiles {
+    /// With the links and nets that are in effect.
     pub(crate) config: Arc<ServerConfig>,
+    /// What those result from.
+    pub(crate) connections: ConnectionSources,
     /// The roster file, without the updates in the database.
     pub(crate) base_roster: Roster,
     pub(crate) key: ServerKey,
@@ -42,8 +46,10 @@ impl LoadedFiles {
             (Some(base_roster), Some(key), Some(codec)) if problems.is_empty() => {
                 let certificate_periods =
                     config.client.tls.as_ref().map(CertificatePeriods::load).transpose()?.unwrap_or_default();
+                let connections = ConnectionSources::load(config)?;
                 Ok(Self {
-                    config: Arc::new(config),
+                    config: Arc::new(connections.build_config(&[]).0),
+                    connections,
                     base_roster,
                     key,
                     previous_key,
@@ -84,13 +90,13 @@ impl LoadedFiles {
         roster.save(&self.config.roster_file)
     }
 
-    /// Reads the roster file again. It must give this server the same identity.
+    /// Reads the roster file and the local file again. It must give this server the same identity.
     pub(crate) fn reload_roster_file(&mut self) -> Result<()> {
         let roster = Roster::load(&self.config.roster_file)?;
         let is_same_server = self.get_identity()?.is_same_server(&roster.get_identity(&self.config.name)?);
         ensure!(is_same_server, "{} is the roster of another federation", self.config.roster_file.display());
         self.base_roster = roster;
-        Ok(())
+        self.connections.reload_local_file()
     }
 
     /// Returns the disagreements with `roster`. They do not prevent a start, since an update may resolve them.
@@ -115,7 +121,7 @@ impl LoadedFiles {
             problems.add_problem(format!("links[{index}].peer {:?} is {cause}, so the link is disabled", link.peer));
         }
         for net in &self.config.nets {
-            for station in net.stations.iter().filter(|station| roster.find_entry(station).is_none()) {
+            for station in net.list_stations().filter(|station| roster.find_entry(station).is_none()) {
                 problems.add_problem(format!("station {station:?} of net {:?} is not in the roster", net.name));
             }
         }

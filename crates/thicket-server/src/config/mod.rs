@@ -7,6 +7,7 @@ mod resolve;
 mod udp_validation;
 mod validation;
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
@@ -33,6 +34,9 @@ pub struct ServerConfig {
     pub previous_key_file: Option<PathBuf>,
     #[serde(default = "get_default_roster_file")]
     pub roster_file: PathBuf,
+    /// The devices and unlisted links that `thicket link` has set at this camp. It need not exist.
+    #[serde(default = "get_default_local_file", skip_serializing_if = "is_default_local_file")]
+    pub local_file: PathBuf,
     #[serde(default = "get_default_data_directory")]
     pub data_directory: PathBuf,
     /// Uses SQLite's own write-ahead log, so that other SQLite programs can read the database while the server runs. It
@@ -42,6 +46,14 @@ pub struct ServerConfig {
     /// The address of the client APIs and the web page. Port 0 selects a free port.
     #[serde(default = "get_default_listen")]
     pub listen: SocketAddr,
+    /// The server has one radio, which is tuned to one of its nets at a time.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub mobile: bool,
+    /// Accepts a link from any camp of the roster.
+    pub unlisted_links: Option<UnlistedLinksConfig>,
+    /// By label, the version of each link and net that this file reflects, unless that is 0. Only later updates apply.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub versions: BTreeMap<String, u16>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub client: ClientConfig,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -58,6 +70,14 @@ pub struct ServerConfig {
     pub nets: Vec<NetConfig>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub testing: TestingConfig,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct UnlistedLinksConfig {
+    pub bind: SocketAddr,
+    /// The name of an entry of `modems`, whose rate and budget all unlisted links then share.
+    pub modem: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -110,6 +130,10 @@ impl ServerConfig {
             key_file: get_default_key_file(),
             previous_key_file: None,
             roster_file: get_default_roster_file(),
+            local_file: get_default_local_file(),
+            mobile: false,
+            unlisted_links: None,
+            versions: BTreeMap::new(),
             data_directory: get_default_data_directory(),
             standard_log: false,
             listen: get_default_listen(),
@@ -137,7 +161,7 @@ impl ServerConfig {
 
     /// Prefixes every relative path with `base_directory`.
     pub fn resolve_paths(&mut self, base_directory: &Path) {
-        [&mut self.key_file, &mut self.roster_file, &mut self.data_directory]
+        [&mut self.key_file, &mut self.roster_file, &mut self.local_file, &mut self.data_directory]
             .into_iter()
             .chain(&mut self.previous_key_file)
             .chain(&mut self.text.model)
@@ -157,6 +181,14 @@ fn get_default_key_file() -> PathBuf {
 
 fn get_default_roster_file() -> PathBuf {
     "roster.toml".into()
+}
+
+fn get_default_local_file() -> PathBuf {
+    "local.toml".into()
+}
+
+fn is_default_local_file(path: &PathBuf) -> bool {
+    *path == get_default_local_file()
 }
 
 fn get_default_data_directory() -> PathBuf {

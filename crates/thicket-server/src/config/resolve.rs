@@ -13,6 +13,8 @@ pub(crate) struct ResolvedConfig {
     /// For each of the core's links, its index in `ServerConfig::links`, ascending. A link whose peer is retired or
     /// not yet in the roster is omitted.
     pub link_indexes: Vec<usize>,
+    /// The same for the nets. One is omitted while the roster lacks a station that was added before this one.
+    pub net_indexes: Vec<usize>,
 }
 
 impl ResolvedConfig {
@@ -34,8 +36,18 @@ impl ResolvedConfig {
             let entry = roster.get_server(station)?;
             Some(Station { server: station, public_key: entry.public_key.0, is_retired: entry.retired })
         };
-        let build_net = |net: &NetConfig| net.to_core_config(net.stations.iter().filter_map(find_station).collect());
-        let nets = config.nets.iter().map(build_net).collect::<Result<_>>()?;
+        let (mut nets, mut net_indexes) = (Vec::new(), Vec::new());
+        for (index, net) in config.nets.iter().enumerate() {
+            let mut core_net = net.to_core_config(net.stations.iter().filter_map(find_station).collect())?;
+            // A missing station would shift the numbers of those after it.
+            if core_net.stations.len() == net.stations.len() {
+                core_net.stations.extend(net.later_stations.iter().map_while(find_station));
+            }
+            if core_net.stations.iter().any(|station| station.server == server) {
+                nets.push(thicket_core::NetConfig { is_mobile: config.mobile, ..core_net });
+                net_indexes.push(index);
+            }
+        }
         let federation = Arc::new(roster.build_federation()?);
         let modems = config.modems.iter().map(ModemConfig::to_core_config).collect();
         let core = Config {
@@ -52,7 +64,7 @@ impl ResolvedConfig {
             text_model,
         };
         core.validate()?;
-        Ok(Self { core, link_indexes })
+        Ok(Self { core, link_indexes, net_indexes })
     }
 }
 
@@ -69,7 +81,7 @@ pub(super) fn validate_link(link: &LinkConfig, modem: Option<&ModemConfig>) -> R
 
 /// Like [`validate_link`], for a net.
 pub(super) fn validate_net(net: &NetConfig) -> Result<()> {
-    let indexes = (0..=u16::MAX).take(net.stations.len().max(1));
+    let indexes = (0..=u16::MAX).take(net.list_stations().count().max(1));
     let stations =
         indexes.map(|index| Station { server: ServerId(index), public_key: [0; 32], is_retired: false }).collect();
     let config = Config { nets: vec![net.to_core_config(stations)?], ..build_empty_config()? };

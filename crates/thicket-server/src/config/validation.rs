@@ -32,6 +32,11 @@ impl ServerConfig {
         for (index, modem) in self.modems.iter().enumerate() {
             problems.check_value(modem.bps > 0, format_args!("modems[{index}].bps"), modem.bps, "at least 1");
         }
+        if let Some(unlisted) = &self.unlisted_links {
+            problems.check_value(unlisted.bind.port() != 0, "unlisted_links.bind", unlisted.bind, "a specific port");
+            let is_listed = unlisted.modem.iter().all(|name| self.modems.iter().any(|modem| modem.name == *name));
+            problems.check_value(is_listed, "unlisted_links.modem", &unlisted.modem, "the name of an entry of modems");
+        }
         problems.check_names("links", self.links.iter().map(|link| &link.name));
         for (index, link) in self.links.iter().enumerate() {
             let mut link_problems = self.find_link_problems(link);
@@ -45,7 +50,14 @@ impl ServerConfig {
         problems.check_names("nets", self.nets.iter().map(|net| &net.name));
         for (index, net) in self.nets.iter().enumerate() {
             let mut net_problems = self.find_net_problems(net);
-            self.check_net_adapter(net, &self.nets[..index], &mut net_problems);
+            self.check_net_adapter(net, &self.nets[..if self.mobile { 0 } else { index }], &mut net_problems);
+            let get_radio = |net: &NetConfig| (net.udp.clone(), net.resolve_kiss(), net.resolve_ardop());
+            if self.mobile && get_radio(net) != get_radio(&self.nets[0]) {
+                net_problems.add_problem(format!(
+                    "mobile is true, so the modem and its mode must be those of net {:?}",
+                    self.nets[0].name
+                ));
+            }
             problems.add_problems(format_args!("nets[{index}] ({})", net.name), net_problems);
         }
         problems
@@ -66,9 +78,10 @@ impl ServerConfig {
     fn find_net_problems(&self, net: &NetConfig) -> Problems {
         let mut problems = Problems::default();
         let rule = format_args!("a list that includes this server, {:?}", self.name);
-        problems.check_value(net.stations.contains(&self.name), "stations", &net.stations, rule);
-        for (index, station) in net.stations.iter().enumerate() {
-            let is_unique = !net.stations[..index].contains(station);
+        let stations = Vec::from_iter(net.list_stations());
+        problems.check_value(stations.contains(&&self.name), "stations", &stations, rule);
+        for (index, station) in stations.iter().enumerate() {
+            let is_unique = !stations[..index].contains(station);
             problems.check_value(is_unique, format_args!("stations[{index}]"), station, "unique");
         }
         check_frame_sizes(
@@ -90,13 +103,30 @@ impl ServerConfig {
 
     /// Checks that `net` has one adapter, which neither a link nor one of `earlier_nets` uses.
     fn check_net_adapter(&self, net: &NetConfig, earlier_nets: &[NetConfig], problems: &mut Problems) {
-        match (&net.udp, net.resolve_kiss()) {
-            (Some(udp), None) => {
+        let ardop = net.resolve_ardop();
+        problems.check_value(
+            net.ardop.is_none() || ardop.is_some(),
+            "ardop",
+            net.ardop,
+            "set only with an ARDOP profile and without udp",
+        );
+        match (&net.udp, net.resolve_kiss(), ardop) {
+            (None, None, Some((address, _))) => {
+                let is_shared =
+                    earlier_nets.iter().any(|other| other.resolve_ardop().is_some_and(|other| other.0 == address));
+                problems.check_value(!is_shared, "ardop.tcp", address, "different for each net unless mobile is true");
+                let is_valid = (1..u16::MAX).contains(&address.port());
+                problems.check_value(is_valid, "ardop.tcp", address, "a command port from 1 to 65534");
+            }
+            (None, Some(_), Some(_)) => {
+                problems.add_problem("ARDOP has no KISS interface; set ardop.tcp instead of kiss".to_owned())
+            }
+            (Some(udp), None, None) => {
                 let others = self.links.iter().map(|link| &link.udp).chain(earlier_nets.iter().map(|net| &net.udp));
                 check_udp_values(udp, others.flatten(), problems);
                 problems.check_value(udp.remote.is_some(), "udp.remote", &udp.remote, "set for a net");
             }
-            (None, Some(kiss)) => {
+            (None, Some(kiss), None) => {
                 let Some(route) = problems.record_error("kiss", Route::for_net(&kiss)) else { return };
                 let link_routes =
                     self.links.iter().filter_map(|link| Some((&link.name, Route::new(link.kiss.as_ref()?))));

@@ -4,11 +4,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use thicket_core::{Event, Instant, StorageError};
-use tokio::sync::{Semaphore, broadcast, oneshot, watch};
+use tokio::sync::{Semaphore, broadcast, mpsc, oneshot, watch};
 
 use super::inputs::InputSender;
 use super::{Clock, Driver, SqliteNode};
-use crate::links::{DatagramSink, SharedSocket};
+use crate::links::{ReceivedFrame, SharedSocket};
 use crate::roster::Roster;
 
 /// The most inputs that may wait for the node's thread. Further callers wait in order of arrival.
@@ -28,7 +28,7 @@ pub(super) type Completion = Box<dyn FnOnce(Result<(), StorageError>)>;
 type Operation = Box<dyn FnOnce(&mut Driver, Instant) -> Completion + Send>;
 
 pub(super) enum Input {
-    Datagram { link_index: usize, datagram: Vec<u8> },
+    Frame(ReceivedFrame),
     UdpDatagram { socket: Arc<SharedSocket>, source: SocketAddr, datagram: Vec<u8> },
     Call(Operation),
     Stop,
@@ -103,6 +103,14 @@ impl NodeHandle {
         receiver.await.map_err(|_| CallError::Stopped)
     }
 
+    /// Passes what the devices receive to the node's thread. It never ends.
+    pub(crate) async fn forward_frames(self, mut frames: mpsc::Receiver<ReceivedFrame>) -> anyhow::Result<()> {
+        while let Some(frame) = frames.recv().await {
+            self.send_input(Input::Frame(frame)).await;
+        }
+        std::future::pending().await
+    }
+
     /// Makes the node's thread commit the inputs queued so far and exit.
     pub(crate) fn request_stop(&self) {
         self.inputs.send_input(Input::Stop, None);
@@ -112,11 +120,5 @@ impl NodeHandle {
     async fn send_input(&self, input: Input) {
         let permit = self.queue_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
         self.inputs.send_input(input, Some(permit));
-    }
-}
-
-impl DatagramSink for NodeHandle {
-    async fn deliver_datagram(&self, link_index: usize, datagram: Vec<u8>) {
-        self.send_input(Input::Datagram { link_index, datagram }).await;
     }
 }

@@ -3,6 +3,7 @@
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
+use std::sync::Arc;
 use std::sync::mpsc::{self, TryRecvError};
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use rustix::io::Errno;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::handle::Input;
-use crate::links::UdpSockets;
+use crate::links::SharedSocket;
 
 /// The most inputs that one transaction takes from the queue. It bounds the delay of the first.
 const MAX_BATCH_INPUTS: usize = 256;
@@ -38,29 +39,32 @@ impl InputSender {
 pub(super) struct InputReceiver {
     queue: mpsc::Receiver<QueuedInput>,
     wake_socket: UnixStream,
-    udp_sockets: UdpSockets,
     buffer: Vec<u8>,
 }
 
-pub(super) fn create_input_channel(udp_sockets: UdpSockets) -> io::Result<(InputSender, InputReceiver)> {
+pub(super) fn create_input_channel() -> io::Result<(InputSender, InputReceiver)> {
     let ((sender, receiver), (writer, reader)) = (mpsc::channel(), UnixStream::pair()?);
     [&writer, &reader].iter().try_for_each(|socket| socket.set_nonblocking(true))?;
     let buffer = vec![0; MAX_UDP_DATAGRAM_BYTES];
     Ok((
         InputSender { queue: sender, wake_socket: writer },
-        InputReceiver { queue: receiver, wake_socket: reader, udp_sockets, buffer },
+        InputReceiver { queue: receiver, wake_socket: reader, buffer },
     ))
 }
 
 impl InputReceiver {
     /// Waits for at most `timeout`. The batch may be empty even before that. Returns `None` once the sender is dropped.
-    pub fn wait_for_batch(&mut self, timeout: Duration) -> io::Result<Option<impl Iterator<Item = Input>>> {
+    pub fn wait_for_batch<'a>(
+        &'a mut self,
+        udp_sockets: &[Arc<SharedSocket>],
+        timeout: Duration,
+    ) -> io::Result<Option<impl Iterator<Item = Input> + use<'a>>> {
         let first_input = match self.queue.try_recv() {
             Err(TryRecvError::Disconnected) => return Ok(None),
             result => result.ok(),
         };
         let sockets: Vec<_> =
-            self.udp_sockets.iter().filter_map(|socket| Some((socket, socket.get_descriptor()?))).collect();
+            udp_sockets.iter().filter_map(|socket| Some((socket, socket.get_descriptor()?))).collect();
         let descriptors = std::iter::once(self.wake_socket.as_fd()).chain(sockets.iter().map(|socket| socket.1));
         let is_readable = poll_descriptors(descriptors, if first_input.is_some() { Duration::ZERO } else { timeout })?;
         // The queue is read after this, so no input remains in it unnoticed.
@@ -95,25 +99,23 @@ fn poll_descriptors<'a>(descriptors: impl Iterator<Item = BorrowedFd<'a>>, timeo
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use tokio::sync::Semaphore;
 
     use super::*;
 
     #[test]
     fn returns_queued_inputs_beyond_one_batch_without_waiting() {
-        let (sender, mut receiver) = create_input_channel(UdpSockets::default()).unwrap();
+        let (sender, mut receiver) = create_input_channel().unwrap();
         let (permits, timeout) = (Arc::new(Semaphore::new(4 * MAX_BATCH_INPUTS)), Duration::from_secs(60));
         while let Ok(permit) = permits.clone().try_acquire_owned() {
             sender.send_input(Input::Stop, Some(permit));
         }
         let start = std::time::Instant::now();
         for _ in 0..4 {
-            assert_eq!(receiver.wait_for_batch(timeout).unwrap().unwrap().count(), MAX_BATCH_INPUTS);
+            assert_eq!(receiver.wait_for_batch(&[], timeout).unwrap().unwrap().count(), MAX_BATCH_INPUTS);
         }
         drop(sender);
-        assert!(receiver.wait_for_batch(timeout).unwrap().is_none());
+        assert!(receiver.wait_for_batch(&[], timeout).unwrap().is_none());
         assert!(start.elapsed() < timeout);
     }
 }

@@ -3,14 +3,18 @@
 //! Each iteration takes every queued input, commits once, and only then transmits, publishes events and answers.
 
 mod clock;
+mod connections;
 mod group_commit;
 mod handle;
 mod inputs;
+mod modems;
 mod recovery;
 mod rooms;
 mod roster;
+mod silence;
 mod status;
 mod udp;
+mod unlisted_links;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,17 +25,18 @@ use group_commit::{GroupCommit, MIN_HUB_LINK_COUNT};
 use handle::Input;
 pub use handle::{CallError, NodeHandle};
 use inputs::{InputReceiver, create_input_channel};
-use thicket_core::{Event, Instant, LinkId, MessageId, MessageKind, NetId, Node, StorageError};
+pub use silence::{MAX_RADIO_PAUSE, RadioStatus};
+use thicket_core::{Event, Instant, MessageId, MessageKind, Node, StorageError};
 use thicket_store::SqliteStorage;
 use thicket_store::client::messages::find_unknown_text_model;
-use tokio::sync::{broadcast, watch};
+use tokio::sync::{broadcast, mpsc, watch};
 
 use crate::config::{LinkConfig, LoadedFiles, ResolvedConfig};
 use crate::keys::generate_secret;
-use crate::links::{LinkSender, UdpSockets};
+use crate::links::{Adapters, Modem, ReceivedFrame};
 use crate::operator::AlertTracker;
 use crate::roster::Roster;
-use crate::testing::{InjectedFaults, TraceEvent, TraceWriter, get_fingerprint};
+use crate::testing::{InjectedFaults, TraceEvent, TraceWriter};
 
 pub type SqliteNode = Node<SqliteStorage>;
 
@@ -52,7 +57,13 @@ pub(crate) struct Driver {
     files: LoadedFiles,
     resolved: ResolvedConfig,
     /// In the order of `files.config.links`, then of `files.config.nets`.
-    senders: Vec<LinkSender>,
+    modems: Vec<Arc<dyn Modem>>,
+    adapters: Adapters,
+    pending_updates: connections::PendingUpdates,
+    unlisted_links: unlisted_links::UnlistedLinks,
+    exchanged_devices: modems::ExchangedDevices,
+    /// The end of the radios' pause.
+    paused_until: Instant,
     clock: Arc<Clock>,
     events: broadcast::Sender<Event>,
     roster: watch::Sender<Arc<Roster>>,
@@ -78,13 +89,13 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
+    /// Opens the modems. Also returns what their devices receive, for [`NodeHandle::forward_frames`].
     pub fn new(
         files: LoadedFiles,
         resolved: ResolvedConfig,
         roster: Roster,
         storage: SqliteStorage,
-        senders: Vec<LinkSender>,
-    ) -> Result<Self> {
+    ) -> Result<(Self, mpsc::Receiver<ReceivedFrame>)> {
         let clock = Arc::new(Clock::new(files.config.testing.time_scale));
         if let Some(path) = &files.config.testing.fault_file {
             clock.set_injected_offset(InjectedFaults::load(path)?.clock_offset_s);
@@ -98,13 +109,22 @@ impl Driver {
             .get_storage_mut()
             .get_reader_pool()
             .read(|connection| find_unknown_text_model(connection, is_known_model));
-        Ok(Self {
+        let (mut adapters, received_frames) = Adapters::new(clock.clone());
+        let mut unlisted_links = unlisted_links::UnlistedLinks::default();
+        unlisted_links.socket =
+            files.config.unlisted_links.as_ref().map(|settings| adapters.open_socket(settings.bind));
+        let driver = Self {
+            modems: adapters.open_modems(&files.config)?,
+            adapters,
+            pending_updates: Default::default(),
+            unlisted_links,
+            exchanged_devices: Default::default(),
+            paused_until: Instant::default(),
             rooms: rooms::PublishedRooms::load(&mut node, &resolved.core)?,
             node,
             node_start: clock.get_now(),
             files,
             resolved,
-            senders,
             clock,
             events: broadcast::Sender::new(EVENT_CAPACITY),
             roster: watch::Sender::new(Arc::new(roster)),
@@ -120,20 +140,24 @@ impl Driver {
             group_commit: GroupCommit::default(),
             trace: trace.context("cannot open testing.trace_file")?,
             faults: InjectedFaults::default(),
-        })
+        };
+        Ok((driver, received_frames))
     }
 
     /// Returns a handle, and the blocking function that runs the node until the handle stops it.
-    pub fn into_runner(self, udp_sockets: UdpSockets) -> Result<(NodeHandle, impl FnOnce() -> Result<()> + Send)> {
-        let (sender, receiver) = create_input_channel(udp_sockets).context("cannot create the node's input channel")?;
+    pub fn into_runner(self) -> Result<(NodeHandle, impl FnOnce() -> Result<()> + Send)> {
+        let (sender, receiver) = create_input_channel().context("cannot create the node's input channel")?;
         Ok((NodeHandle::new(&self, sender), move || self.run_until_stopped(receiver)))
     }
 
     fn run_until_stopped(mut self, mut inputs: InputReceiver) -> Result<()> {
         self.load_peer_addresses();
+        self.load_pause();
         let mut timeout = Duration::ZERO;
         loop {
-            let batch = inputs.wait_for_batch(timeout).context("cannot wait for the node's inputs")?;
+            let batch = inputs
+                .wait_for_batch(&self.adapters.list_sockets(), timeout)
+                .context("cannot wait for the node's inputs")?;
             match batch.map_or(BatchOutcome::Stopping, |batch| self.process_batch(batch)) {
                 BatchOutcome::Committed => {}
                 BatchOutcome::Deferred(deadline) => {
@@ -150,10 +174,14 @@ impl Driver {
             if self.may_have_unreported_rollback {
                 self.report_rollback();
             }
+            if self.clock.get_now() >= self.pending_updates.review_at {
+                self.review_connections(self.clock.get_now());
+            }
             if self.is_roster_stale {
                 self.refresh_roster()?;
             }
-            let idle_interval = (self.node.poll_timeout() - self.clock.get_now()).min(MAX_IDLE_INTERVAL);
+            let idle_interval = (self.node.poll_timeout().min(self.pending_updates.review_at) - self.clock.get_now())
+                .min(MAX_IDLE_INTERVAL);
             timeout = self.clock.convert_to_real(idle_interval);
         }
     }
@@ -170,8 +198,8 @@ impl Driver {
             let now = self.clock.get_now();
             may_defer &= matches!(input, Input::UdpDatagram { .. });
             match input {
-                Input::Datagram { .. } | Input::UdpDatagram { .. } if self.is_isolated() => {}
-                Input::Datagram { link_index, datagram } => self.handle_tnc_datagram(now, link_index, &datagram),
+                Input::Frame(_) | Input::UdpDatagram { .. } if self.is_isolated() => {}
+                Input::Frame(frame) => self.handle_frame(now, &frame),
                 Input::UdpDatagram { socket, source, datagram } => {
                     let link_index = self.handle_udp_datagram(now, &socket, source, &datagram);
                     let link = link_index.and_then(|index| self.files.config.links.get(index));
@@ -215,67 +243,6 @@ impl Driver {
         if is_stopping { BatchOutcome::Stopping } else { BatchOutcome::Committed }
     }
 
-    /// A handshake from the peer of another serial device shows that the two devices have exchanged their names.
-    fn handle_tnc_datagram(&mut self, now: Instant, link_index: usize, datagram: &[u8]) {
-        if self.handle_datagram(now, link_index, datagram) {
-            return;
-        }
-        let get_device = |index: usize| self.files.config.links.get(index)?.kiss.as_ref()?.serial.as_ref();
-        let (Some(device), Ok(link)) = (get_device(link_index), self.resolved.link_indexes.binary_search(&link_index))
-        else {
-            return;
-        };
-        for (other, &index) in self.resolved.link_indexes.iter().enumerate() {
-            if get_device(index).is_some_and(|other_device| other_device != device) {
-                self.node.check_crossed_links(now, LinkId(link), LinkId(other), datagram);
-            }
-        }
-    }
-
-    /// Returns whether the node accepted `datagram`.
-    fn handle_datagram(&mut self, now: Instant, link_index: usize, datagram: &[u8]) -> bool {
-        let config = &self.files.config;
-        if let Some(net) = link_index.checked_sub(config.links.len()) {
-            let messages = self.node.handle_net_datagram(now, NetId(net), datagram);
-            if let Some((trace, messages)) = self.trace.as_mut().zip(messages.as_ref()) {
-                let (net, messages) =
-                    (config.nets[net].name.clone(), messages.iter().map(ToString::to_string).collect());
-                trace.write_event(TraceEvent::NetArrive { net, messages, fingerprint: get_fingerprint(datagram) });
-            }
-            return messages.is_some();
-        }
-        let Ok(link) = self.resolved.link_indexes.binary_search(&link_index).map(LinkId) else { return false };
-        let late_count = self.node.count_late_frames(link);
-        let messages = self.node.handle_datagram(now, link, datagram);
-        let is_late = self.node.count_late_frames(link) > late_count;
-        if let Some(trace) = &mut self.trace {
-            trace.write_event(TraceEvent::Arrive {
-                link: config.links[link_index].name.clone(),
-                messages: messages.iter().flatten().map(ToString::to_string).collect(),
-                fingerprint: get_fingerprint(datagram),
-                is_accepted: messages.is_some(),
-                is_late,
-            });
-        }
-        messages.is_some()
-    }
-
-    /// Reads the clock for each datagram: budgets apply when it is offered, which is after the commit's fsync.
-    fn transmit_datagrams(&mut self) {
-        while let Some(transmit) = self.node.poll_transmit(self.clock.get_now()) {
-            self.senders[self.resolved.link_indexes[transmit.link.0]]
-                .send_datagram(self.clock.get_now(), &transmit.datagram);
-        }
-        while let Some(transmit) = self.node.poll_net_transmit(self.clock.get_now()) {
-            if let Some(trace) = self.trace.as_mut().filter(|_| !transmit.messages.is_empty()) {
-                let messages = transmit.messages.iter().map(ToString::to_string).collect();
-                trace.write_event(TraceEvent::Unasked { messages, fingerprint: get_fingerprint(&transmit.datagram) });
-            }
-            self.senders[self.files.config.links.len() + transmit.net.0]
-                .send_datagram(self.clock.get_now(), &transmit.datagram);
-        }
-    }
-
     fn publish_events(&mut self) {
         while let Some(event) = self.node.poll_event() {
             if let Some(trace) = &mut self.trace
@@ -288,6 +255,13 @@ impl Driver {
                 if self.files.codec.find_model(message.text_model).is_none() {
                     self.unknown_text_model = Some(message.text_model);
                 }
+            }
+            match &event {
+                Event::ServerMessage(message) if message.kind == MessageKind::PATH_CHECK => {
+                    self.handle_path_check(message)
+                }
+                Event::ServerMessage(message) => self.is_roster_stale |= message.kind == MessageKind::Roster,
+                _ => {}
             }
             if let Event::Conflict(id) = event {
                 tracing::warn!(message_id = %id, "received a message that differs from the stored one with its ID");

@@ -3,18 +3,18 @@
 //! The effective roster is always the roster file plus the stored update messages, so there is no other state to keep
 //! consistent across a crash or a restored disk.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Result;
-use thicket_core::{Draft, LinkId, MessageKind, Priority, RoomId, SendError, ServerId};
+use thicket_core::{Draft, MessageKind, Priority, RoomId, SendError, ServerId};
 use thicket_store::{has_roster_message, list_roster_payloads};
 
 use super::{Driver, NodeHandle};
-use crate::config::ResolvedConfig;
-use crate::roster::Update;
+use crate::roster::{Connection, Roster, Update};
 
 impl Driver {
-    /// Recomputes the roster, and restarts the protocol if a link or the servers of a net changed. No transaction may be open.
+    /// Recomputes the roster, and restarts the protocol if a link or the set of nets changed. No transaction may be open.
     pub(super) fn refresh_roster(&mut self) -> Result<()> {
         // After a read error the roster stays marked as stale, so the next iteration retries.
         let Ok(payloads) = self.node.get_storage_mut().read(list_roster_payloads) else { return Ok(()) };
@@ -25,16 +25,7 @@ impl Driver {
                 tracing::info!(server = entry.name, entry.version, entry.retired, "roster updated");
             }
         }
-        let resolved = ResolvedConfig::new(&self.files, &roster)?;
-        self.node.set_roster(self.clock.get_now(), resolved.core.roster.clone());
-        if resolved.core.links != self.resolved.core.links || resolved.core.nets != self.resolved.core.nets {
-            let find_previous_link = |index| self.resolved.link_indexes.binary_search(index).ok().map(LinkId);
-            let previous_links: Vec<_> = resolved.link_indexes.iter().map(find_previous_link).collect();
-            if self.node.update_neighbors(self.clock.get_now(), resolved.core.clone(), &previous_links)? {
-                self.rooms.record_restart();
-            }
-            self.resolved = resolved;
-        }
+        self.apply_connections(&roster)?;
         for (_, index) in roster.servers.iter().zip(0..=u16::MAX).filter(|(entry, _)| entry.retired) {
             self.node.retire_server(ServerId(index));
         }
@@ -46,7 +37,7 @@ impl Driver {
 }
 
 impl NodeHandle {
-    /// Makes a changed roster file take effect.
+    /// Makes a changed roster file or local file take effect.
     pub(crate) async fn reload_roster_file(&self) -> Result<()> {
         let reload = |driver: &mut Driver, _| {
             driver.is_roster_stale = true;
@@ -70,16 +61,39 @@ impl NodeHandle {
         new_updates.try_for_each(|(update, _)| roster.check_update(update))
     }
 
-    /// Sends a verified update to every server. Returns `false` if the federation already carries it.
+    /// Sends a verified update to every server, or that of a link or a net to the camps that it names. Returns `false` if the
+    /// federation already carries it.
     pub(crate) async fn publish_roster_update(&self, payload: Vec<u8>) -> Result<bool> {
-        let result = self.call(|node, now| -> Result<bool, SendError> {
+        // The updates that add those camps may just have been stored. The roster is recomputed between two batches.
+        self.inspect(|_, _| ()).await?;
+        let roster = self.get_roster();
+        let recipients = match roster.verify_update(&payload) {
+            Ok(Update::Connection(update)) => list_recipients(&roster, &update.entry),
+            _ => None,
+        };
+        let publish = |driver: &mut Driver, now| -> Result<bool, SendError> {
+            let node = &mut driver.node;
             if node.get_storage_mut().read(|connection| has_roster_message(connection, &payload))? {
                 return Ok(false);
+            }
+            driver.is_roster_stale = true;
+            if let Some(mut recipients) = recipients {
+                recipients.retain(|&server| server != driver.resolved.core.server);
+                return node.send_addressed_update(now, recipients, payload).map(|_| true);
             }
             let (room, kind, priority) = (RoomId::FEDERATION, MessageKind::Roster, Priority::Urgent);
             node.send_message(now, Draft { room, kind, priority, user: "".into(), payload: payload.into() })?;
             Ok(true)
-        });
-        Ok(result.await??)
+        };
+        let (result, commit_result) = self.call_driver(publish).await?;
+        commit_result?;
+        Ok(result?)
     }
+}
+
+/// Returns `None` if `roster` lacks one of the camps, which then only an update for all servers can reach.
+fn list_recipients(roster: &Roster, entry: &Connection) -> Option<Vec<ServerId>> {
+    let servers =
+        entry.list_camps().into_iter().map(|name| roster.find_server(name)).collect::<Option<BTreeSet<_>>>()?;
+    Some(servers.into_iter().filter(|&server| roster.get_server(server).is_some_and(|entry| !entry.retired)).collect())
 }

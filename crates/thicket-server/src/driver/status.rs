@@ -6,7 +6,6 @@ use thicket_core::Instant;
 use thicket_store::retention::get_used_bytes;
 
 use super::{CallError, Driver, NodeHandle};
-use crate::links::LinkSender;
 use crate::operator::StatusReport;
 use crate::retention::check_size_limit;
 
@@ -20,13 +19,16 @@ impl NodeHandle {
 impl Driver {
     fn build_status_report(&mut self, now: Instant) -> StatusReport {
         let (config, roster) = (&self.files.config, self.roster.borrow().clone());
-        let adapters = self.senders.iter().map(LinkSender::get_adapter_status);
+        let adapters = self.modems.iter().map(|modem| modem.get_status());
+        let adapters = adapters.chain(self.unlisted_links.socket.iter().map(|socket| socket.get_status()));
         let adapters_by_name: BTreeMap<_, _> = adapters.map(|status| (status.name.clone(), status)).collect();
         let retired_servers = roster.servers.iter().filter(|server| server.retired);
         let database_bytes = self.node.get_storage_mut().read(get_used_bytes).ok();
         let mut warnings = self.files.find_roster_conflicts(&roster).into_messages();
         warnings.extend(self.files.certificate_periods.check_time((self.clock.get_unix_time_ms() / 1000) as i64));
         warnings.extend(self.list_resolution_errors());
+        warnings.extend(self.list_device_warnings());
+        warnings.extend(self.list_update_warnings(&roster));
         warnings.extend(self.list_recovery_warnings());
         warnings.extend(database_bytes.and_then(|bytes| check_size_limit(config.retention, bytes)));
         warnings.extend(self.unknown_text_model.map(|model| {
@@ -37,7 +39,7 @@ impl Driver {
             format!("{count} received messages differed from the stored one with the same ID, most recently {id}")
         }));
         let node = self.node.get_status(now);
-        self.alert_tracker.add_alerts(StatusReport {
+        let report = StatusReport {
             alerts: Vec::new(),
             name: config.name.clone(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -46,7 +48,9 @@ impl Driver {
             server_names: roster.servers.iter().map(|server| server.name.clone()).collect(),
             retired_servers: retired_servers.map(|server| server.name.clone()).collect(),
             links: self.resolved.link_indexes.iter().map(|&index| config.links[index].clone()).collect(),
-            net_names: config.nets.iter().map(|net| net.name.clone()).collect(),
+            net_names: self.resolved.net_indexes.iter().map(|&index| config.nets[index].name.clone()).collect(),
+            is_mobile: config.mobile,
+            radio: self.get_radio_status(now),
             modems: config.modems.clone(),
             adapters: adapters_by_name.into_values().collect(),
             database_bytes,
@@ -54,6 +58,7 @@ impl Driver {
             urgent_only_rooms: roster.list_room_names(&node.urgent_only_rooms),
             busiest_rooms: roster.list_room_names(&node.busiest_rooms),
             node,
-        })
+        };
+        self.alert_tracker.add_alerts(report)
     }
 }

@@ -16,7 +16,7 @@ const ADDRESS_FILE_NAME: &str = "peer-addresses.toml";
 const SEARCH_PAUSE_FACTOR: u32 = 9;
 
 impl Driver {
-    /// Returns the index in `senders` of the datagram's link or net.
+    /// Returns the index in `modems` of the datagram's link or net.
     pub(super) fn handle_udp_datagram(
         &mut self,
         now: Instant,
@@ -24,14 +24,17 @@ impl Driver {
         source: SocketAddr,
         datagram: &[u8],
     ) -> Option<usize> {
+        if self.handle_link_request(socket, source, datagram) {
+            return None;
+        }
         let configured = self
             .list_udp_links()
             .find(|(_, link)| link.uses_socket(socket) && link.lock_address().configured == Some(source))
             .map(|(index, _)| index);
         // The peer may have left that address, which a provider has then given to another one.
         let is_confirmed = |index: &usize| {
-            let link = self.resolved.link_indexes.binary_search(index).map(LinkId);
-            *index >= self.files.config.links.len() || link.is_ok_and(|link| self.node.is_from_peer(link, datagram))
+            *index >= self.files.config.links.len()
+                || self.find_link(*index).is_some_and(|link| self.node.is_from_peer(link, datagram))
         };
         let confirmed = configured.filter(is_confirmed);
         let Some(index) =
@@ -41,7 +44,7 @@ impl Driver {
             return None;
         };
         if self.handle_datagram(now, index, datagram)
-            && self.senders[index].get_udp_link().is_some_and(|link| link.lock_address().record_arrival(now, source))
+            && self.modems[index].get_udp_link().is_some_and(|link| link.lock_address().record_arrival(now, source))
         {
             tracing::info!(link = self.files.config.links[index].name, %source, "the peer's address changed");
             self.save_peer_addresses();
@@ -62,8 +65,7 @@ impl Driver {
         let mut candidates: Vec<_> = (self.resolved.link_indexes.iter().enumerate())
             .filter(|&(_, &index)| configured.is_none_or(|configured| links[configured].peer != links[index].peer))
             .filter_map(|(id, &index)| {
-                let address =
-                    self.senders[index].get_udp_link().filter(|link| link.uses_socket(socket))?.lock_address();
+                let address = self.modems[index].get_udp_link().filter(|link| link.uses_socket(socket))?.lock_address();
                 Some((address.learned != Some(source), address.get_heard_time(), index, LinkId(id)))
             })
             .collect();
@@ -89,24 +91,30 @@ impl Driver {
                 Some(&(.., index, _)) => return Some(index),
                 None => {}
             }
-            self.next_search_at = std::time::Instant::now() + start.elapsed() * SEARCH_PAUSE_FACTOR;
+            self.pause_searches(start);
         }
         learned.map(|(index, _)| index)
+    }
+
+    /// Call it after a search from `start` on has failed.
+    pub(super) fn pause_searches(&mut self, start: std::time::Instant) {
+        self.next_search_at =
+            self.next_search_at.max(std::time::Instant::now() + start.elapsed() * SEARCH_PAUSE_FACTOR);
     }
 
     /// Returns the only one of `indexes`, or the only one whose configured address differs from `source` just in its port. A guess
     /// could put a metered path under another link's budget.
     fn choose_link_by_host(&self, mut indexes: Vec<usize>, source: SocketAddr) -> Option<usize> {
         if indexes.len() > 1 {
-            let get_configured = |index: usize| self.senders[index].get_udp_link()?.lock_address().configured;
+            let get_configured = |index: usize| self.modems[index].get_udp_link()?.lock_address().configured;
             indexes.retain(|&index| get_configured(index).is_some_and(|address| address.ip() == source.ip()));
         }
         indexes.pop().filter(|_| indexes.is_empty())
     }
 
-    /// Lists the links and then the nets, each with its index in `senders`.
+    /// Lists the links and then the nets, each with its index in `modems`.
     fn list_udp_links(&self) -> impl Iterator<Item = (usize, &UdpLink)> {
-        self.senders.iter().enumerate().filter_map(|(index, sender)| Some((index, sender.get_udp_link()?)))
+        self.modems.iter().enumerate().filter_map(|(index, modem)| Some((index, modem.get_udp_link()?)))
     }
 
     /// Lists the UDP links by name.
@@ -128,15 +136,18 @@ impl Driver {
         }
     }
 
-    /// A link with a configured address starts with that one, which the operator may have changed.
-    pub(super) fn load_peer_addresses(&self) {
+    /// A link with a configured address starts with that one, which the operator may have changed. A new unlisted link starts with
+    /// the source of its request.
+    pub(super) fn load_peer_addresses(&mut self) {
         let path = self.files.config.data_directory.join(ADDRESS_FILE_NAME);
         let addresses: BTreeMap<String, SocketAddr> = read_toml(&path).unwrap_or_default();
-        for (config, sender) in self.files.config.links.iter().zip(&self.senders) {
-            if let Some(link) =
-                sender.get_udp_link().filter(|_| config.udp.as_ref().is_some_and(|udp| udp.remote.is_none()))
-            {
-                link.lock_address().learned = addresses.get(&config.name).copied();
+        let new_sources = BTreeMap::from_iter(std::mem::take(&mut self.unlisted_links.new_sources));
+        for (config, modem) in self.files.config.links.iter().zip(&self.modems) {
+            let link = modem.get_udp_link().filter(|_| config.udp.as_ref().is_some_and(|udp| udp.remote.is_none()));
+            let Some(mut address) = link.map(UdpLink::lock_address) else { continue };
+            address.learned = address.learned.or(addresses.get(&config.name).copied());
+            if let Some(&source) = new_sources.get(&config.name) {
+                address.record_arrival(self.clock.get_now(), source);
             }
         }
     }

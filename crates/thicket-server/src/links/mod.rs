@@ -1,34 +1,73 @@
 //! Adapters that carry the node's datagrams to modems.
 
+pub(crate) mod ardop;
+mod device;
 pub(crate) mod kiss;
+#[cfg(test)]
+mod testing;
 mod udp;
 
+use std::collections::HashMap;
 use std::io;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use anyhow::{Result, bail};
+pub(crate) use device::ReceivedFrame;
+use device::{Device, DeviceTask};
 use serde::{Deserialize, Serialize};
 use thicket_core::Instant;
-pub(crate) use udp::{SharedSocket, UdpLink, UdpSockets};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+pub(crate) use udp::{SharedSocket, UdpLink};
 
-use crate::config::{LinkConfig, NetConfig};
+use crate::config::{LinkConfig, NetConfig, ServerConfig, UdpConfig};
+use crate::driver::Clock;
 
-/// Receives the datagrams of the TNCs.
-pub(crate) trait DatagramSink: Clone + Send + Sync + 'static {
-    /// `link_index` is an index in `ServerConfig::links` followed by `ServerConfig::nets`.
-    fn deliver_datagram(&self, link_index: usize, datagram: Vec<u8>) -> impl Future<Output = ()> + Send;
+/// The devices wait for the node's thread once this many frames do.
+const MAX_RECEIVED_FRAMES: usize = 64;
+
+/// One link's or net's access to its modem. Several may share a socket or a device.
+pub(crate) trait Modem: Send + Sync {
+    /// Never blocks: a datagram that the modem cannot take soon is lost, and counted in the status.
+    fn offer_datagram(&self, now: Instant, datagram: &[u8]);
+
+    /// Includes what the modem has reported about the offered datagrams.
+    fn get_status(&self) -> AdapterStatus;
+
+    /// Returns the datagram in `frame`, if that is for this link or net.
+    fn extract_datagram<'a>(&self, _frame: &'a ReceivedFrame) -> Option<&'a [u8]> {
+        None
+    }
+
+    /// The node's thread reads UDP sockets itself, and follows their peers' addresses.
+    fn get_udp_link(&self) -> Option<&UdpLink> {
+        None
+    }
 }
 
-/// The condition of one UDP socket or TNC.
+/// Returns the index of the first of `modems` that `frame` is for, and its datagram.
+pub(crate) fn route_frame<'a>(modems: &[Arc<dyn Modem>], frame: &'a ReceivedFrame) -> Option<(usize, &'a [u8])> {
+    let result = modems.iter().enumerate().find_map(|(index, modem)| Some((index, modem.extract_datagram(frame)?)));
+    frame.state.lock_status().unmatched_datagrams += u64::from(result.is_none());
+    result
+}
+
+/// The condition of one socket or device.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AdapterStatus {
     pub name: String,
-    /// Why the TNC is disconnected, or why the socket is not bound or its last send failed.
+    /// Why the device is disconnected or does not respond, or why the socket is not bound or its last send failed.
     pub error: Option<String>,
-    /// Outgoing datagrams that the socket or TNC did not take.
+    /// Outgoing datagrams that the socket or device did not take.
     pub unsent_datagrams: u64,
     /// Incoming datagrams whose addresses belong to no link.
     pub unmatched_datagrams: u64,
+    /// The datagrams that the modem has reported as transmitted. `None` if it reports nothing.
+    #[serde(default)]
+    pub transmitted_datagrams: Option<u64>,
+    /// How often a working device has failed.
+    #[serde(default)]
+    pub failure_count: u64,
 }
 
 struct AdapterState(Mutex<AdapterStatus>);
@@ -43,64 +82,92 @@ impl AdapterState {
     }
 
     fn set_error(&self, error: Option<io::Error>) {
-        self.lock_status().error = error.map(|error| error.to_string());
+        let mut status = self.lock_status();
+        status.failure_count += u64::from(status.error.is_none() && error.is_some());
+        status.error = error.map(|error| error.to_string());
     }
 }
 
-/// The transmitting half of one link. It never blocks: a datagram that the adapter cannot take is lost.
-pub(crate) enum LinkSender {
-    Udp(UdpLink),
-    Kiss(kiss::KissSender),
-}
+/// What is open, by its configuration. An entry closes when its last user is dropped.
+struct OpenResources<T>(HashMap<String, Weak<T>>);
 
-impl LinkSender {
-    pub fn send_datagram(&self, now: Instant, datagram: &[u8]) {
-        match self {
-            Self::Udp(link) => link.send_datagram(now, datagram),
-            Self::Kiss(sender) => sender.send_datagram(datagram),
-        }
-    }
-
-    pub fn get_udp_link(&self) -> Option<&UdpLink> {
-        match self {
-            Self::Udp(link) => Some(link),
-            Self::Kiss(_) => None,
-        }
-    }
-
-    pub fn get_adapter_status(&self) -> AdapterStatus {
-        match self {
-            Self::Udp(link) => link.get_adapter_status(),
-            Self::Kiss(sender) => sender.state.lock_status().clone(),
-        }
+impl<T> OpenResources<T> {
+    fn get_or_open(&mut self, key: String, open: impl FnOnce() -> T) -> Arc<T> {
+        self.0.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            self.0.retain(|_, resource| resource.strong_count() > 0);
+            let resource = Arc::new(open());
+            self.0.insert(key, Arc::downgrade(&resource));
+            resource
+        })
     }
 }
 
-/// The receiving halves of all links.
-#[derive(Default)]
+/// Opens modems. A socket or device that is still in use is shared, so a change of one link leaves the others connected.
 pub(crate) struct Adapters {
-    pub udp_sockets: UdpSockets,
-    pub tncs: kiss::Tncs,
+    runtime: Handle,
+    clock: Arc<Clock>,
+    received_frames: mpsc::Sender<ReceivedFrame>,
+    sockets: OpenResources<SharedSocket>,
+    udp_links: OpenResources<UdpLink>,
+    devices: OpenResources<Device>,
 }
 
 impl Adapters {
-    /// Binds the UDP sockets; TNCs connect later. Returns a sender for each of `links`, then of `nets`.
-    pub fn open(links: &[LinkConfig], nets: &[NetConfig]) -> Result<(Self, Vec<LinkSender>)> {
-        let mut adapters = Self::default();
-        let open_link = |(index, link): (usize, &LinkConfig)| match (&link.udp, &link.kiss) {
-            (Some(udp), None) => Ok(LinkSender::Udp(adapters.udp_sockets.add_link(udp))),
-            (None, Some(kiss)) => adapters.tncs.add_link(index, kiss).map(LinkSender::Kiss),
-            _ => bail!("links[{index}] must have exactly one of udp and kiss"),
-        };
-        let mut senders = links.iter().enumerate().map(open_link).collect::<Result<Vec<_>>>()?;
-        for net in nets {
-            let (index, has_carrier_sense) = (senders.len(), net.resolve_properties()?.carrier_sense);
-            senders.push(match (&net.udp, net.resolve_kiss()) {
-                (Some(udp), None) => LinkSender::Udp(adapters.udp_sockets.add_link(udp)),
-                (None, Some(kiss)) => LinkSender::Kiss(adapters.tncs.add_net(index, &kiss, has_carrier_sense)?),
-                _ => bail!("net {:?} must have exactly one of udp and kiss", net.name),
-            });
+    /// Also returns the frames that the devices receive. Call it within the runtime that is to run them.
+    pub fn new(clock: Arc<Clock>) -> (Self, mpsc::Receiver<ReceivedFrame>) {
+        let (received_frames, receiver) = mpsc::channel(MAX_RECEIVED_FRAMES);
+        let (sockets, udp_links, devices) =
+            (OpenResources(HashMap::new()), OpenResources(HashMap::new()), OpenResources(HashMap::new()));
+        (Self { runtime: Handle::current(), clock, received_frames, sockets, udp_links, devices }, receiver)
+    }
+
+    /// Returns a modem for each of `config.links`, then of `config.nets`. Sockets are bound at once, and devices connect later.
+    pub fn open_modems(&mut self, config: &ServerConfig) -> Result<Vec<Arc<dyn Modem>>> {
+        let mut modems = config.links.iter().map(|link| self.open_link(link)).collect::<Result<Vec<_>>>()?;
+        for net in &config.nets {
+            modems.push(self.open_net(net)?);
         }
-        Ok((adapters, senders))
+        Ok(modems)
+    }
+
+    pub fn list_sockets(&self) -> Vec<Arc<SharedSocket>> {
+        self.sockets.0.values().filter_map(Weak::upgrade).collect()
+    }
+
+    fn open_link(&mut self, link: &LinkConfig) -> Result<Arc<dyn Modem>> {
+        Ok(match (&link.udp, &link.kiss) {
+            (Some(udp), None) => self.open_udp(format!("link {:?} to {:?}", link.name, link.peer), udp),
+            (None, Some(kiss)) => Arc::new(kiss::KissModem::open(self, kiss::Route::new(kiss)?, false)),
+            _ => bail!("link {:?} must have exactly one of udp and kiss", link.name),
+        })
+    }
+
+    fn open_net(&mut self, net: &NetConfig) -> Result<Arc<dyn Modem>> {
+        Ok(match (&net.udp, net.resolve_kiss(), net.resolve_ardop()) {
+            (Some(udp), None, None) => self.open_udp(format!("net {:?}", net.name), udp),
+            (None, Some(kiss), None) => {
+                let has_carrier_sense = net.resolve_properties()?.carrier_sense;
+                Arc::new(kiss::KissModem::open(self, kiss::Route::for_net(&kiss)?, has_carrier_sense))
+            }
+            (None, None, Some((address, mode))) => Arc::new(ardop::ArdopModem::open(self, address, mode)),
+            _ => bail!("net {:?} must have exactly one of udp, kiss and ardop", net.name),
+        })
+    }
+
+    fn open_udp(&mut self, owner: String, config: &UdpConfig) -> Arc<UdpLink> {
+        let socket = self.sockets.get_or_open(config.bind.to_string(), || SharedSocket::new(config.bind));
+        let key = format!("{owner} {config:?}");
+        self.udp_links.get_or_open(key, || UdpLink::new(socket, config, &self.runtime, &self.clock))
+    }
+
+    /// Keeps a socket open that no link uses yet.
+    pub fn open_socket(&mut self, bind: std::net::SocketAddr) -> Arc<SharedSocket> {
+        self.sockets.get_or_open(bind.to_string(), || SharedSocket::new(bind))
+    }
+
+    /// `name` is shown in the status. `protocol` has all that the connection depends on.
+    fn open_device(&mut self, name: String, protocol: impl device::Protocol) -> Arc<Device> {
+        let key = format!("{protocol:?}");
+        self.devices.get_or_open(key, || DeviceTask::spawn(&self.runtime, name, protocol, self.received_frames.clone()))
     }
 }

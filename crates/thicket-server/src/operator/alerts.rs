@@ -94,7 +94,18 @@ fn list_server_alerts(report: &StatusReport) -> Vec<Alert> {
         let problem = "the links are overloaded, so sends may be refused".to_owned();
         Alert::new("overload", problem, "Ask staff to send less, and look for a link with a long queue delay.")
     });
-    storage.into_iter().chain(adapters).chain(find_reachability_alert(report)).chain(lag).chain(overload).collect()
+    let pause = (report.radio.pause_s > 0).then(|| {
+        let problem = format!("the radio is paused for another {}", format_seconds(report.radio.pause_s.into()));
+        Alert::new("pause", problem, "Messages wait meanwhile. `thicket radio resume` ends the pause.")
+    });
+    storage
+        .into_iter()
+        .chain(pause)
+        .chain(adapters)
+        .chain(find_reachability_alert(report))
+        .chain(lag)
+        .chain(overload)
+        .collect()
 }
 
 fn find_reachability_alert(report: &StatusReport) -> Option<Alert> {
@@ -130,6 +141,7 @@ fn find_link_alert(report: &StatusReport, config: &LinkConfig, status: &LinkStat
     let is_budget_spent = status.remaining_budget_bytes.is_some_and(|bytes| bytes < config.get_mtu_bytes().into());
     let (kind, problem, duration_s, action) = match &status.state {
         LinkState::Standby => return None,
+        _ if report.radio.quiet_names.contains(&config.name) => return None,
         _ if is_budget_spent => (
             "budget",
             "has spent its budget".to_owned(),
@@ -172,11 +184,14 @@ fn find_link_alert(report: &StatusReport, config: &LinkConfig, status: &LinkStat
 
 fn find_net_alert(report: &StatusReport, name: &str, net: &NetStatus) -> Option<Alert> {
     let heard_s = net.stations.iter().filter_map(|station| station.last_heard_s).min_by(f64::total_cmp);
-    let (kind, problem, duration_s, action) = if report.uptime_s < CONNECT_TIMEOUT_S {
+    let has_stations = |net: &NetStatus| net.list_heard_stations().next().is_some();
+    let is_tuned_elsewhere = report.is_mobile && !has_stations(net) && report.node.nets.iter().any(has_stations);
+    let is_quiet = report.radio.quiet_names.iter().any(|quiet_name| quiet_name == name);
+    let (kind, problem, duration_s, action) = if report.uptime_s < CONNECT_TIMEOUT_S || is_tuned_elsewhere || is_quiet {
         return None;
-    } else if net.list_heard_stations().next().is_none() {
+    } else if !has_stations(net) {
         let action = if heard_s.is_none() && net.counters.unreadable_frames > 0 {
-            "Frames arrive but are unreadable. Check that every station has the same station list and roster."
+            "Frames arrive but are unreadable. Check that the other stations have the update that adds this one, and the same net name."
         } else {
             "Check the radio, its frequency and its antenna."
         };

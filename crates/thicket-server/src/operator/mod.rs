@@ -1,4 +1,4 @@
-//! The operator's listener: status page, metrics, health and roster updates.
+//! The operator's listener: status page, metrics, health, roster updates and the radio's pause.
 //!
 //! It has no authentication. It reveals no message or key, and a roster update is authenticated by its signature.
 
@@ -20,7 +20,7 @@ use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{StatusCode, header};
 use axum::response::{Html, IntoResponse};
-use axum::routing::{get, post};
+use axum::routing::{get, post, put};
 use axum::{Json, Router, middleware};
 pub(crate) use monitor::log_status_changes;
 pub use report::{AdapterStatus, StatusReport};
@@ -30,7 +30,7 @@ use tokio::net::TcpListener;
 use crate::ServerContext;
 use crate::camps::{CampList, list_camps};
 use crate::config::ServerConfig;
-use crate::driver::NodeHandle;
+use crate::driver::{MAX_RADIO_PAUSE, NodeHandle, RadioStatus};
 use crate::files::read_text;
 use crate::http::serve_router;
 use crate::roster::{Roster, RosterHistory, Update, parse_update_file};
@@ -71,6 +71,7 @@ pub(crate) async fn start_operator_listener(context: ServerContext) -> Result<im
         .route("/health", get(get_health))
         .route("/roster", post(post_roster_updates).with_state(context.clone()))
         .route("/roster/reload", post(reload_roster_file))
+        .route("/radio/pause", put(put_radio_pause))
         .layer(middleware::map_request_with_state(context.config.operator.allow_remote, check_host))
         .with_state(context.node);
     Ok(serve_router(listener, router, None, context.shutdown.cancelled_owned()))
@@ -118,6 +119,14 @@ async fn get_health(State(node): State<NodeHandle>) -> HttpResult<&'static str> 
 
 async fn reload_roster_file(State(node): State<NodeHandle>) -> HttpResult<()> {
     node.reload_roster_file().await.map_err(|error| (StatusCode::CONFLICT, format!("{error:#}\n")))
+}
+
+/// The body is a number of seconds. A browser sends no `PUT` for a page of another origin.
+async fn put_radio_pause(State(node): State<NodeHandle>, body: String) -> HttpResult<Json<RadioStatus>> {
+    let duration = body.trim().parse().ok().map(Duration::from_secs).filter(|duration| *duration <= MAX_RADIO_PAUSE);
+    let describe_error = || format!("the body is {body:?}, but must be 0 to {} seconds\n", MAX_RADIO_PAUSE.as_secs());
+    let duration = duration.ok_or_else(|| (StatusCode::BAD_REQUEST, describe_error()))?;
+    node.pause_radio(duration).await.map(Json).map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error}\n")))
 }
 
 /// Fails if `server` is retired in `roster` or by one of `updates`. Its neighbours drop their links at that update, so they would

@@ -5,6 +5,7 @@ use thicket_core::{LinkId, LinkState, LinkStatus, NetStatus, ServerId, Status};
 
 use super::Alert;
 use crate::config::{BudgetConfig, LinkConfig, ModemConfig};
+use crate::driver::RadioStatus;
 pub use crate::links::AdapterStatus;
 
 /// The body of `GET /status`.
@@ -32,6 +33,11 @@ pub struct StatusReport {
     pub modems: Vec<ModemConfig>,
     /// In the order of `node.nets`.
     pub net_names: Vec<String>,
+    /// Whether the nets share one radio, so that only one is heard at a time.
+    #[serde(default)]
+    pub is_mobile: bool,
+    #[serde(default)]
+    pub radio: RadioStatus,
     pub adapters: Vec<AdapterStatus>,
     /// The size of the database without its free pages; `None` if it cannot be read.
     pub database_bytes: Option<u64>,

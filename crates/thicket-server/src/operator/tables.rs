@@ -212,9 +212,15 @@ impl StatusReport {
                 if adapter.error.is_some() { "failing" } else { "ok" }.to_owned(),
                 adapter.unsent_datagrams.to_string(),
                 adapter.unmatched_datagrams.to_string(),
+                format_optional(adapter.transmitted_datagrams),
+                adapter.failure_count.to_string(),
             ]
         });
-        Table::new("Adapters", ["adapter", "state", "dropped on send", "from unknown address"], rows)
+        Table::new(
+            "Adapters",
+            ["adapter", "state", "dropped on send", "from unknown address", "transmitted", "failures"],
+            rows,
+        )
     }
 
     fn build_tree_table(&self) -> Table {

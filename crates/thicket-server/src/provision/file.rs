@@ -13,14 +13,12 @@ use super::camp_names;
 use super::nets::{Net, convert_shared_links};
 use super::planning::{self, CampPlanning, LinkPlanning};
 use super::spreadsheet::read_rows;
-use crate::config::{KissConfig, LinkConfig, RemoteAddress, ServerConfig, UdpConfig};
+use crate::config::{KissConfig, LinkConfig, NAT_KEEP_ALIVE_S, RemoteAddress, ServerConfig, UdpConfig};
 use crate::files::read_toml;
 use crate::keys::PublicKey;
 use crate::problems::Problems;
 use crate::roster::Roster;
 
-/// Many NATs forget a UDP mapping after 30 s.
-const NAT_KEEP_ALIVE_S: f64 = 25.0;
 const CAMP_FIELDS: [&str; 8] =
     ["public_key", "address", "retired", "keep_config", "latitude", "longitude", "staff", "hours"];
 const LINK_FIELDS: [&str; 10] =
@@ -259,6 +257,7 @@ impl Camp {
     pub fn build_config(&self) -> Result<ServerConfig> {
         ensure!(!self.settings.contains_key("links"), "links must be listed in [[links]], outside the camp");
         ensure!(!self.settings.contains_key("nets"), "nets must be listed in [[nets]], outside the camp");
+        ensure!(!self.settings.contains_key("versions"), "versions is set by `thicket provision`");
         parse_settings(&self.settings, &[("name", &self.name)], &CAMP_FIELDS)
     }
 }

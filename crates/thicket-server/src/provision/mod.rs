@@ -5,6 +5,7 @@
 mod camp_files;
 mod camp_names;
 mod confusables;
+mod connections;
 mod file;
 mod nets;
 pub mod planning;
@@ -21,11 +22,11 @@ pub use nets::Net;
 pub use rebuild::{FEDERATION_FILE_NAME, ServerExport, rebuild_directory, replace_coalition_key};
 use thicket_core::{Key, Layout, ServerId, plan_layout};
 
-use crate::config::{LinkConfig, ServerConfig};
+use crate::config::{LinkConfig, NetConfig, ServerConfig};
 use crate::files::{create_directory, read_text, write_text};
 use crate::keys::{CoalitionKey, PublicKey, ServerKey};
 use crate::problems::Problems;
-use crate::roster::{Roster, RosterHistory, RosterRoom, RosterServer, Update, format_update_file};
+use crate::roster::{ConnectionUpdate, Roster, RosterHistory, RosterRoom, RosterServer, Update, format_update_file};
 
 pub const COALITION_KEY_FILE_NAME: &str = "coalition.key";
 pub const UPDATE_FILE_NAME: &str = "roster-updates.txt";
@@ -42,7 +43,9 @@ pub struct ProvisionSummary {
     pub changed_entries: Vec<RosterServer>,
     /// The same for its rooms.
     pub changed_rooms: Vec<RosterRoom>,
-    /// The camps whose configuration file is new or changed.
+    /// The same for its links and nets.
+    pub changed_connections: Vec<ConnectionUpdate>,
+    /// The camps whose configuration file is new, or has changes that the updates do not carry.
     pub changed_camps: Vec<String>,
     /// The other camps that have a neighbour with a new key. After a disk loss, only their roster file lets them reach it.
     pub neighbors_of_rekeyed_camps: Vec<String>,
@@ -58,7 +61,7 @@ pub fn provision_federation(
     let camps_directory = output_directory.join(CAMPS_DIRECTORY_NAME);
     let previous = roster_path.try_exists()?.then(|| Roster::load(&roster_path)).transpose()?;
     let file = &FederationFile::load_for_roster(federation_path, previous.as_ref().unwrap_or(&Roster::default()))?;
-    let configs = file.build_configs()?;
+    let mut configs = file.build_configs()?;
     let mut summary = ProvisionSummary { is_new_federation: previous.is_none(), ..ProvisionSummary::default() };
 
     if summary.is_new_federation {
@@ -76,7 +79,14 @@ pub fn provision_federation(
     );
     let conflicts = find_forbidden_changes(file, &roster).into_result();
     conflicts.with_context(|| format!("the file conflicts with {}", roster_path.display()))?;
+    if roster.connections.is_empty() {
+        let existing = Vec::from_iter(
+            roster.servers.iter().filter_map(|server| camp_files::read_config(&camps_directory, &server.name)),
+        );
+        connections::record_existing_connections(&mut roster, &existing);
+    }
     let (previous_roster, mut new_keys) = (roster.clone(), Vec::new());
+    summary.changed_connections = connections::update_connections(file, &mut configs, &mut roster)?;
     for camp in &file.camps {
         let public_key = match camp.public_key.or(roster.find_entry(&camp.name).map(|entry| entry.public_key)) {
             Some(public_key) => public_key,
@@ -116,13 +126,14 @@ pub fn provision_federation(
     if !updates.is_empty() {
         write_text(&output_directory.join(UPDATE_FILE_NAME), &(updates + &history_text))?;
     }
-    summary.changed_camps = camp_files::write_camp_files(&camps_directory, &configs, &roster)?;
+    summary.changed_camps =
+        camp_files::write_camp_files(&camps_directory, &configs, roster.clone(), &summary.changed_connections)?;
     let is_rekeyed = |name: &String| {
         let keys = [&previous_roster, &roster].map(|roster| roster.find_entry(name).map(|entry| entry.public_key));
         keys[0] != keys[1]
     };
     let neighbors = configs.iter().filter(|config| {
-        let stations = config.nets.iter().flat_map(|net| &net.stations);
+        let stations = config.nets.iter().flat_map(NetConfig::list_stations);
         !summary.changed_camps.contains(&config.name)
             && config.links.iter().map(|link| &link.peer).chain(stations).any(is_rekeyed)
     });

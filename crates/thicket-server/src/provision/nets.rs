@@ -8,7 +8,7 @@ use toml::Table;
 
 use super::file::{Camp, Link, build_link, parse_settings};
 use super::planning::LinkPlanning;
-use crate::config::{BudgetConfig, KissConfig, LinkConfig, NetConfig, UdpConfig};
+use crate::config::{ArdopConfig, BudgetConfig, KissConfig, LinkConfig, NetConfig, UdpConfig};
 use crate::problems::Problems;
 
 /// The size of the header that `station` and `peer_station` select, which a net does without.
@@ -40,19 +40,24 @@ pub struct Net {
 struct Radio {
     udp: Option<UdpConfig>,
     kiss: Option<KissConfig>,
+    ardop: Option<ArdopConfig>,
     budget: Option<BudgetConfig>,
 }
 
 impl Net {
     /// Returns the net as it appears in the configuration of `station`.
     pub fn build_config(&self, station: &str) -> Result<NetConfig> {
+        ensure!(
+            !self.settings.contains_key("later_stations"),
+            "later_stations is set by `thicket provision`; list every station in stations"
+        );
         let mut settings = self.settings.clone();
         settings.insert("stations".to_owned(), self.stations.clone().into());
         let mut config: NetConfig = parse_settings(&settings, &[("name", &self.name)], &NET_FIELDS)?;
         if let Some(radio) = self.radios.get(station) {
             config.budget = radio.budget.or(config.budget);
-            if radio.udp.is_some() || radio.kiss.is_some() {
-                (config.udp, config.kiss) = (radio.udp.clone(), radio.kiss.clone());
+            if radio.udp.is_some() || radio.kiss.is_some() || radio.ardop.is_some() {
+                (config.udp, config.kiss, config.ardop) = (radio.udp.clone(), radio.kiss.clone(), radio.ardop);
             }
         }
         Ok(config)
@@ -168,6 +173,7 @@ fn merge_links(links: &[Link], camps: &[Camp]) -> Result<Net> {
         frame_overhead_bytes: Some(frame_overhead_bytes),
         mtu_bytes: configs.iter().map(|link| link.get_mtu_bytes()).min(),
         block_bytes: find_maximum(|link| link.block_bytes),
+        quiet_hours: configs.iter().find_map(|link| link.quiet_hours.clone()),
         ..NetConfig::default()
     })?;
     settings.remove("name");

@@ -1,13 +1,11 @@
 //! The fields of a federation file that only `thicket plan` uses.
 
-use std::ops::Range;
-
 use serde::Deserialize;
+pub use thicket_config::{Hours, SECONDS_PER_DAY};
 
 use super::FederationFile;
 use crate::problems::Problems;
 
-pub const SECONDS_PER_DAY: u32 = 86_400;
 /// Absorbs the rounding of shares such as three times 0.334.
 const SHARE_TOLERANCE: f64 = 0.01;
 const MAX_STAFF_COUNT: u32 = 100_000;
@@ -38,7 +36,7 @@ impl LinkPlanning {
     pub(super) fn merge_worst<'a>(plannings: impl Iterator<Item = &'a Self> + Clone) -> Self {
         let get_share = |fade: &FadeConfig| fade.mean_duration_s / (fade.mean_duration_s + fade.mean_interval_s);
         let fades = plannings.clone().filter_map(|planning| planning.fade);
-        let count_seconds = |hours: &&Hours| hours.0.iter().map(ExactSizeIterator::len).sum::<usize>();
+        let count_seconds = |hours: &&Hours| hours.get_intervals_s().iter().map(ExactSizeIterator::len).sum::<usize>();
         Self {
             bit_error_rate: plannings.clone().map(|planning| planning.bit_error_rate).fold(0.0, f64::max),
             fade: fades.max_by(|x, y| get_share(x).total_cmp(&get_share(y))),
@@ -53,42 +51,6 @@ impl LinkPlanning {
 pub struct FadeConfig {
     pub mean_interval_s: f64,
     pub mean_duration_s: f64,
-}
-
-/// Intervals of each day, written like `06:00-09:30, 22:00-02:00`.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-#[serde(try_from = "String")]
-pub struct Hours(Vec<Range<u32>>);
-
-impl Hours {
-    /// Returns seconds from midnight, in order of their start. An interval that passes midnight ends after 86,400.
-    pub fn get_intervals_s(&self) -> &[Range<u32>] {
-        &self.0
-    }
-}
-
-impl TryFrom<String> for Hours {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        let parse_interval = |interval: &str| {
-            let (start, end) = interval.split_once(['-', '–'])?;
-            let (start_s, end_s) = (parse_time_of_day(start)?, parse_time_of_day(end)?);
-            (start_s != end_s).then_some(start_s..if end_s > start_s { end_s } else { end_s + SECONDS_PER_DAY })
-        };
-        let intervals: Option<Vec<_>> = text.split([',', ';']).map(parse_interval).collect();
-        let mut intervals = intervals
-            .ok_or_else(|| format!("hours is {text:?}, expected intervals like \"06:00-09:30, 22:00-02:00\""))?;
-        intervals.sort_by_key(|interval| interval.start);
-        Ok(Self(intervals))
-    }
-}
-
-/// Parses `6`, `06:30` or `24:00` into seconds from midnight.
-fn parse_time_of_day(text: &str) -> Option<u32> {
-    let (hour, minute) = text.trim().split_once(':').unwrap_or((text.trim(), "0"));
-    let (hour, minute) = (u32::from(hour.parse::<u8>().ok()?), u32::from(minute.parse::<u8>().ok()?));
-    Some(hour * 3600 + minute * 60).filter(|&time_s| minute < 60 && time_s <= SECONDS_PER_DAY)
 }
 
 pub(super) fn find_problems(file: &FederationFile) -> Problems {

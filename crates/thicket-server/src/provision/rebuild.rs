@@ -7,11 +7,13 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
+use super::connections::record_existing_connections;
 use super::{COALITION_KEY_FILE_NAME, ROSTER_FILE_NAME};
 use crate::config::{LinkConfig, LoadedFiles, NetConfig, ServerConfig};
+use crate::connections::apply_entry;
 use crate::files::{create_directory, read_toml, write_toml};
 use crate::keys::{CoalitionKey, PublicKey};
-use crate::roster::{Dispute, DisputedNumber, Roster, RosterServer};
+use crate::roster::{Connection, Dispute, DisputedNumber, Roster, RosterServer};
 
 pub const FEDERATION_FILE_NAME: &str = "federation.toml";
 
@@ -30,7 +32,15 @@ impl ServerExport {
         let files = LoadedFiles::load(ServerConfig::load(config_path)?)?;
         let updates = files.read_roster_payloads()?.iter().map(hex::encode).collect();
         // Unlike `ServerConfig::load`, this keeps relative paths.
-        Ok(Self { updates, roster: files.base_roster, config: read_toml(config_path)? })
+        let (sources, roster) = (&files.connections, files.read_effective_roster()?);
+        let mut config = sources.local.apply_devices(&read_toml(config_path)?);
+        // The federation file is to say what the coordinator has signed, even if that is still on trial here.
+        let pending = Vec::from_iter(roster.connections.values().filter(|update| sources.is_pending(update)));
+        for update in sources.list_updates(&pending) {
+            apply_entry(&mut config, &update.entry, &sources.local.devices)
+                .with_context(|| format!("cannot export {update}"))?;
+        }
+        Ok(Self { updates, roster: files.base_roster, config })
     }
 
     pub fn format_toml(&self) -> Result<String> {
@@ -59,6 +69,7 @@ pub fn rebuild_directory(exports: &[ServerExport], output_directory: &Path) -> R
         *version = version.saturating_add(1);
     }
     roster.find_problems().into_result()?;
+    record_existing_connections(&mut roster, exports.iter().map(|export| &export.config));
     let file = build_federation_file(&roster, exports)?;
     create_directory(output_directory)?;
     write_toml(&file_path, &file)?;
@@ -71,6 +82,7 @@ fn merge_rosters(exports: &[ServerExport]) -> Result<Roster> {
     let count_changes = |roster: &&Roster| {
         let versions =
             roster.servers.iter().map(|entry| entry.version).chain(roster.rooms.iter().map(|room| room.version));
+        let versions = versions.chain(roster.connections.values().map(|update| update.version));
         (roster.founding_key.is_some(), versions.map(u64::from).sum::<u64>())
     };
     let latest = exports.iter().map(|export| &export.roster).max_by_key(count_changes);
@@ -103,7 +115,7 @@ fn build_federation_file(roster: &Roster, exports: &[ServerExport]) -> Result<Ta
             add_link_end(&mut links, &entry.name, link)?;
         }
         for net in config.iter().flat_map(|config| &config.nets) {
-            add_station(&mut nets, &entry.name, net)?;
+            add_station(&mut nets, roster, &entry.name, net)?;
         }
     }
     let rooms = roster.rooms.iter().map(|room| {
@@ -137,6 +149,7 @@ fn build_camp(entry: &RosterServer, config: Option<&ServerConfig>) -> Result<Tab
     let mut camp = config.map(Table::try_from).transpose()?.unwrap_or_default();
     camp.remove("links");
     camp.remove("nets");
+    camp.remove("versions");
     camp.insert("name".to_owned(), entry.name.as_str().into());
     camp.insert("public_key".to_owned(), entry.public_key.to_string().into());
     let flags = [("retired", entry.retired), ("keep_config", config.is_none() && !entry.retired)];
@@ -163,10 +176,19 @@ fn add_link_end(links: &mut Vec<Table>, camp: &str, link: &LinkConfig) -> Result
 }
 
 /// Adds the radio of `camp` to the entry for `net`, which the first of its stations makes.
-fn add_station(nets: &mut Vec<Table>, camp: &str, net: &NetConfig) -> Result<()> {
-    let mut settings = Table::try_from(net)?;
+fn add_station(nets: &mut Vec<Table>, roster: &Roster, camp: &str, net: &NetConfig) -> Result<()> {
+    let latest = roster.connections.values().find_map(|update| match &update.entry {
+        Connection::Net(entry) if entry.net.name == net.name => Some(entry),
+        _ => None,
+    });
+    let latest = latest.expect("the roster has the nets of all exports");
+    if !latest.has_member(&camp.to_owned()) {
+        return Ok(());
+    }
+    let stations = latest.net.list_stations().filter(|station| latest.has_member(station)).cloned().collect();
+    let mut settings = Table::try_from(NetConfig { stations, later_stations: Vec::new(), ..net.clone() })?;
     let take_field = |field: &str| Some((field.to_owned(), settings.remove(field)?));
-    let radio: Table = ["udp", "kiss", "budget"].into_iter().filter_map(take_field).collect();
+    let radio: Table = ["udp", "kiss", "ardop", "budget"].into_iter().filter_map(take_field).collect();
     let index = nets.iter().position(|other| other["name"] == settings["name"]).unwrap_or_else(|| {
         nets.push(settings);
         nets.len() - 1

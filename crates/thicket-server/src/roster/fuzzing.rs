@@ -3,7 +3,7 @@
 use ed25519_dalek::SigningKey;
 
 use super::update::sign_body;
-use super::{RoomUpdate, Roster, RosterServer, Update};
+use super::{ConnectionUpdate, RoomUpdate, Roster, RosterServer, Update};
 use crate::keys::{CoalitionKey, PublicKey};
 
 const RETIRED_OFFSET: usize = 4;
@@ -24,6 +24,7 @@ pub fn check_signed_update(body: &[u8]) {
     }
     roster.apply_updates(&[payload]);
     roster.apply_room_updates(Vec::from_iter(RoomUpdate::parse_body(body)));
+    ConnectionUpdate::parse_body(body).into_iter().for_each(|update| roster.apply_connection_update(update));
     _ = roster.find_problems();
 }
 

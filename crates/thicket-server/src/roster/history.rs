@@ -24,6 +24,7 @@ fn describe_entry(update: &Update) -> (String, String) {
     let label = match update {
         Update::Server(update) => format!("server {} version {}", update.server.0, update.entry.version),
         Update::Room(update) => format!("room {} version {}", update.index, update.version),
+        Update::Connection(update) => format!("{} version {}", update.entry.get_label(), update.version),
     };
     (label, hex::encode(&Sha256::digest(update.encode_body())[..DIGEST_BYTES]))
 }
@@ -55,6 +56,10 @@ impl RosterHistory {
             Update::Server(update) if update.entry.retired => None,
             Update::Server(update) => roster.build_server_update(update.server).map(Update::Server),
             Update::Room(update) => roster.build_room_update(update.index).map(Update::Room),
+            Update::Connection(update) => roster
+                .connections
+                .get(&update.entry.get_label())
+                .map(|current| Update::Connection(current.clone().into())),
         };
         let Some(current) = current else { return Ok(()) };
         let (label, digest) = describe_entry(&current);

@@ -1,6 +1,7 @@
 //! The roster: the servers, configured rooms and settings that the whole federation shares.
 
 mod conflicts;
+mod connection_update;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
 mod history;
@@ -15,6 +16,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 pub use conflicts::{Dispute, DisputedNumber};
+pub use connection_update::{Connection, ConnectionUpdate, NetEntry, Radio};
 pub use history::RosterHistory;
 pub use room_update::RoomUpdate;
 pub use rooms::RosterRoom;
@@ -27,7 +29,7 @@ use crate::files::{read_toml, write_toml};
 use crate::keys::PublicKey;
 use crate::problems::Problems;
 
-/// The content of `roster.toml`. Signed updates change `servers` and `rooms` at run time; the other settings are fixed.
+/// The content of `roster.toml`. Signed updates change `servers`, `rooms` and `connections` at run time; the other settings are fixed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Roster {
@@ -46,6 +48,9 @@ pub struct Roster {
     pub replaced_keys: BTreeMap<String, BTreeSet<PublicKey>>,
     /// Computed from the links at the founding.
     pub layout: Option<Layout>,
+    /// Links and nets, by their labels. A server has those that have changed since the founding, if it was sent them.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub connections: BTreeMap<String, ConnectionUpdate>,
     #[serde(skip)]
     pub disputes: Vec<Dispute>,
     /// The names that have lost their ID in a dispute, which may have ended since.
@@ -82,6 +87,7 @@ impl Default for Roster {
         let (servers, rooms, replaced_keys, disputes) = Default::default();
         Self {
             layout: None,
+            connections: BTreeMap::new(),
             coalition_key: None,
             founding_key: None,
             tree_count: DEFAULT_TREE_COUNT,

@@ -11,12 +11,13 @@ use ed25519_dalek::{SIGNATURE_LENGTH, Signature, Signer, VerifyingKey};
 use thicket_core::{MAX_DRAFT_BYTES, ServerId};
 
 use super::conflicts::merge_entries;
-use super::{RoomUpdate, Roster, RosterServer};
+use super::{ConnectionUpdate, RoomUpdate, Roster, RosterServer};
 use crate::keys::{CoalitionKey, PublicKey};
 
 /// Signed before the body, so that a signature is valid for no other purpose or format.
 const SIGNATURE_CONTEXT: &[u8] = b"thicket roster update 1";
 const ROOM_SIGNATURE_CONTEXT: &[u8] = b"thicket room update 1";
+const CONNECTION_SIGNATURE_CONTEXT: &[u8] = b"thicket connection update 1";
 /// Precedes the payload of a replaced key. The previous release would refuse that update, and takes the line for a comment.
 const REPLACED_KEY_PREFIX: &str = "#key ";
 
@@ -24,6 +25,7 @@ const REPLACED_KEY_PREFIX: &str = "#key ";
 pub enum Update {
     Server(RosterUpdate),
     Room(RoomUpdate),
+    Connection(Box<ConnectionUpdate>),
 }
 
 impl fmt::Display for Update {
@@ -35,6 +37,7 @@ impl fmt::Display for Update {
             Self::Room(update) if update.is_history() => formatter.write_str(&update.name),
             Self::Server(update) => update.entry.fmt(formatter),
             Self::Room(update) => update.fmt(formatter),
+            Self::Connection(update) => update.fmt(formatter),
         }
     }
 }
@@ -44,6 +47,7 @@ impl Update {
         match self {
             Self::Server(update) => update.encode_body(),
             Self::Room(update) => update.encode_body(),
+            Self::Connection(update) => update.encode_body(),
         }
     }
 
@@ -52,7 +56,7 @@ impl Update {
         let byte_count = self.encode_body().len() + SIGNATURE_LENGTH;
         ensure!(
             byte_count <= MAX_DRAFT_BYTES,
-            "the update of {self} has {byte_count} bytes, but the limit is {MAX_DRAFT_BYTES}; list fewer administrators"
+            "the update of {self} has {byte_count} bytes, but the limit is {MAX_DRAFT_BYTES}; list fewer administrators or use shorter names"
         );
         Ok(())
     }
@@ -61,6 +65,7 @@ impl Update {
         match self {
             Self::Server(update) => update.sign_payload(key),
             Self::Room(update) => append_signature(ROOM_SIGNATURE_CONTEXT, &update.encode_body(), key),
+            Self::Connection(update) => append_signature(CONNECTION_SIGNATURE_CONTEXT, &update.encode_body(), key),
         }
     }
 }
@@ -124,6 +129,10 @@ impl Roster {
                 .is_ok()
         };
         if !is_signed(SIGNATURE_CONTEXT) {
+            if is_signed(CONNECTION_SIGNATURE_CONTEXT) {
+                let update = ConnectionUpdate::parse_body(body).context("the update is signed but malformed")?;
+                return Ok(Update::Connection(update.into()));
+            }
             ensure!(
                 is_signed(ROOM_SIGNATURE_CONTEXT),
                 "the update is altered, or is not signed by coalition_key {key}"
@@ -151,6 +160,7 @@ impl Roster {
         match update {
             Update::Server(update) => self.check_conflicts(update),
             Update::Room(update) => self.check_room_conflicts(update),
+            Update::Connection(update) => self.check_connection_conflicts(update),
         }
     }
 
@@ -163,7 +173,9 @@ impl Roster {
         let servers = (0..=u16::MAX).map_while(|index| self.build_server_update(ServerId(index)));
         let rooms = (0..=u16::MAX).map_while(|index| self.build_room_update(index));
         let servers = servers.filter(|update| update.entry.version > 0).map(Update::Server);
-        servers.chain(rooms.filter(|update| update.version > 0).map(Update::Room)).collect()
+        let connections = self.connections.values().filter(|update| update.version > 0);
+        let connections = connections.map(|update| Update::Connection(update.clone().into()));
+        servers.chain(connections).chain(rooms.filter(|update| update.version > 0).map(Update::Room)).collect()
     }
 
     /// A server that trusts a new coalition key ignores the earlier updates that it had not received, and with them the keys that
@@ -177,7 +189,7 @@ impl Roster {
     /// Applies the valid updates among `payloads`. One that adds a server has no effect while a lower index is missing.
     pub fn apply_updates(&mut self, payloads: &[Vec<u8>]) {
         let (mut entries, mut room_updates) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for update in payloads.iter().filter_map(|payload| self.verify_update(payload).ok()) {
+        for update in Vec::from_iter(payloads.iter().filter_map(|payload| self.verify_update(payload).ok())) {
             match update {
                 Update::Server(RosterUpdate { server, entry }) => {
                     entries
@@ -186,6 +198,7 @@ impl Roster {
                         .push(entry);
                 }
                 Update::Room(update) => room_updates.push(update),
+                Update::Connection(update) => self.apply_connection_update(*update),
             }
         }
         for (server, entries) in entries {

@@ -45,6 +45,7 @@ impl ServerStatus {
         let convert_age = |age_s| self.context.node.get_clock().convert_age_to_unix_ms(age_s);
         Ok(StatusView {
             server: own_name.clone(),
+            radio: self.context.node.get_radio_status().await?,
             connected: status.is_connected,
             behind_s: status.lag.map(|lag| lag.delay_s),
             server_count: servers.len(),

@@ -70,6 +70,7 @@ const ASSETS: &[(&str, &str)] = &include_assets![
     "views/forms/totals.js",
     "views/login.js",
     "views/message.js",
+    "views/radio.js",
     "views/relations.js",
     "views/room.js",
     "views/room_dialogs.js",

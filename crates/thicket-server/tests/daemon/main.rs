@@ -1,6 +1,7 @@
 //! Tests of whole servers in this process, with real sockets and databases.
 
 mod accounts;
+mod air;
 mod alert_client;
 mod alert_recovery;
 mod alerts;
@@ -33,10 +34,12 @@ mod messages;
 mod names;
 mod net_provisioning;
 mod operator;
+mod over_the_air;
 mod own_account;
 mod previewed_messages;
 mod previews;
 mod provisioning;
+mod radio_silence;
 mod reading;
 mod relations;
 mod remote_messages;

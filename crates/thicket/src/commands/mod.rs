@@ -17,6 +17,7 @@ mod message_lines;
 mod operator_client;
 mod plan;
 mod provision;
+mod radio;
 mod room;
 mod roster;
 mod run_arguments;
@@ -47,12 +48,15 @@ pub enum Command {
     Cluster(cluster::Command),
     /// Run the link emulator between any UDP programs
     Emulate(emulate::Command),
-    /// List, cut, heal or change the links of a running demo, rehearsal or emulator
+    /// Add a server's link to a hub or name its modem; list, cut, heal or change the links of a demo, rehearsal or emulator
     Link(link::Command),
     /// Run one server
     Serve(serve::Command),
     /// Show a running server's links, trees, backlog and catch-up progress
     Status(status::Command),
+    /// Pause a running server's radios for voice traffic
+    #[command(subcommand)]
+    Radio(radio::Command),
     /// Show when each camp was last heard of and how far behind it is
     Camps(camps::Command),
     /// Post a message
@@ -110,6 +114,7 @@ impl Command {
             Self::Link(command) => command.run(),
             Self::Serve(command) => command.run(),
             Self::Status(command) => command.run(),
+            Self::Radio(command) => command.run(),
             Self::Camps(command) => command.run(),
             Self::Send(command) => command.run(),
             Self::Tail(command) => command.run(),

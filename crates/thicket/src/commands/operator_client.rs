@@ -53,6 +53,10 @@ impl OperatorClient {
         read_body(self.agent.post(format!("{}roster/reload", self.url)).send_empty()).map(drop)
     }
 
+    pub fn pause_radio(&self, duration_s: u64) -> Result<()> {
+        read_body(self.agent.put(format!("{}radio/pause", self.url)).send(duration_s.to_string())).map(drop)
+    }
+
     /// Returns a line for each update in `update_text`.
     pub fn post_roster_updates(&self, update_text: &str) -> Result<String> {
         read_body(self.agent.post(format!("{}roster", self.url)).send(update_text))

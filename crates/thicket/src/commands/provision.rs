@@ -40,9 +40,13 @@ impl Command {
                 print_line!("  {}", directory.join(CAMPS_DIRECTORY_NAME).join(name).join(ROSTER_FILE_NAME).display())?;
             }
         }
-        if !summary.changed_entries.is_empty() || !summary.changed_rooms.is_empty() {
+        if !summary.changed_entries.is_empty()
+            || !summary.changed_rooms.is_empty()
+            || !summary.changed_connections.is_empty()
+        {
             print_line!("Signed these roster updates:")?;
             summary.changed_entries.iter().try_for_each(|entry| print_line!("  {entry}"))?;
+            summary.changed_connections.iter().try_for_each(|update| print_line!("  {update}"))?;
             summary
                 .changed_rooms
                 .iter()

@@ -14,9 +14,9 @@ use crate::output::{print_line, print_text};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// List the servers and rooms, with the updates that this server has received
+    /// List the servers, rooms and changed links and nets, with the updates that this server has received
     Show(ConfigArgument),
-    /// Send signed updates to the whole federation through a running server
+    /// Send signed updates to the federation through a running server
     Apply {
         #[command(flatten)]
         config: ConfigArgument,
@@ -69,6 +69,7 @@ impl Command {
                         "room {name:?} version {version}{flags}: camps {camps:?}, administrators {administrators:?}"
                     )?;
                 }
+                roster.connections.values().try_for_each(|update| print_line!("{update}"))?;
                 roster.coalition_key.iter().try_for_each(|key| print_line!("coalition_key {key}"))?;
                 roster.disputes.iter().try_for_each(|dispute| print_line!("{dispute}"))?;
             }

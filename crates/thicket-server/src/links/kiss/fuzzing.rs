@@ -22,12 +22,15 @@ pub fn check_ax25_header(input: &[u8]) {
     // Only the command and reserved bits of the two addresses may differ.
     let is_accepted = |(index, byte): (usize, &u8)| byte & if matches!(index, 6 | 13) { 0x1f } else { 0xff } == 0;
     let expected = input.get(HEADER_BYTES..).filter(|_| input[..HEADER_BYTES].iter().enumerate().all(is_accepted));
-    assert_eq!(build_route(CALLSIGN, PEER_CALLSIGN).unwrap().extract_datagram(&frame), expected);
+    assert_eq!(build_route(CALLSIGN, PEER_CALLSIGN).unwrap().extract_datagram(0, &frame.data), expected);
 
     let callsign = String::from_utf8_lossy(input);
     if let Some(sender) = build_route(&callsign, CALLSIGN) {
         assert_eq!(sender.get_header_bytes(), HEADER_BYTES);
-        assert_eq!(build_route(CALLSIGN, &callsign).unwrap().extract_datagram(&sender.build_frame(input)), Some(input));
+        assert_eq!(
+            build_route(CALLSIGN, &callsign).unwrap().extract_datagram(0, &sender.build_frame(input).data),
+            Some(input)
+        );
     }
 }
 

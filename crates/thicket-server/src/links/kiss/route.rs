@@ -86,7 +86,12 @@ impl Route {
 
     pub fn check_separate_port(&self, other: &Self) -> Result<()> {
         let is_shared = (&self.endpoint, self.port) == (&other.endpoint, other.port);
-        ensure!(!is_shared, "both use port {} of {}, but a net needs a port of its own", self.port, self.endpoint);
+        ensure!(
+            !is_shared,
+            "both use port {} of {}, but a net needs a port of its own, unless it is one of several nets with mobile = true",
+            self.port,
+            self.endpoint
+        );
         self.check_compatibility(other, false)
     }
 
@@ -109,16 +114,16 @@ impl Route {
         DataFrame { port: self.port, data: [&self.outgoing_header, datagram].concat() }
     }
 
-    /// Returns `None` if `frame` is not from this link's peer to this server, or not for this net.
-    pub(super) fn extract_datagram<'a>(&self, frame: &'a DataFrame) -> Option<&'a [u8]> {
-        let (header, datagram) = frame.data.split_at_checked(self.incoming_header.len())?;
+    /// Returns `None` if the frame on `port` is not from this link's peer to this server, or not for this net.
+    pub(super) fn extract_datagram<'a>(&self, port: u8, data: &'a [u8]) -> Option<&'a [u8]> {
+        let (header, datagram) = data.split_at_checked(self.incoming_header.len())?;
         let is_match = header.iter().zip(&self.incoming_header).enumerate().all(|(index, (actual, expected))| {
             // AX.25 implementations differ in the command and reserved bits.
             let has_flags = header.len() == AX25_HEADER_BYTES && index % AX25_ADDRESS_BYTES == AX25_ADDRESS_BYTES - 1;
             let ignored_bits = if has_flags { AX25_COMMAND_BIT | AX25_RESERVED_BITS } else { 0 };
             (actual ^ expected) & !ignored_bits == 0 || (self.is_net && index / AX25_ADDRESS_BYTES == 1)
         });
-        (is_match && frame.port == self.port).then_some(datagram)
+        (is_match && port == self.port).then_some(datagram)
     }
 }
 

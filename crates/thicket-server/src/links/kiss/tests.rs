@@ -5,50 +5,20 @@ use std::process::Stdio;
 
 use tokio::io::AsyncBufReadExt;
 use tokio::net::TcpListener;
+use tokio::time::sleep;
 use tokio_serial::SerialPort;
 
 use super::framing::DataFrame;
 use super::*;
-
-const TEST_TIMEOUT: Duration = Duration::from_secs(60);
-
-impl DatagramSink for mpsc::Sender<(usize, Vec<u8>)> {
-    async fn deliver_datagram(&self, link_index: usize, datagram: Vec<u8>) {
-        self.send((link_index, datagram)).await.unwrap();
-    }
-}
-
-struct TestAdapter {
-    senders: Vec<KissSender>,
-    received: mpsc::Receiver<(usize, Vec<u8>)>,
-    _tasks: JoinSet<Result<()>>,
-}
+use crate::config::{KissConfig, LinkConfig, NetConfig, ServerConfig};
+use crate::links::device::RECONNECT_INTERVAL;
+use crate::links::testing::*;
 
 impl TestAdapter {
     fn start(configs: &[KissConfig]) -> Self {
-        let mut tncs = Tncs::default();
-        let senders = configs.iter().enumerate().map(|(index, config)| tncs.add_link(index, config).unwrap()).collect();
-        Self::spawn_tncs(tncs, senders)
-    }
-
-    fn spawn_tncs(tncs: Tncs, senders: Vec<KissSender>) -> Self {
-        let (sink, received) = mpsc::channel(16);
-        let mut tasks = JoinSet::new();
-        tncs.spawn_tasks(&sink, &mut tasks);
-        Self { senders, received, _tasks: tasks }
-    }
-
-    async fn wait_for_connection_state(&self, is_connected: bool) {
-        let poll_state = async {
-            while self.senders[0].state.lock_status().error.is_none() != is_connected {
-                sleep(Duration::from_millis(5)).await;
-            }
-        };
-        timeout(TEST_TIMEOUT, poll_state).await.unwrap();
-    }
-
-    async fn receive_datagram(&mut self) -> (usize, Vec<u8>) {
-        timeout(TEST_TIMEOUT, self.received.recv()).await.unwrap().unwrap()
+        let build_link =
+            |kiss: &KissConfig| LinkConfig { kiss: Some(kiss.clone()), ..LinkConfig::new("link", "peer", 1200, 0) };
+        Self::open(&ServerConfig { links: configs.iter().map(build_link).collect(), ..ServerConfig::new("hq") })
     }
 
     /// Sends every byte value in both directions over link 0, which has no address header.
@@ -56,7 +26,7 @@ impl TestAdapter {
         self.wait_for_connection_state(true).await;
         let datagram: Vec<u8> = (0..=255).collect();
         let expected = encode_frame(&DataFrame { port: 0, data: datagram.clone() });
-        self.senders[0].send_datagram(&datagram);
+        self.send_datagram(&datagram);
         let mut actual = vec![0; expected.len()];
         timeout(TEST_TIMEOUT, tnc.read_exact(&mut actual)).await.unwrap().unwrap();
         assert_eq!(actual, expected);
@@ -89,9 +59,9 @@ async fn tcp_reconnects_and_discards_frames_from_the_outage() {
     for _ in 0..2 {
         adapter.assert_exchange(&mut accept_connection(&listener).await).await;
         adapter.wait_for_connection_state(false).await;
-        adapter.senders[0].send_datagram(b"sent while disconnected");
+        adapter.send_datagram(b"sent while disconnected");
     }
-    assert_eq!(adapter.senders[0].state.lock_status().unsent_datagrams, 1);
+    assert_eq!(adapter.get_status().unsent_datagrams, 1);
 }
 
 #[tokio::test]
@@ -120,16 +90,56 @@ async fn serial_port_is_locked_without_the_exclusive_flag() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "outdated frames")]
-async fn known_issue_stalled_tnc_gets_outdated_frames_at_once() {
+async fn serial_port_is_reopened_after_another_program_changes_its_speed_or_its_name() {
+    let directory = tempfile::tempdir().unwrap();
+    let device_path = directory.path().join("tty");
+    let mut master = create_serial_device(&device_path);
+    let mut adapter = TestAdapter::start(&[KissConfig { serial: Some(device_path.clone()), ..KissConfig::default() }]);
+    adapter.assert_exchange(&mut master).await;
+    master.set_baud_rate(115_200).unwrap();
+    adapter.wait_for_status(|status| status.failure_count == 1).await;
+    adapter.assert_exchange(&mut master).await;
+    assert_eq!(master.baud_rate().unwrap(), 9600);
+
+    std::fs::remove_file(&device_path).unwrap();
+    let mut other_master = create_serial_device(&device_path);
+    adapter.wait_for_status(|status| status.failure_count == 2).await;
+    adapter.assert_exchange(&mut other_master).await;
+}
+
+#[tokio::test]
+async fn stalled_tnc_is_reported_and_gets_few_outdated_frames() {
     let (listener, config) = bind_listener().await;
     let adapter = TestAdapter::start(&[config]);
     let mut tnc = accept_connection(&listener).await;
     adapter.wait_for_connection_state(true).await;
-    (0..50).for_each(|_| adapter.senders[0].send_datagram(&[1; 200]));
-    sleep(IO_TIMEOUT + RECONNECT_INTERVAL).await;
-    let result = timeout(TEST_TIMEOUT, tnc.read_exact(&mut [0; 10_000])).await;
-    assert!(!matches!(result, Ok(Ok(_))), "the TNC has read 10 kB of outdated frames");
+    (0..50).for_each(|_| adapter.send_datagram(&[1; 200]));
+    adapter.wait_for_connection_state(false).await;
+    let mut received = vec![0; 20_000];
+    let byte_count = timeout(TEST_TIMEOUT, tnc.read(&mut received)).await.unwrap().unwrap();
+    assert!(byte_count <= 6 * 203, "the TNC has read {byte_count} bytes of outdated frames");
+
+    adapter.wait_for_connection_state(true).await;
+    adapter.send_datagram(b"new");
+    timeout(TEST_TIMEOUT, tnc.read_exact(&mut received[..6])).await.unwrap().unwrap();
+    assert_eq!(
+        (&received[..6], adapter.get_status().unsent_datagrams),
+        (&b"\xc0\0new\xc0"[..], 50 - byte_count as u64 / 203)
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "outdated frames")]
+async fn known_issue_stalled_tnc_on_pseudo_terminal_gets_outdated_frames_at_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut master = create_serial_device(&directory.path().join("tty"));
+    let adapter =
+        TestAdapter::start(&[KissConfig { serial: Some(directory.path().join("tty")), ..KissConfig::default() }]);
+    adapter.wait_for_connection_state(true).await;
+    (0..15).for_each(|_| adapter.send_datagram(&[1; 200]));
+    sleep(4 * RECONNECT_INTERVAL).await;
+    let result = timeout(TEST_TIMEOUT, master.read_exact(&mut [0; 3000])).await;
+    assert!(!matches!(result, Ok(Ok(_))), "the TNC has read 3 kB of outdated frames");
 }
 
 #[tokio::test]
@@ -143,7 +153,7 @@ async fn station_header_selects_link_on_shared_channel() {
     }
     assert_eq!(adapter.receive_datagram().await, (1, vec![8]));
     assert_eq!(adapter.receive_datagram().await, (0, vec![9]));
-    assert_eq!(adapter.senders[0].state.lock_status().unmatched_datagrams, 3);
+    assert_eq!(adapter.get_status().unmatched_datagrams, 3);
 }
 
 #[tokio::test]
@@ -165,7 +175,7 @@ async fn exchanges_ax25_frames_with_kissutil() {
     adapter.wait_for_connection_state(true).await;
 
     let datagram = b"a\xc0b\xdbc\xdc\xddd";
-    adapter.senders[0].send_datagram(datagram);
+    adapter.send_datagram(datagram);
     let mut lines = BufReader::new(kissutil.stdout.take().unwrap()).split(b'\n');
     let line = timeout(TEST_TIMEOUT, lines.next_segment()).await.unwrap().unwrap().unwrap();
     assert_eq!(line.escape_ascii().to_string(), format!("[3] HQ-1>NORTH-15:{}", datagram.escape_ascii()));
@@ -179,12 +189,18 @@ async fn exchanges_ax25_frames_with_kissutil() {
 async fn net_sets_immediate_access_only_with_carrier_sense() {
     for (has_carrier_sense, settings) in [(true, &b"\xc0\x12\xff\xc0\xc0\x13\x00\xc0"[..]), (false, &[])] {
         let (listener, config) = bind_listener().await;
-        let mut tncs = Tncs::default();
-        let sender = tncs.add_net(0, &KissConfig { port: 1, ..config }, has_carrier_sense).unwrap();
-        let adapter = TestAdapter::spawn_tncs(tncs, vec![sender]);
+        let (bps, latency_ms, carrier_sense) = (Some(1200), Some(0), Some(has_carrier_sense));
+        let net = NetConfig {
+            kiss: Some(KissConfig { port: 1, ..config }),
+            bps,
+            latency_ms,
+            carrier_sense,
+            ..NetConfig::default()
+        };
+        let adapter = TestAdapter::open(&ServerConfig { nets: vec![net], ..ServerConfig::new("hq") });
         let mut tnc = accept_connection(&listener).await;
         adapter.wait_for_connection_state(true).await;
-        [b"a", b"b"].iter().for_each(|datagram| adapter.senders[0].send_datagram(*datagram));
+        [b"a", b"b"].iter().for_each(|datagram| adapter.send_datagram(*datagram));
         let expected = [settings, b"\xc0\x10a\xc0\xc0\x10b\xc0"].concat();
         let mut actual = vec![0; expected.len()];
         timeout(TEST_TIMEOUT, tnc.read_exact(&mut actual)).await.unwrap().unwrap();
@@ -200,7 +216,7 @@ fn net_with_callsigns_accepts_broadcasts_from_every_station_and_no_other_frame()
         ..KissConfig::default()
     };
     let [receiver, sender] = ["HQ-1", "NORTH-15"].map(|callsign| Route::for_net(&build_config(callsign)).unwrap());
-    assert_eq!(receiver.extract_datagram(&sender.build_frame(b"text")), Some(&b"text"[..]));
+    assert_eq!(receiver.extract_datagram(0, &sender.build_frame(b"text").data), Some(&b"text"[..]));
     let link = Route::new(&KissConfig { peer_callsign: Some("HQ-1".to_owned()), ..build_config("NORTH") }).unwrap();
-    assert_eq!(receiver.extract_datagram(&link.build_frame(b"text")), None);
+    assert_eq!(receiver.extract_datagram(0, &link.build_frame(b"text").data), None);
 }

@@ -7,26 +7,32 @@ use std::sync::OnceLock;
 
 use socket2::{Domain, Socket, Type};
 
-use crate::links::AdapterState;
+use crate::links::{AdapterState, AdapterStatus};
 
 /// Holds what hundreds of peers send while a commit waits for the disk. Linux limits it to `net.core.rmem_max`.
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 
 pub(crate) struct SharedSocket {
-    pub(super) bind: SocketAddr,
+    pub bind: SocketAddr,
     socket: OnceLock<UdpSocket>,
-    pub(super) state: AdapterState,
+    state: AdapterState,
 }
 
 impl SharedSocket {
-    pub(super) fn new(bind: SocketAddr) -> Self {
-        Self { bind, socket: OnceLock::new(), state: AdapterState::new(format!("udp {bind}")) }
+    pub(in crate::links) fn new(bind: SocketAddr) -> Self {
+        let socket = Self { bind, socket: OnceLock::new(), state: AdapterState::new(format!("udp {bind}")) };
+        socket.try_bind();
+        socket
     }
 
-    /// Binds the socket unless it is bound. Returns whether this call did.
-    pub(super) fn try_bind(&self) -> bool {
+    pub fn get_status(&self) -> AdapterStatus {
+        self.state.lock_status().clone()
+    }
+
+    /// Binds the socket unless it is bound. Returns whether it is now.
+    pub fn try_bind(&self) -> bool {
         if self.socket.get().is_some() {
-            return false;
+            return true;
         }
         let result = bind_socket(self.bind).map(|socket| self.socket.get_or_init(|| socket));
         let error = result.err().map(|error| io::Error::other(format!("cannot bind, retrying: {error}")));

@@ -143,6 +143,7 @@ interface MessagePage {
 }
 
 interface ServerStatus {
+  radio: { has_radio: boolean; pause_s: number; quiet_names: string[] };
   connected: boolean;
   catching_up: boolean;
   missing_count: number;

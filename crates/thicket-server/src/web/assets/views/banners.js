@@ -6,6 +6,7 @@ import { getRoomLink, getSelectedRoom, store } from "../model/store.js";
 import { formatTime, getText } from "../strings.js";
 import { formatUnreadCount } from "./common.js";
 import { renderReminders } from "./forms/list.js";
+import { describeRadioSilence } from "./radio.js";
 
 /** A healthy camp is up to date as of 10 to 15 minutes ago, which needs no banner. */
 const MAX_UNREPORTED_AGE_MS = 20 * 60_000;
@@ -37,6 +38,7 @@ function listWarnings() {
   const isCutOff = !status.connected && status.server_count > 1;
   return [
     ...outdatedWarnings,
+    describeRadioSilence(),
     isCutOff && getText("status.no_link"),
     !isCutOff &&
       reachableCount * 2 <= status.server_count &&

@@ -8,6 +8,7 @@ import { openAccountDialog } from "./account.js";
 import { openAlertsDialog } from "./alerts.js";
 import { openCampsDialog } from "./camps.js";
 import { formatUnreadCount, renderLanguageMenu, renderPresence } from "./common.js";
+import { renderRadioButton } from "./radio.js";
 import { openCreateDialog, openDirectDialog } from "./room_dialogs.js";
 import { openSearchDialog } from "./search.js";
 
@@ -56,7 +57,7 @@ export function renderRoomList() {
       <button id="show-camps" @click=${openCampsDialog}>${getText("camps.title")}</button>
       <button id="show-account" @click=${() => openAccountDialog()}>${getText("account.title")}</button>
       <button id="show-alerts" @click=${openAlertsDialog}>${getText("alert.title")}</button>
-      ${renderLanguageMenu()}
+      ${renderRadioButton()} ${renderLanguageMenu()}
     </footer>
   </nav>`;
 }
