@@ -10,7 +10,7 @@ use super::schedule::{Schedule, Turn};
 use super::tuning::*;
 use crate::time::Instant;
 use crate::token_bucket::TokenBucket;
-use crate::wire::net_frame::{NetFrame, Plan, PlanRelay, Successor};
+use crate::wire::net_frame::{NetFrame, PLAN_LEAD_S, Plan, PlanRelay, Successor};
 
 /// The classes above this one start equally early.
 const MAX_CLASS: u8 = 12;
@@ -208,7 +208,7 @@ impl Election {
             turn = schedule.find_turn(self.own, turn.start_s + schedule.cycle_s);
         }
         let may_repeat = self.source.is_some() && (schedule.is_repeating || self.is_orphan(now, medium));
-        (may_repeat || turn.cycle_start_s == schedule.start_s).then_some(turn)
+        (may_repeat || schedule.is_planned(turn)).then_some(turn)
     }
 
     /// Returns what a plan from this station says about its age.
@@ -308,7 +308,9 @@ impl Election {
             is_new_term || plan.is_starting || self.source.is_none_or(|source| source.station != frame.sender);
         self.clock.add_sample(now, frame.time, medium.latency_s, medium.jitter_s, is_new_source);
         let frame_time_s = self.clock.expand_timestamp(now, frame.time);
-        self.schedule = Some(Schedule::from_plan(medium, term.coordinator, plan, frame_time_s));
+        let replaced = self.schedule.take().filter(|_| !is_new_term);
+        self.schedule =
+            Some(Schedule::from_plan(medium, term.coordinator, plan, frame_time_s).continue_schedule(replaced));
         self.source =
             Some(Source { station: frame.sender, hop_count, planned_at, heard_at: now, orphaned_at: Instant::NEVER });
         if is_new_term {
@@ -320,14 +322,14 @@ impl Election {
 
     /// Takes the turns from a `plan` of another station than the source, if the source has not sent that of the same cycle yet.
     fn adopt_later_plan(&mut self, now: Instant, medium: &Medium, frame: &NetFrame, plan: &Plan) {
-        let Some((term, current)) = self.term.zip(self.schedule.as_mut()).filter(|_| self.source.is_some()) else {
+        let Some((term, current)) = self.term.zip(self.schedule.as_ref()).filter(|_| self.source.is_some()) else {
             return;
         };
         let schedule =
             Schedule::from_plan(medium, term.coordinator, plan, self.clock.expand_timestamp(now, frame.time));
-        let is_current = (schedule.start_s..schedule.start_s + schedule.cycle_s).contains(&self.clock.get_time_s(now));
+        let is_current = (schedule.start_s - PLAN_LEAD_S..schedule.get_end_s()).contains(&self.clock.get_time_s(now));
         if !plan.is_repeating && is_current && schedule.start_s > current.start_s {
-            *current = schedule;
+            self.schedule = Some(schedule.continue_schedule(self.schedule.take()));
         }
     }
 

@@ -35,9 +35,13 @@ impl Medium {
             (wire_bytes - config.frame_overhead_bytes).min(config.mtu_bytes)
         };
         let min_bytes = crate::config::get_min_net_mtu_bytes(config.stations.len());
-        let max_datagram_bytes = fill_block(scale_bytes(MAX_FRAME_BITS, FRAME_SIZE_POWER).max(min_bytes));
+        let [overhead_bytes, reference_bytes] =
+            [config.frame_overhead_bytes, REFERENCE_OVERHEAD_BYTES].map(|bytes| (TYPICAL_HEADER_BYTES + bytes) as f64);
+        let frame_bits = MAX_FRAME_BITS * (overhead_bytes / reference_bytes).sqrt();
+        let max_datagram_bytes = fill_block(scale_bytes(frame_bits, FRAME_SIZE_POWER).max(min_bytes));
         let base_bytes =
-            fill_block((TYPICAL_HEADER_BYTES + scale_bytes(BASE_SLOT_BITS, SLOT_SIZE_POWER)).max(GRANT_BYTES));
+            fill_block((TYPICAL_HEADER_BYTES + scale_bytes(BASE_SLOT_BITS, SLOT_SIZE_POWER)).max(GRANT_BYTES))
+                .min(max_datagram_bytes);
         Self {
             config: config.clone(),
             latency_s: config.latency.as_secs_f64(),

@@ -155,6 +155,18 @@ impl Neighbors {
         present.fold(0, |stations, (station, neighbor)| stations | u32::from(neighbor.is_feeding) << station)
     }
 
+    /// Returns the bit set of the stations that only listen, since their paths are as good as `own_path`.
+    pub fn get_standby_stations(&self, now: Instant, medium: &Medium, own_path: Path) -> u32 {
+        let is_standby = |neighbor: &Neighbor| {
+            neighbor.path.get_rank() >= own_path.get_rank()
+                && neighbor.parent == Some(self.own)
+                && !neighbor.is_feeding
+                && neighbor.report.as_ref().is_some_and(|report| report.demand_class == 0)
+        };
+        let present = self.list_present(now, medium);
+        present.fold(0, |stations, (station, neighbor)| stations | u32::from(is_standby(neighbor)) << station)
+    }
+
     /// Returns whether a station is known that takes its plans from another one than the coordinator.
     pub fn has_relayed_stations(&self, now: Instant, medium: &Medium) -> bool {
         self.list_relayed(now, medium).next().is_some()

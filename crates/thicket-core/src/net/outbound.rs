@@ -73,8 +73,12 @@ impl Outbound {
         }
     }
 
+    fn get_memory_s(&self) -> f64 {
+        if self.id.direction == Direction::Up { CHILD_TRAFFIC_MEMORY_S } else { TRAFFIC_MEMORY_S }
+    }
+
     pub fn get_rate(&self, now: Instant) -> f64 {
-        self.rate * (-now.get_seconds_since(self.rate_at) / TRAFFIC_MEMORY_S).exp()
+        self.rate * (-now.get_seconds_since(self.rate_at) / self.get_memory_s()).exp()
     }
 
     /// Records that a child has sent `symbol_count` repair symbols to its siblings.
@@ -83,9 +87,9 @@ impl Outbound {
     }
 
     fn add_traffic(&mut self, now: Instant, live_count: f64, peer_count: f64) {
-        let decay = (-now.get_seconds_since(std::mem::replace(&mut self.rate_at, now)) / TRAFFIC_MEMORY_S).exp();
-        self.rate = decay * self.rate + live_count / TRAFFIC_MEMORY_S;
-        self.peer_rate = decay * self.peer_rate + peer_count / TRAFFIC_MEMORY_S;
+        let decay = (-now.get_seconds_since(std::mem::replace(&mut self.rate_at, now)) / self.get_memory_s()).exp();
+        self.rate = decay * self.rate + live_count / self.get_memory_s();
+        self.peer_rate = decay * self.peer_rate + peer_count / self.get_memory_s();
     }
 
     /// Returns the share of the parity in advance that the children do not send each other.

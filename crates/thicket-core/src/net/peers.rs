@@ -1,7 +1,8 @@
 //! Lets the children of one parent repair each other's losses in their own slots.
 //!
 //! Each pair of stations fades independently, so what one child has lost most others have. They fill their slots with parity of the
-//! parent's stream, and one of them forwards each frame that a sibling has sent to the parent. Neither needs a request.
+//! parent's stream, and the next of them forwards each frame that a sibling has sent to the parent. The others do so too once a frame
+//! of the parent shows that it has not arrived. None of this needs a request.
 
 use std::collections::VecDeque;
 
@@ -10,14 +11,26 @@ use super::tuning::*;
 use crate::time::Instant;
 use crate::wire::net_frame::{NetFrame, PeerParity, Reply, Segment};
 
-const MAX_FORWARDED_SEGMENTS: usize = 4;
+const MAX_FORWARDED_SEGMENTS: usize = 12;
 /// The header of a forwarded segment takes about as much as this many symbols.
 const FORWARDING_SYMBOLS: usize = 2;
 
+/// Source symbols that a sibling has sent to the parent, and that the parent has not acknowledged yet.
+pub struct OverheardSegment {
+    pub station: usize,
+    pub segment: Segment,
+    /// The latest time at which they have reached the parent, and the time after which the sibling repeats them.
+    pub arrives_at: Instant,
+    pub expires_at: Instant,
+    /// This station has the next slot, and forwards them without knowing whether they have arrived.
+    pub is_next: bool,
+    /// A later frame of the parent has not acknowledged them.
+    pub is_lost: bool,
+}
+
 #[derive(Default)]
 pub struct PeerRepair {
-    /// The source symbols of siblings that this station forwards, each with its sender and the time after which that repeats them.
-    overheard: VecDeque<(usize, Segment, Instant)>,
+    overheard: VecDeque<OverheardSegment>,
     /// The number of decoded symbols at the starts of this station's last turns, the latest first.
     decoded_counts: [u64; PEER_WINDOW_TURNS + 1],
     /// This station's share of the parity that the children owe each other, in symbols.
@@ -53,13 +66,14 @@ impl PeerRepair {
         self.first_lacking = Some(first_lacking.min(self.first_lacking.unwrap_or(u64::MAX)));
     }
 
-    pub fn record_sibling_segment(&mut self, station: usize, segment: &Segment, expires_at: Instant) {
+    pub fn record_sibling_segment(&mut self, overheard: OverheardSegment) {
         self.overheard.drain(..self.overheard.len().saturating_sub(MAX_FORWARDED_SEGMENTS - 1));
-        self.overheard.push_back((
-            station,
-            Segment { window_length: 0, repairs: Vec::new(), ..segment.clone() },
-            expires_at,
-        ));
+        self.overheard.push_back(overheard);
+    }
+
+    /// Records that the parent has built a frame at `built_at`. That acknowledges the segments that had arrived.
+    pub fn record_parent_frame(&mut self, built_at: Instant) {
+        self.overheard.iter_mut().for_each(|overheard| overheard.is_lost |= overheard.arrives_at < built_at);
     }
 
     /// Forgets the segments that the parent acknowledges in `frame`, and notes where siblings enter `inbound`.
@@ -75,7 +89,7 @@ impl PeerRepair {
             | Reply::Unheard(acknowledgement) = reply
             {
                 let is_missing = |segment: &Segment| segment.end.wrapping_sub(acknowledgement.next).cast_signed() > 0;
-                self.overheard.retain(|(other, segment, _)| *other != station || is_missing(segment));
+                self.overheard.retain(|overheard| overheard.station != station || is_missing(&overheard.segment));
             }
         }
     }
@@ -90,9 +104,12 @@ impl PeerRepair {
         mut symbol_count: usize,
         is_sent_anyway: bool,
     ) {
-        self.overheard.retain(|&(.., expires_at)| now < expires_at);
+        self.overheard.retain(|overheard| now < overheard.expires_at);
+        let lost_index = self.overheard.iter().position(|overheard| overheard.is_lost);
+        let index = lost_index.or_else(|| self.overheard.iter().position(|overheard| overheard.is_next));
         if symbol_count > 2 * FORWARDING_SYMBOLS
-            && let Some((station, mut segment, _)) = self.overheard.pop_front()
+            && let Some(OverheardSegment { station, mut segment, .. }) =
+                index.and_then(|index| self.overheard.remove(index))
         {
             let omitted_count = segment.source.len().saturating_sub(symbol_count - FORWARDING_SYMBOLS);
             segment.source.truncate(segment.source.len() - omitted_count);
@@ -101,12 +118,15 @@ impl PeerRepair {
             frame.forwarded = Some((station, segment));
         }
         let window_length = inbound.limit_window(inbound.count_decoded().saturating_sub(self.window_start));
-        // The header of the parity takes one symbol.
-        let repair_count = symbol_count.saturating_sub(1).min(window_length as usize + DECODING_MARGIN);
+        let tail_length = inbound.count_tail();
+        // The header of the parity takes up to a symbol, and its tail up to one more.
+        let header_count = 1 + usize::from(tail_length > 0);
+        let known_count = (window_length + tail_length) as usize;
+        let repair_count = symbol_count.saturating_sub(header_count).min(known_count + DECODING_MARGIN);
         let min_credit = if is_sent_anyway || frame.forwarded.is_some() { 0.0 } else { repair_count as f64 / 2.0 };
-        if window_length > 0 && repair_count > 0 && self.credit > min_credit {
+        if known_count > 0 && repair_count > 0 && self.credit > min_credit {
             self.credit = if self.credit.is_finite() { (self.credit - repair_count as f64).max(0.0) } else { 0.0 };
-            frame.peer_parity = Some(PeerParity { window_length, repairs: vec![0; repair_count] });
+            frame.peer_parity = Some(PeerParity { window_length, tail_length, repairs: vec![0; repair_count] });
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The coordinator's choice of the length of each turn.
 
+use super::list_stations;
 use super::medium::Medium;
 use super::neighbors::Neighbors;
 use super::schedule::{Layout, Schedule, round_up_to_unit};
@@ -13,6 +14,10 @@ use crate::wire::net_frame::MAX_EXTRA_BURSTS;
 pub struct BurstDemand {
     /// The time for grants and pauses, which precede the data.
     pub delay_s: f64,
+    /// The time from the first plan to the start of the cycle.
+    pub lead_s: f64,
+    /// The bit set of the stations that only listen to the burst.
+    pub standby_stations: u32,
     /// Including the repair symbols that protect them.
     pub live_symbols: usize,
     pub catch_up_symbols: usize,
@@ -53,7 +58,15 @@ impl Planner {
             }
         }
         let burst_s = divide_cycle(medium, &mut classes, demand, neighbors.get_feeding_stations(now, medium));
-        let (burst_s, extra_burst_count, extra_burst_s) = add_bursts(medium, &classes, neighbors.own, demand, burst_s);
+        // An orphan's old slot could destroy the only frame of a short burst, if the length of the cycles varied.
+        let is_skipping = demand.rate * cycle_s >= medium.count_frame_symbols() as f64 / 2.0
+            && !neighbors.list_present(now, medium).any(|(_, neighbor)| neighbor.is_orphan())
+            && self.is_settled(now, medium, neighbors)
+            && !self.cycle_count.is_multiple_of(STANDBY_INTERVAL_CYCLES);
+        let skipped_stations = if is_skipping { demand.standby_stations } else { 0 };
+        let slot_owners = list_stations(neighbors.get_other_stations() & !skipped_stations);
+        let slots_s = Vec::from_iter(slot_owners.map(|station| medium.get_slot_s(classes[station])));
+        let (burst_s, extra_burst_count, extra_burst_s) = add_bursts(medium, &slots_s, demand, burst_s);
         let is_idle = demand.live_symbols + demand.catch_up_symbols == 0
             && extra_burst_count == 0
             && self.cycle_count > STARTUP_CYCLES
@@ -72,10 +85,27 @@ impl Planner {
         }
         // Two coordinators that are hidden from each other must not collide in every cycle.
         let burst_s = burst_s + round_up_to_unit(if is_idle { (neighbors.own % 8) as f64 / 8.0 } else { 0.0 });
-        let layout = Layout { burst_s, classes, order: self.order, hidden_stations, extra_burst_count, extra_burst_s };
+        let skipped_stations = if is_idle { 0 } else { skipped_stations };
+        let layout = Layout {
+            burst_s,
+            classes,
+            order: self.order,
+            hidden_stations,
+            skipped_stations,
+            extra_burst_count,
+            extra_burst_s,
+        };
         self.has_traffic =
             !is_idle && (self.has_traffic || demand.rate * medium.get_beacon_interval_s() >= MIN_BURST_SYMBOLS);
         Schedule::new(medium, neighbors.own, start_s, layout, is_idle)
+    }
+
+    /// Returns whether the term is past its start, and all stations take their plans from the coordinator.
+    pub fn is_settled(&self, now: Instant, medium: &Medium, neighbors: &Neighbors) -> bool {
+        self.cycle_count > STARTUP_CYCLES
+            && medium.config.has_carrier_sense
+            && medium.config.budget.is_none()
+            && !neighbors.has_relayed_stations(now, medium)
     }
 
     fn update_order(&mut self, neighbors: &Neighbors, hidden_stations: u32) {
@@ -89,28 +119,29 @@ impl Planner {
 
 /// Returns the length of the first burst, which would be `burst_s` alone, and the number and the length of further ones. A message
 /// then waits only for a part of the slots. Each burst costs a preamble and parity, so it has to be worth a few messages.
-fn add_bursts(medium: &Medium, classes: &[u8], own: usize, demand: BurstDemand, burst_s: f64) -> (f64, u8, f64) {
-    let others = classes.iter().enumerate().filter(|&(station, _)| station != own);
-    let slots_s: f64 = others.map(|(_, &class)| medium.get_slot_s(class)).sum();
+fn add_bursts(medium: &Medium, slots_s: &[f64], demand: BurstDemand, burst_s: f64) -> (f64, u8, f64) {
+    let (slot_count, slots_s) = (slots_s.len(), slots_s.iter().sum::<f64>());
     let symbol_count = demand.rate * (slots_s + burst_s);
     let group_count = (slots_s / MIN_GROUP_S)
+        .min(slot_count as f64 / MIN_GROUP_SLOTS)
+        .clamp(1.0, f64::from(MAX_EXTRA_BURSTS + 1))
         .min(symbol_count / MIN_BURST_SYMBOLS)
-        .min((classes.len() - 1) as f64 / MIN_GROUP_SLOTS)
-        .min(f64::from(MAX_EXTRA_BURSTS + 1))
         .floor();
     // A burst that is cut short has yielded to a relay, or is as long as all may be together.
     let is_limited = burst_s < choose_burst_s(medium, demand) || burst_s >= get_max_burst_s(medium);
-    if group_count < 2.0 || is_limited || medium.config.budget.is_some() {
+    if group_count < 1.0 || is_limited || medium.config.budget.is_some() {
         return (burst_s, 0, 0.0);
     }
     // The traffic that arrives during a group of slots and during the burst itself.
     let load = (EXTRA_BURST_FACTOR * demand.rate * medium.get_symbol_s()).min(MAX_BURST_LOAD);
-    let fixed_s = medium.estimate_transmission_s(EXTRA_BURST_SYMBOLS);
+    let fixed_s = medium.estimate_transmission_s((EXTRA_BURST_FRAMES * medium.count_frame_symbols() as f64) as usize);
     let live_s = (fixed_s + load * slots_s / group_count) / (1.0 - load);
     // The bursts share the catch-up.
     let first_s = choose_burst_s(medium, BurstDemand { catch_up_symbols: 0, ..demand }).min(burst_s);
     let catch_up_s = (burst_s - first_s) / group_count;
-    let extra_s = (live_s + catch_up_s).min(get_max_burst_s(medium) / (group_count - 1.0));
+    let first_s = first_s.max(live_s);
+    let extra_s =
+        (live_s + catch_up_s).min(get_max_burst_s(medium) / (group_count - 1.0)) * f64::from(group_count > 1.0);
     (round_up_to_unit(first_s + catch_up_s), group_count as u8 - 1, round_up_to_unit(extra_s))
 }
 
@@ -124,7 +155,9 @@ fn choose_burst_s(medium: &Medium, demand: BurstDemand) -> f64 {
     let plan_s = data_s
         .max(medium.estimate_transmission_s(medium.count_slot_symbols(0)))
         .min(medium.preamble_s + PLAN_FRAMES * frame_s);
-    round_up_to_unit(demand.delay_s + data_s.max(plan_s + medium.get_transit_s() + PLAN_MARGIN_S) + MIN_GUARD_S)
+    round_up_to_unit(
+        demand.delay_s + data_s.max(plan_s + medium.get_transit_s() + PLAN_MARGIN_S - demand.lead_s) + MIN_GUARD_S,
+    )
 }
 
 fn get_max_burst_s(medium: &Medium) -> f64 {

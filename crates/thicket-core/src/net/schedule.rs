@@ -1,10 +1,11 @@
 //! Turns a plan into the times at which each station may transmit.
 //!
-//! A *cycle* is the coordinator's *burst*, then one *slot* for each other station. Under load, further bursts divide the slots into groups.
+//! A *cycle* is the coordinator's *burst*, then one *slot* for each other station. Under load, further bursts divide the slots into groups,
+//! and the last of them announces the next cycle.
 
 use super::medium::Medium;
 use super::slot_order::list_slot_owners;
-use crate::wire::net_frame::{Plan, PlanRelay, Successor};
+use crate::wire::net_frame::{PLAN_LEAD_S, Plan, PlanRelay, Successor};
 
 /// The unit of the times in a plan.
 const UNITS_PER_S: f64 = 8.0;
@@ -20,6 +21,7 @@ pub struct Layout {
     pub classes: Vec<u8>,
     pub order: u8,
     pub hidden_stations: u32,
+    pub skipped_stations: u32,
     /// The number of the further bursts, and the length of each in the plan's unit.
     pub extra_burst_count: u8,
     pub extra_burst_s: f64,
@@ -35,6 +37,8 @@ pub struct Schedule {
     pub cycle_s: f64,
     /// The turns in order, from the start of the cycle, each with its station.
     turns: Vec<(usize, Turn)>,
+    /// The cycle that ends at `start_s`. Its turns remain valid.
+    previous: Option<Box<Schedule>>,
 }
 
 impl Schedule {
@@ -46,7 +50,10 @@ impl Schedule {
             turns.push((station, Turn { cycle_start_s: 0.0, start_s, end_s }));
         };
         add_turn(coordinator, 0.0, layout.burst_s);
-        let owners = list_slot_owners(layout.classes.len(), coordinator, layout.order, layout.hidden_stations);
+        let (skipped, owners): (Vec<_>, Vec<_>) =
+            list_slot_owners(layout.classes.len(), coordinator, layout.order, layout.hidden_stations)
+                .into_iter()
+                .partition(|station| layout.skipped_stations >> station & 1 == 1);
         let get_group = |index: usize| index * (usize::from(layout.extra_burst_count) + 1) / owners.len();
         for (index, &station) in owners.iter().enumerate() {
             if get_group(index) > get_group(index.saturating_sub(1)) {
@@ -60,7 +67,37 @@ impl Schedule {
                 medium.get_slot_s(layout.classes[station]),
             );
         }
-        Self { start_s, layout, is_repeating, successor: None, cycle_s: round_up_to_unit(end_s), turns }
+        skipped.into_iter().for_each(|station| add_turn(station, 0.0, 0.0));
+        let cycle_s = round_up_to_unit(end_s);
+        Self { start_s, layout, is_repeating, successor: None, cycle_s, turns, previous: None }
+    }
+
+    /// Keeps the remaining turns of `replaced`, if that is the cycle before this one.
+    pub fn continue_schedule(mut self, replaced: Option<Self>) -> Self {
+        self.previous = match replaced {
+            Some(replaced) if replaced.start_s == self.start_s => replaced.previous,
+            Some(replaced) if replaced.get_end_s() == self.start_s && !replaced.is_repeating => {
+                Some(Box::new(Self { previous: None, ..replaced }))
+            }
+            _ => None,
+        };
+        self
+    }
+
+    pub fn get_end_s(&self) -> f64 {
+        self.start_s + self.cycle_s
+    }
+
+    /// Returns whether `turn` is in a cycle whose plan is known, and not in an assumed repetition.
+    pub fn is_planned(&self, turn: Turn) -> bool {
+        turn.cycle_start_s == self.start_s || self.previous.as_ref().is_some_and(|previous| previous.is_planned(turn))
+    }
+
+    /// Returns the last of the further bursts, if there are any.
+    pub fn find_last_burst(&self) -> Option<Turn> {
+        let (coordinator, _) = self.turns[0];
+        let (_, turn) = self.turns[1..].iter().rfind(|(owner, _)| *owner == coordinator)?;
+        Some(turn.move_to_cycle(self.start_s))
     }
 
     /// Returns the mean time from one burst to the next.
@@ -70,7 +107,8 @@ impl Schedule {
 
     /// Reads the plan of a frame that ended at `frame_time_s`.
     pub fn from_plan(medium: &Medium, coordinator: usize, plan: &Plan, frame_time_s: f64) -> Self {
-        let start_s = ((frame_time_s * UNITS_PER_S).floor() - f64::from(plan.phase)) / UNITS_PER_S;
+        let start_s = ((frame_time_s * UNITS_PER_S).floor() - f64::from(plan.phase)) / UNITS_PER_S
+            + f64::from(plan.is_ahead) * PLAN_LEAD_S;
         let burst_s = f64::from(plan.burst_length) / UNITS_PER_S;
         let (extra_burst_count, extra_burst_length) = plan.extra_bursts.unwrap_or_default();
         let layout = Layout {
@@ -78,6 +116,7 @@ impl Schedule {
             classes: plan.classes.clone(),
             order: plan.order,
             hidden_stations: plan.hidden_stations,
+            skipped_stations: plan.skipped_stations,
             extra_burst_count,
             extra_burst_s: f64::from(extra_burst_length) / UNITS_PER_S,
         };
@@ -86,15 +125,19 @@ impl Schedule {
 
     /// Returns the plan for a frame that ends at `frame_time_s`, in the turn of the cycle that starts at `cycle_start_s`.
     pub fn build_plan(&self, cycle_start_s: f64, frame_time_s: f64, relay: Option<PlanRelay>) -> Plan {
+        let is_ahead = cycle_start_s < self.start_s;
+        let reference_s = if is_ahead { self.start_s - PLAN_LEAD_S } else { cycle_start_s };
         Plan {
             relay,
-            phase: ((frame_time_s * UNITS_PER_S).floor() - cycle_start_s * UNITS_PER_S).round() as u32,
+            is_ahead,
+            phase: ((frame_time_s * UNITS_PER_S).floor() - reference_s * UNITS_PER_S).round() as u32,
             burst_length: (self.layout.burst_s * UNITS_PER_S) as u32,
             is_repeating: self.is_repeating,
             successor: self.successor,
             classes: self.layout.classes.clone(),
             order: self.layout.order,
             hidden_stations: self.layout.hidden_stations,
+            skipped_stations: self.layout.skipped_stations,
             extra_bursts: (self.layout.extra_burst_count > 0)
                 .then_some((self.layout.extra_burst_count, (self.layout.extra_burst_s * UNITS_PER_S) as u32)),
             is_starting: false,
@@ -103,10 +146,13 @@ impl Schedule {
 
     /// Returns the first turn of `station` that ends after `time_s`, as if the plan repeated.
     pub fn find_turn(&self, station: usize, time_s: f64) -> Turn {
-        let find_next = |&(_, Turn { start_s, end_s, .. }): &(usize, Turn)| {
-            let cycle_index = (((time_s - self.start_s - end_s) / self.cycle_s).floor() + 1.0).max(0.0);
-            let cycle_start_s = self.start_s + cycle_index * self.cycle_s;
-            Turn { cycle_start_s, start_s: cycle_start_s + start_s, end_s: cycle_start_s + end_s }
+        let previous_turn = self.previous.as_ref().map(|previous| previous.find_turn(station, time_s));
+        if let Some(turn) = previous_turn.filter(|turn| turn.cycle_start_s < self.start_s) {
+            return turn;
+        }
+        let find_next = |(_, turn): &(usize, Turn)| {
+            let cycle_index = (((time_s - self.start_s - turn.end_s) / self.cycle_s).floor() + 1.0).max(0.0);
+            turn.move_to_cycle(self.start_s + cycle_index * self.cycle_s)
         };
         let turns = self.turns.iter().filter(|(owner, _)| *owner == station).map(find_next);
         turns.min_by(|a, b| a.start_s.total_cmp(&b.start_s)).expect("each station has a turn")
@@ -119,4 +165,11 @@ pub struct Turn {
     pub cycle_start_s: f64,
     pub start_s: f64,
     pub end_s: f64,
+}
+
+impl Turn {
+    /// For a turn whose times count from the start of its cycle.
+    fn move_to_cycle(self, cycle_start_s: f64) -> Self {
+        Self { cycle_start_s, start_s: cycle_start_s + self.start_s, end_s: cycle_start_s + self.end_s }
+    }
 }

@@ -130,11 +130,8 @@ impl ParentSession {
         events: &mut Vec<NetEvent>,
     ) {
         let Some(inbound) = &mut self.inbound else { return };
-        let (window_length, repairs) =
-            frame.peer_parity.clone().map(|parity| (parity.window_length, parity.repairs)).unwrap_or_default();
-        // A sibling that has not decoded anything yet may be ahead of what the parent has sent.
-        let segment = Segment { end: acknowledgement.next, window_length, repairs, ..Segment::default() };
-        let bytes = frame.peer_parity.as_ref().and_then(|_| inbound.handle_segment(frame.time, &segment));
+        let parity = frame.peer_parity.as_ref();
+        let bytes = parity.and_then(|parity| inbound.handle_peer_parity(frame.time, acknowledgement, parity));
         let lead = inbound.get_acknowledgement().next.wrapping_sub(acknowledgement.next);
         if acknowledgement.deficit > 0 && (1..=MAX_WINDOW_SYMBOLS as u32).contains(&lead) {
             self.peers.record_sibling_loss(inbound.count_decoded().saturating_sub(lead.into()));

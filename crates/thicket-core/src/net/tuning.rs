@@ -3,11 +3,13 @@
 /// The rate for which the sizes below are given. Frames and slots scale with these powers of a net's rate.
 pub const REFERENCE_BPS: f64 = 1200.0;
 pub const FRAME_SIZE_POWER: f64 = 0.25;
-pub const SLOT_SIZE_POWER: f64 = 0.45;
-/// A longer frame spends less on headers, but is lost to bit errors more often and delays urgent messages.
-pub const MAX_FRAME_BITS: f64 = 1968.0;
+pub const SLOT_SIZE_POWER: f64 = 0.38;
+/// A longer frame spends less on headers, but is lost to bit errors more often and delays urgent messages. This length is for
+/// a modem that adds the bytes below to a frame. The best length grows with the square root of all overhead.
+pub const MAX_FRAME_BITS: f64 = 1300.0;
+pub const REFERENCE_OVERHEAD_BYTES: usize = 6;
 /// What a slot holds besides a header when its station has reported no demand.
-pub const BASE_SLOT_BITS: f64 = 550.0;
+pub const BASE_SLOT_BITS: f64 = 680.0;
 /// The usual length of the tag and the header of a frame.
 pub const TYPICAL_HEADER_BYTES: usize = 22;
 /// What a relay adds to that header. On a slow net it fills a slot without demand.
@@ -42,8 +44,9 @@ pub const RELAYED_SLOT_SHARE: f64 = 0.4;
 pub const MIN_BURST_FRAMES: usize = 2;
 /// The longest that catch-up extends a burst by.
 pub const MAX_CATCH_UP_S: f64 = 30.0;
-/// The time constant of the average traffic of a stream.
-pub const TRAFFIC_MEMORY_S: f64 = 200.0;
+/// The time constant of the average traffic of a parent's stream, and of a child's, which has few messages.
+pub const TRAFFIC_MEMORY_S: f64 = 80.0;
+pub const CHILD_TRAFFIC_MEMORY_S: f64 = 400.0;
 /// A new coordinator repeats its grants and fills its bursts with short frames, for the clocks, in this many cycles.
 pub const STARTUP_CYCLES: u32 = 3;
 /// Those frames take at most this much of a burst, so that it can hear another coordinator that has started too.
@@ -116,20 +119,18 @@ pub const DOWN_OPTIONAL_COPIES: f64 = 2.0;
 pub const UP_OPTIONAL_COPIES: f64 = 1.0;
 /// Spare time in a parent's turn also carries parity for this share of its previous turn.
 pub const CARRIED_PARITY_SHARE: f64 = 1.0;
-/// A burst is planned for the data that arrives during this share of the previous one.
-pub const BURST_HORIZON: f64 = 0.8;
+/// A burst is planned for the data that arrives during this multiple of the previous one.
+pub const BURST_HORIZON: f64 = 1.2;
 /// A slot is requested for the data that arrives in this many cycles, or by a parent in the second number, besides what waits.
-pub const SLOT_HORIZON_CYCLES: f64 = 1.2;
+pub const SLOT_HORIZON_CYCLES: f64 = 1.3;
 pub const PARENT_HORIZON_CYCLES: f64 = 0.9;
 /// That of a child also holds this many standard deviations of that data, unless those cycles exceed the time below.
-pub const SLOT_DEVIATIONS: f64 = 2.0;
+pub const SLOT_DEVIATIONS: f64 = 1.5;
 pub const MAX_MARGIN_HORIZON_S: f64 = 75.0;
 /// The share that a receiver is assumed to get of the repair symbols that were on their way when it reported.
-pub const IN_FLIGHT_SHARE: f64 = 0.5;
-/// A repair has this multiple of the reported lack, since some of its own frames are lost too.
-pub const REPAIR_FACTOR: f64 = 1.2;
+pub const IN_FLIGHT_SHARE: f64 = 0.6;
 /// A repair is longer by this many symbols or half a frame, whichever is less, and by twice that if it follows one that has failed.
-pub const REPAIR_RESERVE_SYMBOLS: usize = 8;
+pub const REPAIR_RESERVE_SYMBOLS: usize = 3;
 /// After the first two frames of a turn, one in this many has the plan.
 pub const PLAN_FRAME_INTERVAL: usize = 3;
 /// An idle relay sends at this multiple of the coordinator's interval.
@@ -139,14 +140,14 @@ pub const STREAM_START_CYCLES: f64 = 2.2;
 /// A station that hears more stations than the coordinator replaces it after this many cycles of its term.
 pub const COVERAGE_CYCLES: f64 = 4.0;
 
-/// A further burst follows a group of at least this many slots and seconds, if it would carry this many symbols.
-pub const MIN_GROUP_SLOTS: f64 = 2.0;
-pub const MIN_GROUP_S: f64 = 4.5;
-pub const MIN_BURST_SYMBOLS: f64 = 8.0;
-/// It is sized for this multiple of the mean traffic and this many symbols more, but for at most this share of the time.
-pub const EXTRA_BURST_FACTOR: f64 = 1.5;
-pub const EXTRA_BURST_SYMBOLS: usize = 15;
-pub const MAX_BURST_LOAD: f64 = 0.7;
+/// A burst follows a group of at least this many slots and seconds, if it would carry this many symbols.
+pub const MIN_GROUP_SLOTS: f64 = 2.4;
+pub const MIN_GROUP_S: f64 = 3.8;
+pub const MIN_BURST_SYMBOLS: f64 = 7.0;
+/// It is sized for this multiple of the mean traffic and this many frames more, but for at most this share of the time.
+pub const EXTRA_BURST_FACTOR: f64 = 1.55;
+pub const EXTRA_BURST_FRAMES: f64 = 0.8;
+pub const MAX_BURST_LOAD: f64 = 0.48;
 /// A station stops waiting for the plans of a busy net after this many intervals between bursts, but not before the time below.
 pub const ORPHAN_BURST_COUNT: f64 = 3.0;
 pub const MIN_BUSY_ORPHAN_TIMEOUT_S: f64 = 60.0;
@@ -156,9 +157,7 @@ pub const PEER_PLAN_INTERVAL: usize = 3;
 /// A child's parity covers what it has decoded since this many turns.
 pub const PEER_WINDOW_TURNS: usize = 3;
 /// The children together send up to this multiple of the parent's new symbols, unless one reports a loss.
-pub const PEER_PARITY_COPIES: f64 = 3.0;
-/// The share of its siblings' parity that a child is assumed to receive.
-pub const PEER_PARITY_YIELD: f64 = 0.9;
+pub const PEER_PARITY_COPIES: f64 = 4.0;
 /// A sibling's frame is forwarded within this share of a cycle, after which that sibling repeats it.
 pub const FORWARD_CYCLES: f64 = 0.8;
 
@@ -175,3 +174,6 @@ pub const MIN_OWN_PARITY: f64 = 0.1;
 /// The catch-up stream has this share of parity in advance, and at least one in this many frames of a turn.
 pub const CATCH_UP_PARITY_SHARE: f64 = 0.1;
 pub const CATCH_UP_FRAME_INTERVAL: usize = 5;
+
+/// On a busy net, a station that only listens has a slot in one of this many cycles.
+pub const STANDBY_INTERVAL_CYCLES: u32 = 3;

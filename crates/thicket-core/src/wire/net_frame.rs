@@ -11,7 +11,9 @@ pub const SYMBOL_BITS: usize = 32;
 /// The most symbols that a stream may have unacknowledged.
 pub const MAX_WINDOW_SYMBOLS: usize = 8191;
 pub const MAX_DEMAND_CLASS: u8 = 22;
-pub const MAX_EXTRA_BURSTS: u8 = 4;
+pub const MAX_EXTRA_BURSTS: u8 = 8;
+/// A plan is sent less than this long before its cycle starts.
+pub const PLAN_LEAD_S: f64 = 32.0;
 pub const MAX_PATH_DEPTH: u8 = 15;
 const MAX_LIST_LENGTH: usize = 64;
 
@@ -72,13 +74,15 @@ impl Path {
     }
 }
 
-/// The schedule of the cycle in which the frame ends. Times are in eighths of a second.
+/// The schedule of the cycle in which the frame ends, or of the next one. Times are in eighths of a second.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Plan {
     /// `None` from the coordinator.
     pub relay: Option<PlanRelay>,
-    /// The time from the start of the cycle to the frame's timestamp.
+    /// The time from the start of the cycle to the frame's timestamp. With `is_ahead`, it counts from [`PLAN_LEAD_S`] earlier.
     pub phase: u32,
+    /// The plan is that of the next cycle.
+    pub is_ahead: bool,
     pub burst_length: u32,
     /// The number and the length of the coordinator's further bursts, which divide the slots into equal groups.
     pub extra_bursts: Option<(u8, u32)>,
@@ -93,6 +97,8 @@ pub struct Plan {
     pub order: u8,
     /// The stations that the coordinator does not hear. Their slots are the last, so that others can pass the plan on.
     pub hidden_stations: u32,
+    /// The stations that have no slot in this cycle.
+    pub skipped_stations: u32,
 }
 
 /// The station that starts the next term, among equally connected ones.
@@ -178,10 +184,12 @@ pub struct Segment {
     pub repairs: Vec<u32>,
 }
 
-/// A child's repair symbols for the stream of its parent. Each combines symbols among the last `window_length` that it has decoded.
+/// A child's repair symbols for the stream of its parent. Each combines symbols among the last `window_length` that it has decoded,
+/// and among the last `tail_length` of the span that it acknowledges.
 #[derive(Clone, PartialEq, Eq)]
 pub struct PeerParity {
     pub window_length: u32,
+    pub tail_length: u32,
     pub repairs: Vec<u32>,
 }
 
@@ -265,7 +273,8 @@ impl Plan {
             writer.write_golomb(relay.age_s, 5);
         });
         writer.write_golomb(self.phase, 6);
-        writer.write_golomb(self.burst_length, 7);
+        writer.write_golomb(self.burst_length, 6);
+        writer.write_flag(self.is_ahead);
         write_option(self.extra_bursts, writer, |(count, length), writer| {
             writer.write_bounded((count - 1).into(), MAX_EXTRA_BURSTS.into());
             writer.write_golomb(length, 5);
@@ -278,9 +287,11 @@ impl Plan {
         });
         self.classes.iter().for_each(|&class| writer.write_golomb(class.into(), 0));
         write_option(Some(self.order).filter(|&order| order != 0), writer, |order, writer| writer.write_bits(order, 8));
-        write_option(Some(self.hidden_stations).filter(|&stations| stations != 0), writer, |stations, writer| {
-            writer.write_bits(stations, self.classes.len() as u32)
-        });
+        for stations in [self.hidden_stations, self.skipped_stations] {
+            write_option(Some(stations).filter(|&stations| stations != 0), writer, |stations, writer| {
+                writer.write_bits(stations, self.classes.len() as u32)
+            });
+        }
     }
 
     fn decode(reader: &mut BitReader, station_count: u32) -> DecodeResult<Self> {
@@ -289,7 +300,7 @@ impl Plan {
             Ok(PlanRelay { hop_count, age_s: reader.read_golomb(5)? })
         };
         let (relay, phase, burst_length) =
-            (read_option(reader, read_relay)?, reader.read_golomb(6)?, reader.read_golomb(7)?);
+            (read_option(reader, read_relay)?, reader.read_golomb(6)?, reader.read_golomb(6)?);
         let read_successor = |reader: &mut BitReader| {
             Ok(Successor { station: reader.read_bounded(station_count)? as usize, is_due: reader.read_flag()? })
         };
@@ -297,6 +308,7 @@ impl Plan {
             relay,
             phase,
             burst_length,
+            is_ahead: reader.read_flag()?,
             extra_bursts: read_option(reader, |reader| {
                 Ok((reader.read_bounded(MAX_EXTRA_BURSTS.into())? as u8 + 1, reader.read_golomb(5)?))
             })?,
@@ -306,6 +318,7 @@ impl Plan {
             classes: (0..station_count).map(|_| read_class(reader)).collect::<DecodeResult<_>>()?,
             order: read_option(reader, |reader| reader.read_bits(8))?.unwrap_or(0) as u8,
             hidden_stations: read_option(reader, |reader| reader.read_bits(station_count))?.unwrap_or(0),
+            skipped_stations: read_option(reader, |reader| reader.read_bits(station_count))?.unwrap_or(0),
         })
     }
 }
@@ -379,7 +392,7 @@ impl fmt::Debug for Segment {
 
 impl fmt::Debug for PeerParity {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "repairs={}/{}", self.repairs.len(), self.window_length)
+        write!(formatter, "repairs={}/{}+{}", self.repairs.len(), self.window_length, self.tail_length)
     }
 }
 
@@ -387,12 +400,16 @@ impl PeerParity {
     fn encode(&self, writer: &mut BitWriter) {
         writer.write_golomb(self.repairs.len() as u32, 4);
         writer.write_golomb(self.window_length, 8);
+        write_option(Some(self.tail_length).filter(|&length| length > 0), writer, |length, writer| {
+            writer.write_golomb(length, 6)
+        });
         self.repairs.iter().for_each(|&symbol| writer.write_bits(symbol, 32));
     }
 
     fn decode(reader: &mut BitReader) -> DecodeResult<Self> {
         let (repair_count, window_length) = (read_symbol_count(reader, 4)?, read_symbol_count(reader, 8)?);
-        Ok(Self { window_length, repairs: read_symbols(reader, repair_count)? })
+        let tail_length = read_option(reader, |reader| read_symbol_count(reader, 6))?.unwrap_or(0);
+        Ok(Self { window_length, tail_length, repairs: read_symbols(reader, repair_count)? })
     }
 }
 

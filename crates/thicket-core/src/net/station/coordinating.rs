@@ -5,23 +5,34 @@ use rand::{Rng, RngExt};
 use super::NetStation;
 use crate::net::StreamSource;
 use crate::net::planner::{BurstDemand, Planner};
-use crate::net::schedule::round_up_to_unit;
+use crate::net::schedule::{Schedule, round_up_to_unit};
 use crate::net::tuning::*;
 use crate::time::Instant;
+use crate::wire::net_frame::{PLAN_LEAD_S, Path};
 
 impl NetStation {
-    /// Starts a cycle if one is due.
-    pub(super) fn update_schedule(&mut self, now: Instant, source: &dyn StreamSource, rng: &mut impl Rng) {
+    /// Plans a cycle if one is due. `path` is the one that this station advertises.
+    pub(super) fn update_schedule(&mut self, now: Instant, path: Path, source: &dyn StreamSource, rng: &mut impl Rng) {
         if !self.election.is_coordinator() {
             return;
         }
         let time_s = self.election.clock.get_time_s(now);
         let start_s = match &self.election.schedule {
-            Some(schedule) if time_s < schedule.start_s + schedule.cycle_s => return,
+            Some(schedule) if self.is_early_plan_due(now, schedule) => schedule.get_end_s(),
+            Some(schedule) if time_s < schedule.get_end_s() => return,
             Some(schedule) => time_s - (time_s - schedule.start_s) % schedule.cycle_s,
             None => time_s,
         };
-        self.start_cycle(now, start_s, source, rng);
+        self.start_cycle(now, start_s, path, source, rng);
+    }
+
+    /// Returns whether the last burst of `schedule` has begun, and announces the next cycle. The first burst of that then need not
+    /// last until the plan has arrived.
+    fn is_early_plan_due(&self, now: Instant, schedule: &Schedule) -> bool {
+        let time_s = self.election.clock.get_time_s(now);
+        schedule.find_last_burst().is_some_and(|burst| (burst.start_s..burst.end_s).contains(&time_s))
+            && schedule.get_end_s() - time_s < PLAN_LEAD_S - self.medium.get_transit_s()
+            && self.planner.is_settled(now, &self.medium, &self.neighbors)
     }
 
     pub fn is_term_due(&self, now: Instant) -> bool {
@@ -50,7 +61,7 @@ impl NetStation {
     }
 
     /// Plans the cycle that starts at the net time `start_s`.
-    fn start_cycle(&mut self, now: Instant, start_s: f64, source: &dyn StreamSource, rng: &mut impl Rng) {
+    fn start_cycle(&mut self, now: Instant, start_s: f64, path: Path, source: &dyn StreamSource, rng: &mut impl Rng) {
         self.offer_key(now, false);
         self.send_pending_offers(now, 0.0);
         let previous = self.election.schedule.as_ref();
@@ -58,7 +69,14 @@ impl NetStation {
             self.grants.owed_stations |= self.grants.unconfirmed_stations;
         }
         let horizon_s = BURST_HORIZON * previous.map_or(0.0, |schedule| schedule.layout.burst_s);
-        let (live_symbols, catch_up_symbols) = self.estimate_demand(now, source, horizon_s);
+        let time_s = self.election.clock.get_time_s(now);
+        let lead_s = (start_s - time_s).max(0.0);
+        // The burst that announces the cycle carries some of what waits, and more arrives after it.
+        let remaining_s =
+            previous.and_then(Schedule::find_last_burst).map_or(0.0, |burst| (burst.end_s - time_s).max(0.0));
+        let sent_symbols = self.medium.estimate_symbol_count(remaining_s - self.medium.preamble_s);
+        let (live_symbols, catch_up_symbols) = self.estimate_demand(now, source, horizon_s + lead_s - remaining_s);
+        let live_symbols = live_symbols - sent_symbols.min(self.estimate_demand(now, source, 0.0).0);
         let grant_symbols = self.count_grant_symbols();
         let grant_s = if grant_symbols == 0 { 0.0 } else { self.medium.estimate_transmission_s(grant_symbols) };
         // Coordinators that start together destroy each other's frames, for ever unless their cycles drift apart.
@@ -77,7 +95,14 @@ impl NetStation {
                 8.0 * self.medium.get_wire_bytes(2 * TYPICAL_HEADER_BYTES) as f64 / self.pacer.get_sustained_bps();
         }
         let rate = self.list_outbound().map(|outbound| outbound.get_rate(now)).sum();
-        let demand = BurstDemand { delay_s: grant_s + pause_s + budget_s, live_symbols, catch_up_symbols, rate };
+        let demand = BurstDemand {
+            delay_s: grant_s + pause_s + budget_s,
+            lead_s,
+            standby_stations: self.neighbors.get_standby_stations(now, &self.medium, path),
+            live_symbols,
+            catch_up_symbols,
+            rate,
+        };
         let start_s = round_up_to_unit(start_s - 1e-3);
         let mut schedule = self.planner.plan_cycle(now, &self.medium, &self.neighbors, start_s, previous, demand);
         schedule.successor = self.election.choose_successor(now, &self.medium, &self.neighbors, schedule.cycle_s);
@@ -90,6 +115,6 @@ impl NetStation {
         } else if !schedule.is_repeating || has_changed {
             self.request_report();
         }
-        self.election.schedule = Some(schedule);
+        self.election.schedule = Some(schedule.continue_schedule(self.election.schedule.take()));
     }
 }

@@ -1,10 +1,11 @@
 //! Connects the repair among siblings to the frames that this station receives and sends.
 
 use super::NetStation;
-use crate::net::tuning::FORWARD_CYCLES;
+use crate::net::peers::OverheardSegment;
+use crate::net::tuning::*;
 use crate::net::{NetEvent, list_stations};
 use crate::time::Instant;
-use crate::wire::net_frame::{Direction, NetFrame, SessionState};
+use crate::wire::net_frame::{Direction, NetFrame, Segment, SessionState};
 
 impl NetStation {
     /// Returns the bit set of the other children of this station's parent that hear `station`.
@@ -20,11 +21,7 @@ impl NetStation {
     /// so its slot may not be free.
     pub(super) fn repairs_peers(&self) -> bool {
         self.medium.config.budget.is_none()
-            && self
-                .election
-                .schedule
-                .as_ref()
-                .is_some_and(|schedule| (schedule.start_s - self.turn.cycle_start_s).abs() < 0.1)
+            && self.election.schedule.as_ref().is_some_and(|schedule| schedule.is_planned(self.turn))
     }
 
     pub(super) fn start_peer_turn(&mut self, now: Instant) {
@@ -35,9 +32,7 @@ impl NetStation {
 
     /// Returns whether this station has the next slot among the siblings that may just have received a frame of `station`.
     fn is_forwarder(&self, now: Instant, station: usize) -> bool {
-        let Some(schedule) = self.election.schedule.as_ref().filter(|_| self.medium.config.budget.is_none()) else {
-            return false;
-        };
+        let Some(schedule) = &self.election.schedule else { return false };
         // All siblings derive the same time from the sender's slot, unlike from the arrival of its frame.
         let sent_s = self.election.clock.get_time_s(now) - self.medium.get_transit_s() - self.medium.get_slot_s(0);
         let arrived_s = schedule.find_turn(station, sent_s).end_s + self.medium.latency_s + self.medium.jitter_s / 2.0;
@@ -45,25 +40,43 @@ impl NetStation {
             let start_s = schedule.find_turn(station, arrived_s).start_s;
             if start_s < arrived_s { start_s + schedule.cycle_s } else { start_s }
         };
-        let mut siblings = list_stations(self.find_listening_siblings(now, station) & !(1 << station));
+        let mut siblings = list_stations(
+            self.find_listening_siblings(now, station) & !(1 << station | schedule.layout.skipped_stations),
+        );
         siblings.all(|sibling| get_start_s(sibling) > get_start_s(self.neighbors.own))
     }
 
-    /// Handles what `frame` has for the other children of its sender's parent.
-    pub(super) fn handle_sibling_frame(&mut self, now: Instant, frame: &NetFrame, events: &mut Vec<NetEvent>) {
-        let Some((parent, state)) = frame.session else { return };
-        if self.parent.as_ref().is_none_or(|session| session.parent != parent) {
-            return;
-        }
-        let segment = frame.segment.as_ref().filter(|(direction, segment)| {
-            *direction == Direction::Up && !segment.source.is_empty() && self.is_forwarder(now, frame.sender)
+    /// Handles what `frame`, which took `airtime_s`, has for the other children of this station's parent.
+    pub(super) fn handle_sibling_frame(
+        &mut self,
+        now: Instant,
+        frame: &NetFrame,
+        airtime_s: f64,
+        events: &mut Vec<NetEvent>,
+    ) {
+        let Some(own_parent) = self.parent.as_ref().map(|session| session.parent) else { return };
+        let clock = &self.election.clock;
+        let sent_s = clock.expand_timestamp(now, frame.time);
+        let built_at = clock.to_instant(sent_s - airtime_s - self.medium.preamble_s.max(MAX_LEAD_S));
+        let is_sibling = frame.session.is_some_and(|(parent, _)| parent == own_parent);
+        let segment = frame
+            .segment
+            .as_ref()
+            .filter(|(direction, segment)| is_sibling && *direction == Direction::Up && !segment.source.is_empty());
+        let overheard = segment.filter(|_| self.medium.config.budget.is_none()).map(|(_, segment)| OverheardSegment {
+            station: frame.sender,
+            segment: Segment { window_length: 0, repairs: Vec::new(), ..segment.clone() },
+            arrives_at: clock.to_instant(sent_s + self.medium.get_transit_s()),
+            expires_at: now.add_seconds(self.election.get_cycle_s() * FORWARD_CYCLES),
+            is_next: self.is_forwarder(now, frame.sender),
+            is_lost: false,
         });
-        let expires_at = now.add_seconds(self.election.get_cycle_s() * FORWARD_CYCLES);
         let Some(session) = &mut self.parent else { return };
-        if let Some((_, segment)) = segment {
-            session.peers.record_sibling_segment(frame.sender, segment, expires_at);
+        if frame.sender == own_parent {
+            session.peers.record_parent_frame(built_at);
         }
-        if let SessionState::Joined(acknowledgement) = state {
+        overheard.into_iter().for_each(|overheard| session.peers.record_sibling_segment(overheard));
+        if is_sibling && let Some((_, SessionState::Joined(acknowledgement))) = frame.session {
             session.handle_sibling_state(frame, acknowledgement, events);
         }
     }

@@ -176,7 +176,7 @@ impl NetStation {
                 self.restart_session(now, Some(frame.sender), rng, events);
             }
         }
-        self.handle_sibling_frame(now, frame, events);
+        self.handle_sibling_frame(now, frame, self.medium.get_airtime_s(datagram_bytes), events);
         match frame.session.filter(|(parent, _)| *parent == own) {
             Some((_, state)) => {
                 if is_newest {

@@ -35,7 +35,7 @@ impl NetStation {
             self.poll_at = self.election.silent_until;
             return None;
         }
-        self.update_schedule(now, source, rng);
+        self.update_schedule(now, path, source, rng);
         let datagram = self.build_datagram(now, path, source, rng)?;
         self.transmitter.record_offer(now, self.medium.get_airtime_s(datagram.len()));
         self.pacer.record_offer(now, self.medium.get_wire_bytes(datagram.len()), 0.0);
@@ -49,7 +49,7 @@ impl NetStation {
         let (clock, is_coordinator) = (&self.election.clock, self.election.is_coordinator());
         let time_s = clock.get_time_s(now);
         self.poll_at = match &self.election.schedule {
-            Some(schedule) if is_coordinator => clock.to_instant(schedule.start_s + schedule.cycle_s + 1e-4),
+            Some(schedule) if is_coordinator => clock.to_instant(schedule.get_end_s() + 1e-4),
             _ => self.election.get_claim_time(&self.medium, &self.neighbors, now),
         };
         let turn = self.election.find_turn(now, &self.medium, time_s)?;

@@ -14,6 +14,8 @@ use std::ops::Range;
 pub use receiver::StreamReceiver;
 pub use sender::{StreamSender, SymbolCounts};
 
+use crate::wire::net_frame::PeerParity;
+
 /// A receiver that lacks `n` symbols decodes from `n` plus this many repair symbols with a probability of 97%.
 pub const DECODING_MARGIN: usize = 5;
 /// Added to a 32-bit start, so that no window reaches below 0.
@@ -32,25 +34,46 @@ pub fn mix_bits(index: u64) -> u64 {
     word ^ word >> 31
 }
 
-/// Returns the symbols in `window` that repair symbol `index` of the frame with timestamp `time` combines. Bit `i` of word `k`
-/// stands for position `64 * (window.start / 64 + k) + i`.
-fn draw_coefficients(time: u16, index: usize, window: &Range<u64>) -> Vec<u64> {
-    let draw_word = |block: u64| {
-        let word = mix_bits(u64::from(time) << 48 | (index as u64) << 32 | block & 0x3ff_ffff);
-        let (first, end) = (window.start.saturating_sub(64 * block), (window.end - 64 * block).min(64));
-        word & u64::MAX << first & u64::MAX >> (64 - end)
-    };
-    if window.is_empty() { Vec::new() } else { (window.start / 64..window.end.div_ceil(64)).map(draw_word).collect() }
+/// The positions that repair symbols combine: those of `range` that are outside `hole`.
+struct Window {
+    range: Range<u64>,
+    hole: Range<u64>,
 }
 
-/// Computes `repairs` for a frame with timestamp `time`, from the symbols in `window`.
-fn compute_repairs(repairs: &mut [u32], time: u16, window: &Range<u64>, get_symbol: impl Fn(u64) -> u32) {
-    let symbols = Vec::from_iter(window.clone().map(get_symbol));
-    for (index, repair) in repairs.iter_mut().enumerate() {
-        for (block, mut word) in (window.start / 64..).zip(draw_coefficients(time, index, window)) {
-            while word != 0 {
-                *repair ^= symbols[(64 * block + u64::from(word.trailing_zeros()) - window.start) as usize];
-                word &= word - 1;
+impl Window {
+    fn from_range(range: Range<u64>) -> Self {
+        Self { range, hole: 0..0 }
+    }
+
+    /// The sender of `parity` has decoded all before `next`, and knows of `span` more positions.
+    fn from_peer_parity(next: u64, span: u32, parity: &PeerParity) -> Self {
+        let end = next + if parity.tail_length > 0 { span.into() } else { 0 };
+        let hole = next..end.saturating_sub(parity.tail_length.into());
+        Self { range: next.saturating_sub(parity.window_length.into())..end, hole }
+    }
+
+    /// Returns the symbols that repair symbol `index` of the frame with timestamp `time` combines. Bit `i` of word `k` stands for
+    /// position `64 * (range.start / 64 + k) + i`.
+    fn draw_coefficients(&self, time: u16, index: usize) -> Vec<u64> {
+        let draw_word = |block: u64| {
+            let word = mix_bits(u64::from(time) << 48 | (index as u64) << 32 | block & 0x3ff_ffff);
+            let get_mask_from =
+                |position: u64| u64::MAX.unbounded_shl(position.saturating_sub(64 * block).min(64) as u32);
+            let get_mask = |range: &Range<u64>| get_mask_from(range.start) & !get_mask_from(range.end);
+            word & get_mask(&self.range) & !get_mask(&self.hole)
+        };
+        (self.range.start / 64..self.range.end.div_ceil(64)).map(draw_word).collect()
+    }
+
+    /// Computes `repairs` for a frame with timestamp `time`.
+    fn compute_repairs(&self, repairs: &mut [u32], time: u16, get_symbol: impl Fn(u64) -> u32) {
+        let symbols = Vec::from_iter(self.range.clone().map(get_symbol));
+        for (index, repair) in repairs.iter_mut().enumerate() {
+            for (block, mut word) in (self.range.start / 64..).zip(self.draw_coefficients(time, index)) {
+                while word != 0 {
+                    *repair ^= symbols[(64 * block + u64::from(word.trailing_zeros()) - self.range.start) as usize];
+                    word &= word - 1;
+                }
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::{POSITION_ORIGIN, compute_repairs, draw_coefficients, expand_position};
+use super::{POSITION_ORIGIN, Window, expand_position};
 use crate::wire::net_frame::{Acknowledgement, MAX_WINDOW_SYMBOLS, PeerParity, Segment};
 
 /// The XOR of the symbols whose bits are set in `words` equals `value`.
@@ -76,18 +76,21 @@ impl StreamReceiver {
         symbol_count.min(self.next - self.base) as u32
     }
 
+    /// Returns the number of known symbols after the last one that is not.
+    pub fn count_tail(&self) -> u32 {
+        let undecoded = self.slots.range((self.next - self.base) as usize..);
+        undecoded.rev().take_while(|slot| matches!(slot, Slot::Known(_))).count() as u32
+    }
+
     /// Computes the repair symbols of `parity`, for a frame with timestamp `time`.
     pub fn fill_repairs(&self, parity: &mut PeerParity, time: u16) {
+        // The other slots are in the window's hole.
         let get_symbol = |position| match self.slots[(position - self.base) as usize] {
             Slot::Known(symbol) => symbol,
-            _ => unreachable!("all symbols before `next` are known"),
+            _ => 0,
         };
-        compute_repairs(
-            &mut parity.repairs,
-            time,
-            &(self.next - u64::from(parity.window_length)..self.next),
-            get_symbol,
-        );
+        let window = Window::from_peer_parity(self.next, self.get_acknowledgement().span, parity);
+        window.compute_repairs(&mut parity.repairs, time, get_symbol);
     }
 
     pub fn get_acknowledgement(&self) -> Acknowledgement {
@@ -99,27 +102,41 @@ impl StreamReceiver {
     /// belongs to another stream.
     pub fn handle_segment(&mut self, time: u16, segment: &Segment) -> Option<Vec<u8>> {
         let end = expand_position(segment.end, self.next);
-        if end.abs_diff(self.next) > MAX_WINDOW_SYMBOLS as u64 {
-            return None;
-        }
-        let added_count = end.saturating_sub(self.get_end()) as usize;
-        self.slots.resize_with(self.slots.len() + added_count, Slot::default);
-        self.missing_count += added_count;
-
+        self.extend_slots(end)?;
         let source_start = end - u64::from(segment.source_offset) - segment.source.len() as u64;
         for (position, &symbol) in (source_start..).zip(&segment.source) {
             if position >= self.next {
                 self.insert_symbol(position, symbol);
             }
         }
-        let window = end - u64::from(segment.window_length)..end;
-        for (index, &value) in segment.repairs.iter().enumerate() {
-            if self.missing_count > 0 && window.start >= self.base {
-                let words = draw_coefficients(time, index, &window);
-                self.insert_equation(Equation { first_block: window.start / 64, words, value });
+        self.insert_repairs(time, &Window::from_range(end - u64::from(segment.window_length)..end), &segment.repairs);
+        Some(self.take_decoded_bytes())
+    }
+
+    /// The same for the `parity` of another receiver, which is in `state`.
+    pub fn handle_peer_parity(&mut self, time: u16, state: Acknowledgement, parity: &PeerParity) -> Option<Vec<u8>> {
+        let window = Window::from_peer_parity(expand_position(state.next, self.next), state.span, parity);
+        self.extend_slots(window.range.end)?;
+        self.insert_repairs(time, &window, &parity.repairs);
+        Some(self.take_decoded_bytes())
+    }
+
+    /// Adds the positions below `end`. Returns `None` if that is too far away to be in this stream.
+    fn extend_slots(&mut self, end: u64) -> Option<()> {
+        (end.abs_diff(self.next) <= MAX_WINDOW_SYMBOLS as u64).then(|| {
+            let added_count = end.saturating_sub(self.get_end()) as usize;
+            self.slots.resize_with(self.slots.len() + added_count, Slot::default);
+            self.missing_count += added_count;
+        })
+    }
+
+    fn insert_repairs(&mut self, time: u16, window: &Window, repairs: &[u32]) {
+        for (index, &value) in repairs.iter().enumerate() {
+            if self.missing_count > 0 && window.range.start >= self.base {
+                let words = window.draw_coefficients(time, index);
+                self.insert_equation(Equation { first_block: window.range.start / 64, words, value });
             }
         }
-        Some(self.take_decoded_bytes())
     }
 
     fn insert_symbol(&mut self, position: u64, symbol: u32) {

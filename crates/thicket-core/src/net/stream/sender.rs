@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use super::{DECODING_MARGIN, POSITION_ORIGIN, compute_repairs, expand_position};
+use super::{DECODING_MARGIN, POSITION_ORIGIN, Window, expand_position};
 use crate::message::Payload;
 use crate::net::tuning::*;
 use crate::time::Instant;
@@ -153,8 +153,8 @@ impl StreamSender {
         let seen_end = next + u64::from(acknowledgement.span);
         let deficit = acknowledgement.deficit as usize + settled_end.saturating_sub(seen_end) as usize;
         let in_flight_count: usize = self.frames.range(settled_count..).map(|frame| frame.redundant_count).sum();
-        let lacking_count = ((REPAIR_FACTOR * deficit as f64) as usize + DECODING_MARGIN)
-            .saturating_sub((IN_FLIGHT_SHARE * in_flight_count as f64) as usize);
+        let lacking_count =
+            (deficit + DECODING_MARGIN).saturating_sub((IN_FLIGHT_SHARE * in_flight_count as f64) as usize);
         // Each failed repair holds all later messages for another cycle, so a repair has a reserve.
         let is_stalled = receiver.reported_deficit > 0 && next < receiver.reported_end;
         let reserve_count = self.reserve_count << u32::from(is_stalled);
@@ -209,11 +209,11 @@ impl StreamSender {
 
     /// Computes the repair symbols of the last `segment` built, for a frame with timestamp `time`.
     pub fn fill_repairs(&self, segment: &mut Segment, time: u16) {
-        let window = self.sent_end - u64::from(segment.window_length)..self.sent_end;
-        compute_repairs(&mut segment.repairs, time, &window, |position| self.get_symbol(position));
+        let window = Window::from_range(self.sent_end - u64::from(segment.window_length)..self.sent_end);
+        window.compute_repairs(&mut segment.repairs, time, |position| self.get_symbol(position));
     }
 
-    /// Lowers what is owed to the receivers that `hears_sender`, by their share of `parity` that a child has sent up to position `end`.
+    /// Lowers what is owed to the receivers that `hears_sender`, by the `parity` that a child has sent up to position `end`.
     pub fn record_peer_parity(&mut self, end: u32, parity: &PeerParity, hears_sender: impl Fn(usize) -> bool) {
         let end = expand_position(end, self.sent_end);
         for (&station, receiver) in &mut self.receivers {
@@ -221,8 +221,7 @@ impl StreamSender {
                 && end > receiver.next
                 && hears_sender(station)
             {
-                let received_count = (PEER_PARITY_YIELD * parity.repairs.len() as f64) as usize;
-                receiver.owed_count = receiver.owed_count.saturating_sub(received_count);
+                receiver.owed_count = receiver.owed_count.saturating_sub(parity.repairs.len());
             }
         }
     }

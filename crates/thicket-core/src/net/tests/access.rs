@@ -165,7 +165,7 @@ proptest! {
         frame_offset_s in 0.0..5.0,
     ) {
         let (medium, start_s) = (Medium::new(&build_net_config()), 1000.125);
-        let layout = Layout { burst_s: 5.0, classes, order, hidden_stations, extra_burst_count, extra_burst_s: f64::from(extra_burst_count) };
+        let layout = Layout { burst_s: 5.0, classes, order, hidden_stations, skipped_stations: 0, extra_burst_count, extra_burst_s: f64::from(extra_burst_count) };
         let (planned, frame_time_s) = (Schedule::new(&medium, coordinator, start_s, layout, true), start_s + frame_offset_s);
         let plan = planned.build_plan(start_s, frame_time_s, None);
         let [mut turns, expected] = [Schedule::from_plan(&medium, coordinator, &plan, frame_time_s), planned.clone()]
