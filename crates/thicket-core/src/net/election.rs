@@ -416,14 +416,17 @@ impl Election {
         // Two stations that both lose many plans would often confirm each other.
         let memory_s = FALSE_ALARM_MEMORY_BEACONS * beacon_s;
         let repeated_alarm_count = (self.false_alarms.get_deficit_s(orphaned_at) / memory_s - 1.0).max(0.0);
-        let timeout_count = f64::from(!is_confirmed) * UNCONFIRMED_CLAIM_TIMEOUT_COUNT
-            + f64::from(is_weaker) * WEAKER_CLAIM_TIMEOUT_COUNT
-            + repeated_alarm_count;
-        let wait_s = timeout_s * timeout_count;
+        let timeout_count = f64::from(!is_confirmed) * UNCONFIRMED_CLAIM_TIMEOUT_COUNT + repeated_alarm_count;
+        // Orphans transmit in each cycle, so a stronger station answers them as soon on an idle net as on a busy one.
+        let answer_s = match medium.config.budget {
+            None if is_weaker => (ORPHAN_INTERVAL_COUNT * self.get_cycle_s()).max(MIN_ORPHAN_TIMEOUT_S).min(timeout_s),
+            _ => timeout_s,
+        };
+        let wait_s = timeout_s * timeout_count + f64::from(is_weaker) * WEAKER_CLAIM_TIMEOUT_COUNT * answer_s;
         let order_s = match self.capacity_class {
             _ if own_turn.is_some() => 0.0,
             // By then the stations that do not hear the successor have heard its followers.
-            0 => 1.5 * timeout_s + 2.0 * self.get_cycle_s() + 2.0 * stagger_s * self.own as f64,
+            0 => 1.5 * answer_s + 2.0 * self.get_cycle_s() + 2.0 * stagger_s * self.own as f64,
             _ => 2.0 * stagger_s * position,
         };
         let due_at = orphaned_at

@@ -3,7 +3,7 @@
 /// The rate for which the sizes below are given. Frames and slots scale with these powers of a net's rate.
 pub const REFERENCE_BPS: f64 = 1200.0;
 pub const FRAME_SIZE_POWER: f64 = 0.25;
-pub const SLOT_SIZE_POWER: f64 = 0.38;
+pub const SLOT_SIZE_POWER: f64 = 0.45;
 /// A longer frame spends less on headers, but is lost to bit errors more often and delays urgent messages. This length is for
 /// a modem that adds the bytes below to a frame. The best length grows with the square root of all overhead.
 pub const MAX_FRAME_BITS: f64 = 1300.0;
@@ -157,7 +157,7 @@ pub const PEER_PLAN_INTERVAL: usize = 3;
 /// A child's parity covers what it has decoded since this many turns.
 pub const PEER_WINDOW_TURNS: usize = 3;
 /// The children together send up to this multiple of the parent's new symbols, unless one reports a loss.
-pub const PEER_PARITY_COPIES: f64 = 4.0;
+pub const PEER_PARITY_COPIES: f64 = 3.0;
 /// A sibling's frame is forwarded within this share of a cycle, after which that sibling repeats it.
 pub const FORWARD_CYCLES: f64 = 0.8;
 

@@ -229,7 +229,8 @@ fn station_invites_one_of_inferior_term_although_neither_sends_plans() {
 
 #[test]
 fn plan_follows_grant_although_rival_coordinator_is_heard_in_every_cycle() {
-    let (config, mut now) = (build_config(1, &NetConfig { bps: 200.0, ..build_net_config() }), Instant::default());
+    // At this rate a slot holds a grant or a frame, and not both.
+    let (config, mut now) = (build_config(1, &NetConfig { bps: 100.0, ..build_net_config() }), Instant::default());
     let (mut station, mut rng) = (NetStation::new(now, &config, NetId(0)), ChaCha12Rng::seed_from_u64(1));
     let rival_term = station.keys.start_term([8; 16], (2, STATION_COUNT), (0, 0));
     let term = station.keys.start_term([7; 16], (0, STATION_COUNT), (0, 1));
