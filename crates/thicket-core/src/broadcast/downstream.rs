@@ -124,10 +124,10 @@ pub struct Downstream {
 }
 
 impl Downstream {
-    pub fn new(frontier: Frontier) -> Self {
+    pub fn new(frontier: Frontier, net_bps: f64) -> Self {
         Self {
             merged_clock: frontier.get_clock(),
-            outgoing: Outgoing::from_frontier(frontier),
+            outgoing: Outgoing::from_frontier(frontier, net_bps),
             children: Children::default(),
             prices: Some(Prices::default()),
             delayed_servers: Vec::new(),

@@ -40,9 +40,11 @@ impl Broadcaster {
         self.actions.push(Action::ReviewAll);
     }
 
-    pub fn add_child(&mut self, id: NetId, station: usize) {
+    pub fn add_child(&mut self, view: &View, id: NetId, station: usize) {
         let NetState { downstream, sent, .. } = &mut self.nets[id.0];
-        downstream.get_or_insert_with(|| Downstream::new(std::mem::take(sent))).add_child(station);
+        downstream
+            .get_or_insert_with(|| Downstream::new(std::mem::take(sent), view.config.nets[id.0].bps))
+            .add_child(station);
     }
 
     pub fn remove_child(&mut self, id: NetId, station: usize) {

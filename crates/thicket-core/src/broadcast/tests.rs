@@ -340,7 +340,7 @@ fn own_message_awaits_acknowledgement_only_while_child_remains_that_was_sent_it(
         let message = Draft::from_lineage(Default::default()).into_message(id, MINUTE, BUILTIN_TEXT_MODEL);
         node.logs.store_message(&mut node.store, log, &Arc::new(message));
         let (view, rooms) = (node.get_view(), RoomSet::get_universal());
-        let mut downstream = Downstream::new(Frontier::default());
+        let mut downstream = Downstream::new(Frontier::default(), 1200.0);
         downstream.add_child(1);
         downstream.outgoing.add_request(log, &(0..1).into(), 0b10);
         downstream.outgoing.take_bits(&view, &|_, _| rooms.clone(), usize::MAX);
@@ -371,7 +371,7 @@ fn short_request_does_not_wait_for_long_one_of_another_station() {
 #[test]
 fn new_messages_overtake_backlog_of_parent_and_order_overtakes_old_ones() {
     let mut stream = Stream::new(1);
-    stream.outgoing = Outgoing::from_frontier(Frontier::default());
+    stream.outgoing = Outgoing::from_frontier(Frontier::default(), 1200.0);
     stream.outgoing.start_live(&stream.node.get_view(), stream.log, 1);
     // A message is as many minutes old as its sequence number.
     stream.store_normal_messages(10..30);

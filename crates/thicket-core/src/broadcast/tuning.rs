@@ -35,6 +35,11 @@ pub const LIVE_BITS_PER_CATCH_UP_BIT: usize = 4;
 /// The assumed lengths of an item without a message, and of the answer to one requested sequence number.
 pub const TYPICAL_ITEM_BITS: usize = 48;
 pub const TYPICAL_REQUESTED_BITS: usize = 64;
+/// The headers and the ends of logs whose origins have no message for a net get this share of its rate, in a token bucket of the
+/// size below. One restart of an origin costs about the last number.
+pub const HEADER_RATE_SHARE: f64 = 0.02;
+pub const MAX_HEADER_CREDIT_BITS: usize = 2048;
+pub const TYPICAL_RESTART_BITS: usize = 256;
 /// A changed query is sent at most this often.
 pub const QUERY_INTERVAL_S: f64 = 30.0;
 /// A query is told what is unavailable after this time, in which a server that keeps text longer can answer.

@@ -80,7 +80,7 @@ impl Engine {
                     }
                 }
                 NetEvent::ChildJoined { net, station } => {
-                    self.broadcaster.add_child(net, station);
+                    self.broadcaster.add_child(&view, net, station);
                     self.durability.start_session(now, self.config.nets[net.0].stations[station].server);
                     self.reachability.repeat_report(ReportPeer::NetChildren(net));
                     self.backlog_reports.repeat_report(ReportPeer::NetChildren(net));

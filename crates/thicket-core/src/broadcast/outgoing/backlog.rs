@@ -1,10 +1,11 @@
 //! Sends the *backlog* with the priority of catch-up: the messages of the live ranges that are old, and the headers and the ends of
-//! logs, which matter only once their origin has a message for the net.
+//! logs, which matter only once their origin has a message for the net. Until then they are paced, since their number grows with the
+//! federation, and a net's rate does not.
 
 use super::Outgoing;
 use crate::broadcast::tuning::*;
 use crate::log::LogIndex;
-use crate::message::{Message, MessageKind, ServerId};
+use crate::message::{Message, MessageKind, ServerId, TYPICAL_MESSAGE_BITS};
 use crate::replication::View;
 
 /// Returns whether `message` of another origin has been delayed by an outage.
@@ -24,9 +25,36 @@ impl Outgoing {
         self.backlog_origins.keys().map(|&origin| self.count_backlog(view, origin) as usize).sum()
     }
 
-    /// Returns about how many items the backlog has.
-    pub(super) fn count_backlog_items(&self, view: &View) -> usize {
-        self.backlog_origins.keys().map(|&origin| self.count_backlog(view, origin).max(1) as usize).sum()
+    /// Returns about how many bits of the backlog may be sent now.
+    pub(super) fn count_backlog_bits(&self, view: &View) -> usize {
+        let (mut item_count, mut paced_count) = (0, 0);
+        for (&origin, &holds_message) in &self.backlog_origins {
+            match self.count_backlog(view, origin) {
+                0 if !holds_message => paced_count += 1,
+                count => item_count += count.max(1) as usize,
+            }
+        }
+        item_count * TYPICAL_MESSAGE_BITS + (paced_count * TYPICAL_RESTART_BITS).min(self.count_header_credit(view))
+    }
+
+    /// Returns the bits that the origins without a message for the net may have now.
+    fn count_header_credit(&self, view: &View) -> usize {
+        let spent_bits = self.header_bucket.get_deficit_s(view.now) * self.header_bps;
+        // Smaller amounts would each cost a frame.
+        Some(MAX_HEADER_CREDIT_BITS.saturating_sub(spent_bits as usize))
+            .filter(|&bit_count| bit_count >= TYPICAL_RESTART_BITS)
+            .unwrap_or(0)
+    }
+
+    /// Writes the headers and the ends of one origin without a message for the net, if their pace permits that.
+    pub(super) fn write_paced_headers(&mut self, view: &View) -> bool {
+        let position = self.writer.get_position();
+        let has_written = self.count_header_credit(view) > 0 && self.write_backlog(view, true);
+        if has_written {
+            self.header_bucket
+                .spend_seconds(view.now, (self.writer.get_position() - position) as f64 / self.header_bps);
+        }
+        has_written
     }
 
     /// Call it before a live message of `origin` is written. A short backlog of it goes first, and a long one before that of others.
@@ -46,25 +74,31 @@ impl Outgoing {
         };
         let Some((.., origin)) = self.backlog_origins.iter().filter_map(get_rank).min() else { return false };
         if self.write_origin_backlog(view, origin) {
-            // The receivers would request the ends that a header declares, unless those follow at once.
             while self.count_backlog(view, origin) == 0 && self.write_origin_backlog(view, origin) {}
         }
         true
     }
 
-    /// Writes the next message of the backlog of `origin`. After the last, it makes the ends of its closed logs due and returns `false`.
+    /// Writes the next message of the backlog of `origin`. Returns `false` if none is left.
+    ///
+    /// The closed logs and their ends go first, since the receivers would request the ends that a header declares.
     fn write_origin_backlog(&mut self, view: &View, origin: ServerId) -> bool {
         let logs = view.logs.list_origin_logs(origin);
-        let find_first = |&log: &LogIndex| Some((self.live.get(&log)?.backlog.get_first()?.start, log));
-        let Some((sequence, log)) = logs.iter().filter_map(find_first).min() else {
-            self.backlog_origins.remove(&origin);
-            for &log in logs.iter().filter(|&&log| view.logs[log].has_successor()) {
-                let end = view.logs[log].state.known_end;
-                if let Some(live) = self.live.get_mut(&log).filter(|live| live.flush_end < end) {
-                    live.flush_end = end;
-                    self.due_logs.insert(log);
+        let is_open = |log: LogIndex| !view.logs[log].has_successor();
+        let find_first = |&log: &LogIndex| Some((is_open(log), self.live.get(&log)?.backlog.get_first()?.start, log));
+        let first = logs.iter().filter_map(find_first).min();
+        for &log in logs.iter().filter(|&&log| !is_open(log) && first.is_none_or(|(is_open, ..)| is_open)) {
+            let end = view.logs[log].state.known_end;
+            if let Some(live) = self.live.get_mut(&log).filter(|live| live.flush_end < end) {
+                live.flush_end = end;
+                self.due_logs.insert(log);
+                while self.due_logs.remove(&log) {
+                    self.write_log_range(view, log);
                 }
             }
+        }
+        let Some((_, sequence, log)) = first else {
+            self.backlog_origins.remove(&origin);
             return false;
         };
         let message = view.read_messages(log, sequence..sequence + 1, 1).pop();

@@ -27,7 +27,7 @@ impl Outgoing {
             self.catch_up_bits = (self.catch_up_bits + 1).next_multiple_of(PART_BITS);
         }
         self.catch_up_bits = 0;
-        self.write_backlog(view, true)
+        self.write_paced_headers(view)
     }
 
     fn announce_next_log(&mut self, view: &View) -> bool {

@@ -31,6 +31,7 @@ use crate::net::{Backlog, list_stations};
 use crate::range_set::RangeSet;
 use crate::replication::View;
 use crate::room_set::RoomSet;
+use crate::token_bucket::TokenBucket;
 use crate::wire::net_item::NetItem;
 
 /// Returns the rooms that the stations in a bit set need of a log.
@@ -93,6 +94,9 @@ pub struct Outgoing {
     checkpoint_stations: u32,
     /// The origins that have a backlog, each with whether that holds back a message which has been sent.
     backlog_origins: BTreeMap<ServerId, bool>,
+    /// Paces the headers and the ends of the origins without a message for the net, at this rate.
+    header_bucket: TokenBucket,
+    header_bps: f64,
     pub bulk: Bulk,
     pub control: VecDeque<Control>,
     /// Requests and queries, which wait behind live messages.
@@ -288,7 +292,7 @@ impl Outgoing {
             catch_up_bits: (name_count + self.requests_to_send.len()) * TYPICAL_ITEM_BITS
                 + self.copies.iter().map(|(_, message)| message.estimate_item_bits()).sum::<usize>()
                 + self.requests_to_send.iter().map(count_body_bits).sum::<usize>()
-                + self.count_backlog_items(view) * TYPICAL_MESSAGE_BITS
+                + self.count_backlog_bits(view)
                 + self.count_requested_bits(view, !self.bulk.stations),
         }
     }

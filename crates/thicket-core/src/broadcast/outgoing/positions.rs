@@ -2,15 +2,16 @@
 
 use super::Outgoing;
 use crate::broadcast::frontier::{Frontier, Position};
+use crate::broadcast::tuning::HEADER_RATE_SHARE;
 use crate::log::LogIndex;
 use crate::message::LogId;
 use crate::replication::View;
 use crate::wire::net_item::NetItem;
 
 impl Outgoing {
-    /// Returns a stream to children that continues `frontier`.
-    pub fn from_frontier(frontier: Frontier) -> Self {
-        Self { frontier, is_shared: true, ..Self::default() }
+    /// Returns a stream to children that continues `frontier`, on a net of `net_bps`.
+    pub fn from_frontier(frontier: Frontier, net_bps: f64) -> Self {
+        Self { frontier, is_shared: true, header_bps: HEADER_RATE_SHARE * net_bps, ..Self::default() }
     }
 
     pub fn get_frontier(&self) -> &Frontier {

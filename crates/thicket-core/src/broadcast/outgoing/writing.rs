@@ -116,14 +116,18 @@ impl Outgoing {
     }
 
     fn write_due_range(&mut self, view: &View) -> bool {
-        let Some(log) = self.due_logs.pop_first() else { return false };
+        self.due_logs.pop_first().map(|log| self.write_log_range(view, log)).is_some()
+    }
+
+    /// Writes the first filtered range of `log` that is due. If another one follows, the log becomes due again.
+    pub(super) fn write_log_range(&mut self, view: &View, log: LogIndex) {
         let end = view.logs[log].state.known_end;
         // An empty answer overtakes all numbers below it, so the receivers count them as missing and do not request them.
         if self.live.get_mut(&log).is_some_and(|live| std::mem::take(&mut live.is_length_due) && live.sent_end < end) {
             self.announce_log(view, log);
             self.write_answer(view, log, end..end, None, None);
         }
-        let Some(live) = self.live.get(&log) else { return true };
+        let Some(live) = self.live.get(&log) else { return };
         let range = live.find_due_range(view, log);
         let has_header = live.deferred_header.is_some() && live.flush_end > 0;
         if range.is_some() || has_header || !self.is_shared && (live.sent_end > 0 || live.flush_end > 0) {
@@ -131,7 +135,6 @@ impl Outgoing {
         }
         range.into_iter().for_each(|range| self.write_answer(view, log, range, None, None));
         self.close_position(view, log);
-        true
     }
 
     pub(super) fn write_answer(
