@@ -13,6 +13,8 @@ pub struct Medium {
     pub preamble_s: f64,
     /// The longest datagram that the protocol builds.
     pub max_datagram_bytes: usize,
+    /// The most symbols in a frame of live data, while a turn has time to spare.
+    pub live_frame_symbols: usize,
     base_slot_symbols: usize,
 }
 
@@ -35,19 +37,25 @@ impl Medium {
             (wire_bytes - config.frame_overhead_bytes).min(config.mtu_bytes)
         };
         let min_bytes = crate::config::get_min_net_mtu_bytes(config.stations.len());
+        let fit_frame = |bits: f64| fill_block(scale_bytes(bits, FRAME_SIZE_POWER).max(min_bytes));
+        let max_datagram_bytes = fit_frame(MAX_FRAME_BITS);
         let [overhead_bytes, reference_bytes] =
             [config.frame_overhead_bytes, REFERENCE_OVERHEAD_BYTES].map(|bytes| (TYPICAL_HEADER_BYTES + bytes) as f64);
-        let frame_bits = MAX_FRAME_BITS * (overhead_bytes / reference_bytes).sqrt();
-        let max_datagram_bytes = fill_block(scale_bytes(frame_bits, FRAME_SIZE_POWER).max(min_bytes));
+        let live_bits = if config.budget.is_some() { MAX_FRAME_BITS } else { LIVE_FRAME_BITS };
+        let live_bytes = fit_frame(live_bits * (overhead_bytes / reference_bytes).sqrt().max(1.0));
         let base_bytes =
-            fill_block((TYPICAL_HEADER_BYTES + scale_bytes(BASE_SLOT_BITS, SLOT_SIZE_POWER)).max(GRANT_BYTES))
-                .min(max_datagram_bytes);
+            fill_block((TYPICAL_HEADER_BYTES + scale_bytes(BASE_SLOT_BITS, SLOT_SIZE_POWER)).max(GRANT_BYTES));
         Self {
             config: config.clone(),
             latency_s: config.latency.as_secs_f64(),
             jitter_s: config.latency.as_secs_f64() * config.jitter,
             preamble_s: config.preamble.as_secs_f64(),
             max_datagram_bytes,
+            live_frame_symbols: if live_bytes < max_datagram_bytes {
+                count_symbols(live_bytes) - 1
+            } else {
+                usize::MAX
+            },
             base_slot_symbols: count_symbols(base_bytes),
         }
     }

@@ -153,11 +153,14 @@ impl Outbound {
         now: Instant,
         medium: &Medium,
         source: &mut dyn StreamSource,
-        capacity: Capacity,
+        mut capacity: Capacity,
     ) -> SymbolCounts {
         self.sender.prefer_repetition();
         if self.sender.count_unacknowledged() == 0 {
             (self.required_parity, self.optional_parity) = (0.0, 0.0);
+        }
+        if self.id.direction == Direction::Down && self.count_required(source) < capacity.turn {
+            capacity.frame = capacity.frame.min(medium.live_frame_symbols);
         }
         let owed_count = self.sender.count_owed().min(capacity.frame);
         let reserved_count = owed_count + self.required_parity as usize;

@@ -127,8 +127,9 @@ fn add_bursts(medium: &Medium, slots_s: &[f64], demand: BurstDemand, burst_s: f6
         .clamp(1.0, f64::from(MAX_EXTRA_BURSTS + 1))
         .min(symbol_count / MIN_BURST_SYMBOLS)
         .floor();
-    // A burst that is cut short has yielded to a relay, or is as long as all may be together.
-    let is_limited = burst_s < choose_burst_s(medium, demand) || burst_s >= get_max_burst_s(medium);
+    let first_s = choose_burst_s(medium, BurstDemand { catch_up_symbols: 0, ..demand });
+    // The burst has yielded to a relay, or live data alone fills the longest one.
+    let is_limited = burst_s < choose_burst_s(medium, demand) || first_s >= get_max_burst_s(medium);
     if group_count < 1.0 || is_limited || medium.config.budget.is_some() {
         return (burst_s, 0, 0.0);
     }
@@ -137,12 +138,14 @@ fn add_bursts(medium: &Medium, slots_s: &[f64], demand: BurstDemand, burst_s: f6
     let fixed_s = medium.estimate_transmission_s((EXTRA_BURST_FRAMES * medium.count_frame_symbols() as f64) as usize);
     let live_s = (fixed_s + load * slots_s / group_count) / (1.0 - load);
     // The bursts share the catch-up.
-    let first_s = choose_burst_s(medium, BurstDemand { catch_up_symbols: 0, ..demand }).min(burst_s);
-    let catch_up_s = (burst_s - first_s) / group_count;
-    let first_s = first_s.max(live_s);
-    let extra_s =
-        (live_s + catch_up_s).min(get_max_burst_s(medium) / (group_count - 1.0)) * f64::from(group_count > 1.0);
-    (round_up_to_unit(first_s + catch_up_s), group_count as u8 - 1, round_up_to_unit(extra_s))
+    let catch_up_s = (demand.catch_up_symbols as f64 * medium.get_symbol_s()).min(get_max_catch_up_s(medium));
+    let [first_s, extra_s] =
+        [first_s.max(live_s), live_s].map(|live_s| round_up_to_unit(live_s + catch_up_s / group_count));
+    (first_s, group_count as u8 - 1, if group_count > 1.0 { extra_s } else { 0.0 })
+}
+
+fn get_max_catch_up_s(medium: &Medium) -> f64 {
+    MAX_CATCH_UP_S.max(medium.get_airtime_s(medium.max_datagram_bytes))
 }
 
 /// The first slot starts only when its station can have received the plan. A burst without data is as long as a slot, since the
@@ -151,7 +154,7 @@ fn choose_burst_s(medium: &Medium, demand: BurstDemand) -> f64 {
     let frame_s = medium.get_airtime_s(medium.max_datagram_bytes);
     let live_s = medium.estimate_transmission_s(demand.live_symbols);
     let all_s = medium.estimate_transmission_s(demand.live_symbols + demand.catch_up_symbols);
-    let data_s = all_s.min(live_s + MAX_CATCH_UP_S.max(frame_s)).min(get_max_burst_s(medium));
+    let data_s = all_s.min(live_s + get_max_catch_up_s(medium)).min(get_max_burst_s(medium));
     let plan_s = data_s
         .max(medium.estimate_transmission_s(medium.count_slot_symbols(0)))
         .min(medium.preamble_s + PLAN_FRAMES * frame_s);

@@ -4,9 +4,11 @@
 pub const REFERENCE_BPS: f64 = 1200.0;
 pub const FRAME_SIZE_POWER: f64 = 0.25;
 pub const SLOT_SIZE_POWER: f64 = 0.45;
-/// A longer frame spends less on headers, but is lost to bit errors more often and delays urgent messages. This length is for
-/// a modem that adds the bytes below to a frame. The best length grows with the square root of all overhead.
-pub const MAX_FRAME_BITS: f64 = 1300.0;
+/// A longer frame spends less on headers, but is lost to bit errors more often and delays urgent messages.
+pub const MAX_FRAME_BITS: f64 = 1968.0;
+/// While a turn has time to spare, live data has shorter frames, whose loss is repaired sooner. This length is for a modem that adds
+/// the bytes below to a frame, and grows with the square root of all overhead.
+pub const LIVE_FRAME_BITS: f64 = 1300.0;
 pub const REFERENCE_OVERHEAD_BYTES: usize = 6;
 /// What a slot holds besides a header when its station has reported no demand.
 pub const BASE_SLOT_BITS: f64 = 680.0;
@@ -120,7 +122,7 @@ pub const UP_OPTIONAL_COPIES: f64 = 1.0;
 /// Spare time in a parent's turn also carries parity for this share of its previous turn.
 pub const CARRIED_PARITY_SHARE: f64 = 1.0;
 /// A burst is planned for the data that arrives during this multiple of the previous one.
-pub const BURST_HORIZON: f64 = 1.2;
+pub const BURST_HORIZON: f64 = 1.0;
 /// A slot is requested for the data that arrives in this many cycles, or by a parent in the second number, besides what waits.
 pub const SLOT_HORIZON_CYCLES: f64 = 1.3;
 pub const PARENT_HORIZON_CYCLES: f64 = 0.9;
@@ -145,8 +147,8 @@ pub const MIN_GROUP_SLOTS: f64 = 2.4;
 pub const MIN_GROUP_S: f64 = 3.8;
 pub const MIN_BURST_SYMBOLS: f64 = 7.0;
 /// It is sized for this multiple of the mean traffic and this many frames more, but for at most this share of the time.
-pub const EXTRA_BURST_FACTOR: f64 = 1.55;
-pub const EXTRA_BURST_FRAMES: f64 = 0.8;
+pub const EXTRA_BURST_FACTOR: f64 = 1.7;
+pub const EXTRA_BURST_FRAMES: f64 = 0.6;
 pub const MAX_BURST_LOAD: f64 = 0.48;
 /// A station stops waiting for the plans of a busy net after this many intervals between bursts, but not before the time below.
 pub const ORPHAN_BURST_COUNT: f64 = 3.0;
