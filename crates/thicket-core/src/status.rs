@@ -30,6 +30,8 @@ pub struct StationStatus {
     pub is_heard: bool,
     /// Whether it receives this station's stream.
     pub is_child: bool,
+    /// Whether it runs an earlier release, with which this station can exchange nothing.
+    pub is_incompatible: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

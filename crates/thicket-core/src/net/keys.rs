@@ -119,6 +119,8 @@ pub enum Opened {
     KeyRequest(usize),
     /// A request from a station that has the current key and has heard noise or another term, or that the current term has no slot for.
     RedundantKeyRequest,
+    /// A request from a station that runs a release before 0.4.0, and can read nothing of this one.
+    IncompatibleKeyRequest(usize),
     /// Noise, another network's frame, or a frame of a term that this station does not know.
     Unreadable,
 }
@@ -127,6 +129,8 @@ pub struct KeyRing {
     /// For each station, a cipher for each of this server's private keys. There is none for a retired station.
     pair_ciphers: Vec<Vec<Cipher>>,
     key_requests: Vec<[u8; MIN_DATAGRAM_BYTES - FINGERPRINT_BYTES]>,
+    /// The requests that those stations send with a release before 0.4.0.
+    incompatible_requests: Vec<[u8; MIN_DATAGRAM_BYTES - FINGERPRINT_BYTES]>,
     own: usize,
     retired_stations: u32,
     /// The most recently learned term is last.
@@ -147,13 +151,17 @@ impl KeyRing {
             let secrets = keys.filter_map(|key| compute_shared_secret(key, &station.public_key));
             secrets.map(|secret| Cipher::new(&[&secret[..], &encode_prefix(index.max(own))].concat())).collect()
         };
-        let make_request = |index: usize| {
-            let hash = blake3::derive_key("thicket 2027-01 net key request", &encode_prefix(index));
+        let make_request = |input: Vec<u8>| {
+            let hash = blake3::derive_key("thicket 2027-01 net key request", &input);
             *hash.first_chunk().expect("a hash has 32 bytes")
         };
+        // Earlier releases hashed the index and the whole list.
+        let list = Vec::from_iter(net.stations.iter().flat_map(|station| station.server.0.to_be_bytes()));
+        let make_incompatible_request = |index: usize| make_request([&[index as u8], &list[..]].concat());
         Self {
             pair_ciphers: net.stations.iter().enumerate().map(make_ciphers).collect(),
-            key_requests: (0..net.stations.len()).map(make_request).collect(),
+            key_requests: (0..net.stations.len()).map(encode_prefix).map(make_request).collect(),
+            incompatible_requests: (0..net.stations.len()).map(make_incompatible_request).collect(),
             own,
             retired_stations: find_retired_stations(&net.stations),
             terms: VecDeque::new(),
@@ -236,6 +244,9 @@ impl KeyRing {
             let is_redundant =
                 current.is_some_and(|term| term.compute_fingerprint() == fingerprint || station >= term.station_count);
             return if is_redundant { Opened::RedundantKeyRequest } else { Opened::KeyRequest(station) };
+        }
+        if let Some(station) = self.incompatible_requests.iter().position(|request| datagram.starts_with(request)) {
+            return Opened::IncompatibleKeyRequest(station);
         }
         if datagram.is_empty() || !datagram.len().is_multiple_of(GRANT_BYTES) {
             return Opened::Unreadable;

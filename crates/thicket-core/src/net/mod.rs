@@ -187,7 +187,10 @@ impl Nets {
 
     /// Returns whether `datagram` is a frame, a grant or a key request of `net`.
     pub fn is_from_net(&self, net: NetId, datagram: &[u8]) -> bool {
-        !matches!(self.stations[net.0].keys.read_datagram(datagram, None), Opened::Unreadable | Opened::Grants(None))
+        !matches!(
+            self.stations[net.0].keys.read_datagram(datagram, None),
+            Opened::Unreadable | Opened::IncompatibleKeyRequest(_) | Opened::Grants(None)
+        )
     }
 
     /// Ends the session of the incoming `stream` from `station`, whose content was malformed.
@@ -297,6 +300,7 @@ impl Nets {
                 server: get_server(station),
                 last_heard_s: own.neighbors.get(station).map(|neighbor| now.get_seconds_since(neighbor.heard_at)),
                 is_heard: own.is_heard(now, station),
+                is_incompatible: own.incompatible_stations >> station & 1 == 1,
                 is_child: own.children.list_children().any(|child| child == station),
             };
             let others = (0..own.count_known_stations()).filter(|&station| station != own.neighbors.own);

@@ -122,7 +122,8 @@ impl PeerRepair {
         // The header of the parity takes up to a symbol, and its tail up to one more.
         let header_count = 1 + usize::from(tail_length > 0);
         let known_count = (window_length + tail_length) as usize;
-        let repair_count = symbol_count.saturating_sub(header_count).min(known_count + DECODING_MARGIN);
+        let repair_count =
+            symbol_count.saturating_sub(header_count).min(known_count.min(self.credit as usize) + DECODING_MARGIN);
         let min_credit = if is_sent_anyway || frame.forwarded.is_some() { 0.0 } else { repair_count as f64 / 2.0 };
         if known_count > 0 && repair_count > 0 && self.credit > min_credit {
             self.credit = if self.credit.is_finite() { (self.credit - repair_count as f64).max(0.0) } else { 0.0 };

@@ -187,7 +187,12 @@ fn find_net_alert(report: &StatusReport, name: &str, net: &NetStatus) -> Option<
     let has_stations = |net: &NetStatus| net.list_heard_stations().next().is_some();
     let is_tuned_elsewhere = report.is_mobile && !has_stations(net) && report.node.nets.iter().any(has_stations);
     let is_quiet = report.radio.quiet_names.iter().any(|quiet_name| quiet_name == name);
-    let (kind, problem, duration_s, action) = if report.uptime_s < CONNECT_TIMEOUT_S || is_tuned_elsewhere || is_quiet {
+    let incompatible = net.stations.iter().filter(|station| station.is_incompatible);
+    let incompatible_names = Vec::from_iter(incompatible.map(|station| report.get_server_name(station.server)));
+    let (kind, problem, duration_s, action) = if !incompatible_names.is_empty() {
+        let problem = format!("has incompatible stations with an earlier release: {}", incompatible_names.join(", "));
+        ("incompatible", problem, 0.0, "Install the same release at every station.")
+    } else if report.uptime_s < CONNECT_TIMEOUT_S || is_tuned_elsewhere || is_quiet {
         return None;
     } else if !has_stations(net) {
         let action = if heard_s.is_none() && net.counters.unreadable_frames > 0 {

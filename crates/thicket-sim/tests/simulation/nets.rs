@@ -10,6 +10,7 @@ mod resumption;
 mod retirement;
 mod second_copies;
 mod status;
+mod turns;
 
 use thicket_core::{NetStatus, Receipts, RoomId, ServerId, TimelineEntry};
 use thicket_sim::fuzz::FuzzMode;

@@ -18,7 +18,7 @@ pub fn select_mobile_nets(
     let indexes = Vec::from_iter((0..stations.len()).filter(|&index| stations[index].medium.config.is_mobile));
     for &index in &indexes {
         match stations[index].keys.read_datagram(datagram, None) {
-            Opened::Unreadable | Opened::Grants(None) => {}
+            Opened::Unreadable | Opened::IncompatibleKeyRequest(_) | Opened::Grants(None) => {}
             Opened::KeyRequest(_) | Opened::RedundantKeyRequest => return vec![index],
             Opened::Frame(..) | Opened::Grants(Some(_)) => {
                 let others = indexes.iter().filter(|&&other| other != index);

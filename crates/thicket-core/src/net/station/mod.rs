@@ -65,6 +65,8 @@ pub struct NetStation {
     has_rival: bool,
     /// Set if the last turn had only grants. This one then starts with a frame, which has the plan and asks for a longer slot.
     is_frame_owed: bool,
+    /// The bit set of the stations whose last datagram was from an earlier release.
+    pub incompatible_stations: u32,
     pub poll_at: Instant,
     pub counters: NetCounters,
 }
@@ -99,6 +101,7 @@ impl NetStation {
             relayed_layout: None,
             has_rival: false,
             is_frame_owed: false,
+            incompatible_stations: 0,
             poll_at: now,
             counters: NetCounters::default(),
         }

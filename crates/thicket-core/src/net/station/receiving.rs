@@ -32,6 +32,10 @@ impl NetStation {
                 return false;
             }
             Opened::KeyRequest(_) | Opened::RedundantKeyRequest => return false,
+            Opened::IncompatibleKeyRequest(station) => {
+                self.incompatible_stations |= 1 << station;
+                return false;
+            }
             Opened::Grants(term) => {
                 term.into_iter().for_each(|term| self.election.handle_grant(now, &self.medium, term));
                 self.election.resumable_term.take_if(|resumable| term.is_some_and(|term| term != *resumable));
@@ -59,6 +63,7 @@ impl NetStation {
             return false;
         }
         self.counters.received_frames += 1;
+        self.incompatible_stations &= !(1 << frame.sender);
         if term.station_count != self.medium.count_stations() && !self.change_station_count(now, term, &frame, events) {
             return true;
         }

@@ -29,6 +29,20 @@ fn repairs_different_loss_at_each_receiver_with_one_frame() {
 }
 
 #[test]
+fn peer_parity_covers_symbols_after_loss_of_its_sender() {
+    let (mut sender, bytes) = (StreamSender::new(100, FRAME_SYMBOLS), Vec::from_iter((0..240).map(|byte| byte as u8)));
+    let [mut peer, mut receiver] = [0, 1].map(|station| StreamReceiver::new(sender.add_receiver(station)));
+    sender.append_bits(&Payload::from(bytes.clone()));
+    let segments = [0, 1, 2].map(|time| send_frame(&mut sender, time, 20, 0));
+    for (end, indexes) in [(&mut peer, [0, 2]), (&mut receiver, [0, 1])] {
+        indexes.into_iter().for_each(|index| drop(end.handle_segment(index as u16, &segments[index])));
+    }
+    let mut parity = PeerParity { window_length: 20, tail_length: peer.count_tail(), repairs: vec![0; 30] };
+    peer.fill_repairs(&mut parity, 3);
+    assert_eq!(receiver.handle_peer_parity(3, peer.get_acknowledgement(), &parity).unwrap(), bytes[160..]);
+}
+
+#[test]
 fn rejects_segment_and_acknowledgement_of_another_stream() {
     let (mut sender, mut receiver) = (StreamSender::new(1_000_000, FRAME_SYMBOLS), StreamReceiver::new(5));
     sender.add_receiver(0);

@@ -154,6 +154,26 @@ fn station_that_is_not_responsible_answers_only_repeated_key_request() {
     assert_eq!(grants.owed_stations, 0b1000);
 }
 
+#[test]
+fn plan_of_next_cycle_keeps_remaining_turns_and_omits_skipped_station() {
+    let medium = Medium::new(&build_net_config());
+    let layout = Layout { burst_s: 2.0, classes: vec![0; STATION_COUNT], ..Layout::default() };
+    let current =
+        Schedule::new(&medium, 0, 1000.0, Layout { extra_burst_count: 1, extra_burst_s: 2.0, ..layout.clone() }, false);
+    let next = Schedule::new(&medium, 0, current.get_end_s(), Layout { skipped_stations: 0b10, ..layout }, false);
+    let time_s = current.find_last_burst().unwrap().start_s + 1.0;
+    let plan = next.build_plan(current.start_s, time_s, None);
+    let received = Schedule::from_plan(&medium, 0, &plan, time_s).continue_schedule(Some(current.clone()));
+    for station in 0..STATION_COUNT {
+        let turn = current.find_turn(station, time_s);
+        let expected = if current.is_planned(turn) { turn } else { next.find_turn(station, time_s) };
+        assert_eq!(received.find_turn(station, time_s), expected, "station={station}");
+        assert!(received.is_planned(expected), "station={station}");
+    }
+    let skipped = received.find_turn(1, next.start_s);
+    assert_eq!(skipped.start_s, skipped.end_s);
+}
+
 proptest! {
     #[test]
     fn receiver_of_plan_derives_same_disjoint_turns_as_coordinator(

@@ -155,7 +155,11 @@ impl Channel {
 
     /// Gives `station` a datagram that no key opens.
     pub fn receive_noise(&mut self, station: usize) {
-        self.ends[station].nets.handle_datagram(self.now, NET, &[0x55; 40], &mut self.rng);
+        self.receive_datagram(station, &[0x55; 40]);
+    }
+
+    pub fn receive_datagram(&mut self, station: usize, datagram: &[u8]) {
+        self.ends[station].nets.handle_datagram(self.now, NET, datagram, &mut self.rng);
     }
 
     fn deliver_frames(&mut self) {

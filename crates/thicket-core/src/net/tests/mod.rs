@@ -95,6 +95,21 @@ fn remaining_stations_agree_on_new_coordinator_after_old_one_stops() {
 }
 
 #[test]
+fn station_is_incompatible_from_its_key_request_of_earlier_release_until_its_next_frame() {
+    let mut channel = Channel::new();
+    channel.advance_time(300.0);
+    let hash = blake3::derive_key("thicket 2027-01 net key request", &[3, 0, 0, 0, 1, 0, 2, 0, 3]);
+    channel.receive_datagram(0, &[&hash[..11], &[0; 4]].concat());
+    let list_incompatible = |channel: &Channel| {
+        let stations = channel.get_status(0).stations.into_iter();
+        Vec::from_iter(stations.filter(|station| station.is_incompatible).map(|station| station.server))
+    };
+    assert_eq!(list_incompatible(&channel), [ServerId(3)]);
+    channel.advance_time(300.0);
+    assert_eq!(list_incompatible(&channel), []);
+}
+
+#[test]
 fn idle_net_uses_less_than_tenth_of_airtime() {
     let mut channel = Channel::new();
     channel.advance_time(600.0);
