@@ -132,7 +132,7 @@ impl Broadcaster {
                 match stream.direction {
                     Direction::Up => self.nets[stream.net.0].handle_child_position(view, station, &item),
                     Direction::Down | Direction::CatchUp => {
-                        self.nets[stream.net.0].handle_parent_position(view, own, &item)
+                        self.nets[stream.net.0].handle_parent_position(view, stream.net, &item)
                     }
                 }
             }

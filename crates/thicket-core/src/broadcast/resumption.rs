@@ -135,8 +135,9 @@ impl NetState {
         upstream.state_clock(&mut self.heard);
     }
 
-    /// Handles a `Resume`, a `Position` or a `Checkpoint` from the parent of station `own`.
-    pub(super) fn handle_parent_position(&mut self, view: &View, own: usize, item: &NetItem) {
+    /// Handles a `Resume`, a `Position` or a `Checkpoint` from the parent on net `id`.
+    pub(super) fn handle_parent_position(&mut self, view: &View, id: NetId, item: &NetItem) {
+        let own = view.config.find_own_station(id);
         let Some(upstream) = &mut self.upstream else { return };
         match *item {
             NetItem::Resume { station, clock } if station == Some(own) => {
@@ -146,10 +147,11 @@ impl NetState {
                 self.heard.record_name(log, end, is_closed);
                 upstream.incoming.record_position(log, end);
             }
-            NetItem::Checkpoint { stations, clock, digest }
-                if stations >> own & 1 == 1 && !self.heard.verify_digest(clock, digest) =>
-            {
-                upstream.state_clock(&mut self.heard)
+            NetItem::Checkpoint { stations, clock, digest } if stations >> own & 1 == 1 => {
+                match self.heard.verify_digest(clock, digest) {
+                    true => upstream.audit_station_logs(view, &self.heard, &view.config.nets[id.0].stations),
+                    false => upstream.state_clock(&mut self.heard),
+                }
             }
             _ => {}
         }

@@ -11,6 +11,7 @@ use super::incoming::Incoming;
 use super::outgoing::{Control, Outgoing};
 use super::tuning::QUERY_GAP_DELAY_S;
 use super::{SentEnds, find_first_unsent};
+use crate::config::Station;
 use crate::log::LogIndex;
 use crate::message::ServerId;
 use crate::range_set::RangeSet;
@@ -169,21 +170,31 @@ impl Upstream {
     /// parent then has to search for them.
     pub fn audit_logs(&mut self, view: &View, heard: &Frontier) {
         let previous_ends = std::mem::take(&mut self.unconfirmed_ends);
-        for log in (0..view.logs.count_logs()).filter(|_| self.is_confirmed && self.interest.count_servers() > 0) {
-            let (id, end) = (view.logs[log].id, view.logs[log].state.known_end);
-            // A parent leaves out a log that has only a header which names no other.
-            let omitted_end = u32::from(view.logs[log].state.predecessors.is_empty());
-            if view.logs[log].is_settled()
-                || self.supplies_origin(id.origin)
-                || end <= self.incoming.get_known_end(id).max(heard.get_position(id).end).max(omitted_end)
-            {
-                continue;
-            }
+        for log in 0..view.logs.count_logs() {
+            let Some(end) = self.find_unmentioned_end(view, heard, log) else { continue };
             let previous = previous_ends.get(&log).filter(|(previous_end, _)| *previous_end == end);
             let is_due = !heard.is_unverified && previous == Some(&(end, false));
             self.outgoing.control.extend(is_due.then_some(Control::Extent(log)));
             self.unconfirmed_ends.insert(log, (end, is_due || previous == Some(&(end, true))));
         }
+    }
+
+    /// The same at once, for the logs of `stations`. While the parent was off, this one may have been the only one to get them.
+    pub fn audit_station_logs(&mut self, view: &View, heard: &Frontier, stations: &[Station]) {
+        let others = stations.iter().filter(|station| station.server != self.parent);
+        for &log in others.flat_map(|station| view.logs.list_origin_logs(station.server)) {
+            self.outgoing.control.extend(self.find_unmentioned_end(view, heard, log).map(|_| Control::Extent(log)));
+        }
+    }
+
+    /// Returns the length of `log` if the parent supplies it, and has mentioned only a shorter one.
+    fn find_unmentioned_end(&self, view: &View, heard: &Frontier, log: LogIndex) -> Option<u32> {
+        let (id, end) = (view.logs[log].id, view.logs[log].state.known_end);
+        // A parent leaves out a log that has only a header which names no other.
+        let omitted_end = u32::from(view.logs[log].state.predecessors.is_empty());
+        let is_supplied = self.is_confirmed && self.is_subscribed() && !self.supplies_origin(id.origin);
+        let mentioned_end = self.incoming.get_known_end(id).max(heard.get_position(id).end).max(omitted_end);
+        (is_supplied && !view.logs[log].is_settled() && end > mentioned_end).then_some(end)
     }
 
     /// Takes the `missing` messages of this server's searches, which only the parent may still have. Returns the logs with new ones.

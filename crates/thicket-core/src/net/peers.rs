@@ -12,14 +12,15 @@ use crate::time::Instant;
 use crate::wire::net_frame::{NetFrame, PeerParity, Reply, Segment};
 
 const MAX_FORWARDED_SEGMENTS: usize = 12;
-/// The header of a forwarded segment takes about as much as this many symbols.
+/// The header of a forwarded segment takes at most this many symbols, if it starts at most [`MAX_FORWARDED_OFFSET`] before its end.
 const FORWARDING_SYMBOLS: usize = 2;
+const MAX_FORWARDED_OFFSET: usize = 255;
 
 /// Source symbols that a sibling has sent to the parent, and that the parent has not acknowledged yet.
 pub struct OverheardSegment {
     pub station: usize,
     pub segment: Segment,
-    /// The latest time at which they have reached the parent, and the time after which the sibling repeats them.
+    /// The latest time at which they have reached the parent, and the time after which they are dropped.
     pub arrives_at: Instant,
     pub expires_at: Instant,
     /// This station has the next slot, and forwards them without knowing whether they have arrived.
@@ -67,6 +68,9 @@ impl PeerRepair {
     }
 
     pub fn record_sibling_segment(&mut self, overheard: OverheardSegment) {
+        if overheard.segment.source_offset as usize + overheard.segment.source.len() > MAX_FORWARDED_OFFSET {
+            return;
+        }
         self.overheard.drain(..self.overheard.len().saturating_sub(MAX_FORWARDED_SEGMENTS - 1));
         self.overheard.push_back(overheard);
     }

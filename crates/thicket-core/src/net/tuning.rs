@@ -160,8 +160,8 @@ pub const PEER_PLAN_INTERVAL: usize = 3;
 pub const PEER_WINDOW_TURNS: usize = 3;
 /// The children together send up to this multiple of the parent's new symbols, unless one reports a loss.
 pub const PEER_PARITY_COPIES: f64 = 3.0;
-/// A sibling's frame is forwarded within this share of a cycle, after which that sibling repeats it.
-pub const FORWARD_CYCLES: f64 = 0.8;
+/// A sibling's frame is forwarded within this many cycles, which include a burst and then a slot of each station.
+pub const FORWARD_CYCLES: f64 = 1.5;
 
 /// A parent that leaves more than this many turns unanswered, for at least this long, is replaced if another station offers a path.
 pub const SUSPECT_TURN_COUNT: f64 = 5.0;

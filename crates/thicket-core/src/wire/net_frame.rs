@@ -425,7 +425,8 @@ impl Segment {
         let segment = Self { source_offset: unacknowledged_count as u32, window_length, ..Self::default() };
         let mut writer = BitWriter::default();
         segment.encode_header([symbol_count; 2], &mut writer);
-        1 + writer.get_bit_count()
+        writer.write_bounded(Direction::CatchUp as u32, 3);
+        writer.get_bit_count()
     }
 
     fn encode_header(&self, [source_count, repair_count]: [usize; 2], writer: &mut BitWriter) {

@@ -59,8 +59,9 @@ fn restarts_of_servers_without_messages_for_net_take_at_most_twentieth_of_it() {
     assert_convergence(simulator);
 }
 
-/// Node 4 restarts while the gateway is off, posts to `room` and closes. Nodes 2 and 3 then restart.
-fn build_closed_station(room: usize) -> Scenario {
+/// Node 4 restarts while the gateway is off, posts to `room` and closes. Node 2 then restarts, and so does node 3, unless it
+/// has been off all along.
+fn build_closed_station(room: usize, has_two_holders: bool) -> Scenario {
     let mut scenario = build_nets(&[list_pairs(&[1, 2, 3, 4])], &[(0, 1)]);
     scenario.links.iter_mut().for_each(|link| (link.loss, link.fade) = (0.0, None));
     scenario.rooms.push(Room::new("pair".to_owned(), vec![1, 4]));
@@ -69,14 +70,16 @@ fn build_closed_station(room: usize) -> Scenario {
     scenario.add_node_fault(START_S + 400.0, Some(5.0), 4, NodeFault::Kill);
     scenario.add_room_message(START_S + 600.0, 4, room, Priority::Urgent, "evacuate");
     scenario.add_node_fault(START_S + 1400.0, None, 4, NodeFault::Kill);
-    (2..4).for_each(|node| scenario.add_node_fault(START_S + 1420.0, Some(5.0), node, NodeFault::Kill));
+    scenario.add_node_fault(START_S + 1420.0, Some(5.0), 2, NodeFault::Kill);
+    let (stop_s, downtime_s) = if has_two_holders { (START_S + 1420.0, Some(5.0)) } else { (START_S, None) };
+    scenario.add_node_fault(stop_s, downtime_s, 3, NodeFault::Kill);
     scenario
 }
 
 #[test]
 fn returning_gateway_is_catching_up_while_only_restarted_stations_hold_message_of_closed_one() {
     for (room, seed) in [ALL_NODES_ROOM, 2].into_iter().flat_map(|room| (1..7).map(move |seed| (room, seed))) {
-        let scenario = build_closed_station(room);
+        let scenario = build_closed_station(room, seed % 2 == 0);
         let mut simulator = Simulator::new(&scenario, SimulatorOptions { seed, ..build_options() }).unwrap();
         let events = EventLog::attach_to(&mut simulator);
         for elapsed_s in (5..400).step_by(5) {
@@ -120,5 +123,5 @@ fn known_issue_station_on_net_that_loses_third_of_frames_reports_cut() {
         run_until_second(&mut simulator, START_S + f64::from(elapsed_s));
         !simulator.get_status(2).unwrap().is_connected
     });
-    assert_known_excess(10.0 * disconnected_times.count() as f64, 0.0, 3600.0);
+    assert_known_excess(10.0 * disconnected_times.count() as f64, 0.0, 1200.0);
 }
