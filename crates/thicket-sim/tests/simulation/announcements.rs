@@ -1,7 +1,8 @@
 //! Lazy announcements, pulls and detours around links that fade.
 
+use thicket_sim::checker::ViolationKind;
 use thicket_sim::fuzz::{FuzzCase, FuzzMode};
-use thicket_sim::scenario::{Budget, Fade, Priority, Room, Scenario};
+use thicket_sim::scenario::{Budget, Fade, Priority, Room, Scenario, convert_seconds_to_us};
 use thicket_sim::simulator::{ProtocolTotals, Simulator, SimulatorOptions};
 
 use crate::support::*;
@@ -59,6 +60,28 @@ fn message_of_a_camp_takes_a_detour_through_a_neighbour_outside_its_room() {
     scenario.add_room_message(FADE_START_S + 30.0, CAMP, HUB_ROOM, Priority::Normal, "casualty count");
     let events = run_ring(&scenario);
     (0..2).for_each(|node| assert_at_most(events.find_shown_time_s(node, "casualty count"), FADE_START_S + 70.0));
+}
+
+/// Node 1 stops without a fault in the scenario. To the checker, node 0 then withholds its messages from a working link.
+#[test]
+fn checker_detects_node_that_withholds_a_message_which_the_camp_then_pulls() {
+    let mut scenario = build_ring();
+    scenario.faults.pop();
+    (scenario.links[0].bps, scenario.drain_s) = (32_000, 0.0);
+    let find_violation = |is_withheld: bool| {
+        let mut simulator = Simulator::new(&scenario, SimulatorOptions { tree_count: 1, ..build_options() }).unwrap();
+        simulator.set_recovery_time(convert_seconds_to_us(300.0));
+        run_until_second(&mut simulator, FADE_START_S);
+        if is_withheld {
+            simulator.stop_node(1);
+        }
+        run_until_second(&mut simulator, FADE_START_S + 80.0);
+        let mut violations = simulator.finish().unwrap().violations.into_iter();
+        violations.find(|violation| violation.kind == ViolationKind::HealthyPathExceeded)
+    };
+    assert_eq!(find_violation(false).map(|violation| violation.example), None);
+    let example = find_violation(true).unwrap().example;
+    assert!(example.ends_with("path=n0,n2,n3"), "{example}");
 }
 
 fn compute_totals_with_fades(mut scenario: Scenario, budget: Option<Budget>) -> ProtocolTotals {
