@@ -28,7 +28,8 @@ impl Engine {
             preamble_s: path.get_preamble_s(),
             is_half_duplex: path.is_half_duplex(),
             is_paced: path.paced_bps.is_finite(),
-            is_metered: path.has_allowance_at_either_end(),
+            allowance_bps: (path.has_allowance_at_either_end())
+                .then(|| path.mean_bps.into_iter().chain(path.peer_mean_bps).fold(f64::INFINITY, f64::min)),
             is_fast: path.is_fast(),
             modem: path.get_config().modem.and_then(build_modem_profile),
             peer_modem: path.peer_modem,

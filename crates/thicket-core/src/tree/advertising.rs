@@ -18,6 +18,7 @@ fn is_summary_outdated(old: Summary, new: Summary) -> bool {
         || old.price.abs_diff(new.price) >= 3
         || old.traffic.abs_diff(new.traffic) >= 4
         || old.marginal_share.abs_diff(new.marginal_share) >= 2
+        || old.metered_count != new.metered_count
 }
 
 fn is_load_outdated(old: Load, new: Load) -> bool {
@@ -39,9 +40,8 @@ impl Forest {
 
     fn adapt_summary(&self, mut summary: Summary, index: usize, link: LinkId) -> Summary {
         let tree = &self.trees[index];
-        if tree.parent.is_none() {
-            return summary;
-        }
+        let Some(parent) = tree.parent else { return summary };
+        summary.metered_count = self.count_metered_links(index, parent);
         let exclusive_bps = tree.children.get(&link).map_or(0.0, |child| child.exclusive_bps);
         summary.traffic = TRAFFIC_SCALE.encode((tree.bps - exclusive_bps).max(0.0));
         summary.marginal_share = (MAX_MARGINAL_SHARE * self.neighbors[&link].marginal_shares[index]).round() as u8;

@@ -8,7 +8,7 @@ use crate::message::LinkId;
 impl LinkProfile {
     /// Returns whether messages can be pulled over the link.
     fn allows_pulls(&self) -> bool {
-        self.is_dedicated() && !self.is_metered
+        self.is_dedicated() && !self.is_metered()
     }
 }
 

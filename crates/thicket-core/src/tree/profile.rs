@@ -19,8 +19,8 @@ pub struct LinkProfile {
     pub is_half_duplex: bool,
     /// Whether this node's allowance paces its normal messages on the link.
     pub is_paced: bool,
-    /// Whether an allowance applies at either end.
-    pub is_metered: bool,
+    /// The mean rate of the smallest allowance at either end, if there is one.
+    pub allowance_bps: Option<f64>,
     /// Whether the link is free, and so fast that control records cost it nothing.
     pub is_fast: bool,
     /// This node's modem, if other links share it.
@@ -50,6 +50,10 @@ pub struct ModemProfile {
 pub(super) type LinkProfiles = BTreeMap<LinkId, LinkProfile>;
 
 impl LinkProfile {
+    pub(super) fn is_metered(&self) -> bool {
+        self.allowance_bps.is_some()
+    }
+
     /// Returns the time for which an empty frame occupies a transmitter of `modem_bps`.
     pub(super) fn get_empty_frame_s(&self, modem_bps: f64) -> f64 {
         self.preamble_s + self.empty_frame_bits / modem_bps

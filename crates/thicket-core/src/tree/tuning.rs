@@ -224,6 +224,11 @@ pub const PREPARATION_S: f64 = 16.0;
 pub const SUPERIOR_RATE_RATIO: f64 = 10.0;
 /// The path through a superior link may have this much more delay, as a geostationary hop has beside a short radio link.
 pub const MAX_SUPERIOR_EXTRA_DELAY_S: f64 = 1.0;
+/// An allowance is scarce if the node's traffic would take more than this share of its mean rate. A slower free link is then
+/// superior, if its path has at most this much more delay, and a tree moves to it while it stays below the utilization.
+pub const SCARCE_ALLOWANCE_SHARE: f64 = 0.5;
+pub const MAX_FREE_EXTRA_DELAY_S: f64 = 60.0;
+pub const MAX_RETURN_UTILIZATION: f64 = 0.65;
 /// A thin link takes the trees from a metered one after it has worked for this long.
 pub const SUPERIOR_STEADY_S: f64 = 60.0;
 
@@ -329,6 +334,12 @@ pub const PLANNED_ROOT_TIMEOUT_S: f64 = 60.0;
 pub const RESUME_TIMEOUT_S: f64 = 60.0;
 /// A resumed tree makes no voluntary move for this long, since the backlog of the outage distorts the estimates.
 pub const RESUME_HOLD_S: f64 = 400.0;
+
+// Restarts of single servers: `reattachment`.
+
+/// A tree waits this long for its former parent, and for at most as long again while that link carries these bits.
+pub const REATTACHMENT_TIMEOUT_S: f64 = 30.0;
+pub const SESSION_START_BITS: f64 = 4000.0;
 
 // Absent children: `absence`.
 

@@ -298,6 +298,7 @@ fn encode_tree_record(record: &TreeRecord, writer: &mut BitWriter) {
                 writer.write_bits(code, METRIC_BITS);
             }
             writer.write_bits(summary.marginal_share, MARGINAL_SHARE_BITS);
+            writer.write_golomb(summary.metered_count, 0);
         }
         TreeRecord::Graft { servers, rooms } => {
             write_servers(servers, writer);
@@ -319,6 +320,7 @@ fn decode_tree_record(code: u32, reader: &mut BitReader) -> DecodeResult<TreeRec
             price: reader.read_bits(METRIC_BITS)? as u8,
             traffic: reader.read_bits(METRIC_BITS)? as u8,
             marginal_share: reader.read_bits(MARGINAL_SHARE_BITS)? as u8,
+            metered_count: reader.read_golomb(0)?,
         }),
         type_code::GRAFT => TreeRecord::Graft {
             servers: read_servers(reader)?,

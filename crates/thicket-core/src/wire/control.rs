@@ -130,6 +130,8 @@ pub struct Summary {
     pub traffic: u8,
     /// The share of the receiver's own rooms' traffic that is not part of `traffic`, in sevenths.
     pub marginal_share: u8,
+    /// The links of the path that have an allowance.
+    pub metered_count: u32,
 }
 
 /// The state of the sender's transmitter for this link. All fields are logarithms below 64; see `tree::metric`.

@@ -58,6 +58,35 @@ fn traffic_returns_from_metered_backup_to_free_link() {
     }
 }
 
+/// Camp 2 has a metered link to hub 0, and a slower free one to camp 1, whose own link to the hub has `relay_budget`. Returns the
+/// messages on the metered link during a cut of the free one, and in ten later minutes.
+fn count_backup_messages(budget_bytes: u64, relay_budget: Option<Budget>) -> [u64; 2] {
+    let mut scenario = build_network(2400, [(0, 2), (0, 1), (1, 2), (0, 3), (0, 4)]);
+    scenario.links[0].budget = Some(Budget { bytes: budget_bytes, window_s: 86_400.0 });
+    (scenario.links[1].budget, scenario.links[2].bps) = (relay_budget, 300);
+    scenario.add_cut(START_S + 120.0, 300.0, 2);
+    scenario.add_load(START_S..START_S + 1400.0, 4.0, 0..5);
+    let mut simulator = start_simulator(&scenario);
+    let counts = [120.0, 420.0, 800.0, 1400.0].map(|offset_s| {
+        run_until_second(&mut simulator, START_S + offset_s);
+        [0, 2].map(|node| simulator.get_status(node).unwrap().links[0].counters.sent_messages).iter().sum::<u64>()
+    });
+    assert_convergence(simulator);
+    [counts[1] - counts[0], counts[3] - counts[2]]
+}
+
+#[test]
+fn traffic_returns_from_scarce_allowance_to_slower_free_path() {
+    let [during_cut, later] = count_backup_messages(500_000, None);
+    assert!(during_cut > 30 && later == 0, "during_cut={during_cut} later={later}");
+}
+
+#[test]
+fn traffic_stays_on_allowance_that_is_ample_or_would_only_be_spent_by_a_neighbour() {
+    assert!(count_backup_messages(500_000_000, None)[1] > 100);
+    assert!(count_backup_messages(500_000, Some(Budget { bytes: 500_000, window_s: 86_400.0 }))[1] > 100);
+}
+
 #[test]
 fn restarted_hub_relays_again_within_seconds() {
     let (mut scenario, restart_s) = (build_network(2000, (1..=20).map(|camp| (0, camp))), START_S + 105.0);
