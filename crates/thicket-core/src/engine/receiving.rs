@@ -29,6 +29,7 @@ impl Engine {
         let reception = self.links.handle_datagram(now, link, datagram, &mut self.rng)?;
         self.links.activate_link(link);
         if reception.is_new_session {
+            self.forest.record_new_session(now, link);
             self.forget_peer(now, link);
             self.links.cancel_release(link);
             self.links.enqueue_record(

@@ -21,6 +21,8 @@ pub struct Attachment {
     /// When the node last lost its parent or its root.
     pub(super) detached_at: Instant,
     pub(super) lost_roots: SmallVec<[ServerId; 4]>,
+    /// The former parent for which the tree waits, and until when; see `reattachment`.
+    pub(super) awaited_parent: Option<(LinkId, Instant)>,
     in_own_subtree_since: Option<Instant>,
     pub(super) had_majority_at: Instant,
     pub(super) majority_loss_count: u32,
@@ -142,6 +144,7 @@ impl Forest {
         }
         tree.attachment.confirmations.retain(|(_, time)| now.get_seconds_since(*time) < CONFIRMATION_LIFETIME_S);
 
+        self.update_awaited_parent(now, index);
         self.break_loop(now, index);
         self.inherit_root(now, index);
         self.leave_replaced_root(now, index);
@@ -149,7 +152,8 @@ impl Forest {
         let is_root = self.is_root(index);
         let tree = &mut self.trees[index];
         let detached_s = now.get_seconds_since(tree.attachment.detached_at);
-        if tree.parent.is_none() && !is_root && (!has_candidates || detached_s >= VERIFY_TIMEOUT_S) {
+        let awaits_parent = tree.attachment.awaited_parent.is_some();
+        if tree.parent.is_none() && !is_root && !awaits_parent && (!has_candidates || detached_s >= VERIFY_TIMEOUT_S) {
             tree.root = None;
         }
         let awaits_deferred_route = has_candidates && tree.root.is_none() && self.is_starting(now);
@@ -239,6 +243,7 @@ impl Forest {
         let loads = self.compute_loads();
         candidates.retain(|candidate| !self.is_deferred(now, &loads, candidate.link));
         candidates.retain(|candidate| !self.awaits_former_parent(now, index, candidate));
+        candidates.retain(|candidate| !self.is_passed_over(index, candidate));
         candidates.sort_by_cached_key(|candidate| {
             let cost = self.estimate_parent(&loads, index, candidate.link).cost;
             (std::cmp::Reverse(compute_root_key(candidate.root, index)), cost.to_bits())

@@ -25,6 +25,7 @@ mod nets;
 mod outages;
 mod probation;
 mod profile;
+mod reattachment;
 mod resume;
 mod returning;
 mod stalls;

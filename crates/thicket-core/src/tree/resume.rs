@@ -99,6 +99,11 @@ impl Forest {
         if let Some(resumption) =
             self.resumption.take_if(|resumption| !is_peer_resuming && resumption.deadline.is_none())
         {
+            for (index, saved) in resumption.trees.iter().enumerate() {
+                if let Some(((parent, _), _)) = saved.parent {
+                    self.await_former_parent(now, index, parent);
+                }
+            }
             let was_root = |(_, saved): &(usize, SavedTree)| saved.root.is_some_and(|root| root.server == self.server);
             self.former_trees = resumption.trees.into_iter().enumerate().filter(was_root).collect();
         }

@@ -120,6 +120,8 @@ impl Forest {
         let get_own_stall = |index: usize| match self.trees[index].parent {
             Some(parent) => (self.get_stall_s(index, parent), self.estimate_path_outage_s(index) > 0.0),
             None if self.is_root(index) => (0.0, false),
+            // The former parent is back, so a move would gain nothing.
+            None if self.trees[index].attachment.awaited_parent.is_some() => (0.0, false),
             None => (ORPHAN_STALL_S, true),
         };
         let stalls_s: SmallVec<[(f64, bool); 16]> = (0..self.trees.len()).map(get_own_stall).collect();

@@ -7,6 +7,33 @@ use thicket_sim::simulator::Simulator;
 use crate::support::*;
 
 #[test]
+fn relay_that_restarts_alone_returns_between_its_parents_and_children_which_keep_their_roots() {
+    // Hubs 0 and 1 both reach relay 2. Camps 3 and 4 are behind it, and camp 5 is behind both.
+    let edges = [(0, 1), (0, 2), (1, 2), (2, 3), (2, 4), (3, 5), (4, 5), (0, 6), (1, 6)];
+    let mut scenario = build_network(600, edges);
+    [0, 7, 8].into_iter().for_each(|link| scenario.links[link].bps = 32_000);
+    // The relay's second session starts well after its first.
+    (scenario.links[1].latency_ms, scenario.links[2].latency_ms, scenario.links[2].bps) = (500, 3000, 2000);
+    scenario.add_load(START_S..START_S + 700.0, 2.0, 0..2);
+    scenario.add_node_fault(START_S + 500.0, Some(5.0), 2, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    let list_trees = |simulator: &Simulator, node| simulator.get_status(node).unwrap().trees.into_iter();
+    let list_parents = |simulator: &Simulator| {
+        Vec::from_iter((2..6).map(|node| Vec::from_iter(list_trees(simulator, node).map(|tree| tree.parent))))
+    };
+    run_until_second(&mut simulator, START_S + 499.0);
+    let expected_parents = list_parents(&simulator);
+    for offset_s in 500..560 {
+        run_until_second(&mut simulator, START_S + f64::from(offset_s));
+        assert!(list_trees(&simulator, 5).all(|tree| tree.root.is_some()), "offset_s={offset_s}");
+        if offset_s == 545 {
+            assert_eq!(list_parents(&simulator)[1..], expected_parents[1..]);
+        }
+    }
+    assert_convergence(simulator);
+}
+
+#[test]
 fn run_time_room_does_not_delay_messages_to_or_from_restarted_server() {
     let (mut scenario, restart_s) = (build_chain(8, 600), START_S + 605.0);
     scenario.add_node_fault(restart_s - 5.0, Some(5.0), 7, NodeFault::Kill);
