@@ -191,7 +191,15 @@ impl Subscriptions {
                 .map(|subscription| u64::from(subscription.pending.count_below(get_known_end(channel.log))))
                 .sum::<u64>()
         };
-        let count_in_flight = |channel: &Channel| u64::from(channel.in_flight.count_below(OPEN_END));
+        // A transfer outlasts its request, in case the peer repeats that.
+        let count_in_flight = |channel: &Channel| {
+            let has_request = channel.subscriptions.iter().any(|subscription| subscription.outgoing.is_some());
+            if has_request || !channel.peer_fetches.is_empty() {
+                channel.in_flight.count_below(OPEN_END).into()
+            } else {
+                0
+            }
+        };
         self.channels.values().map(|channel| count_pending(channel) + count_in_flight(channel)).sum()
     }
 
