@@ -65,7 +65,7 @@ pub const MAX_ASKED_RECIPIENTS: usize = 4;
 pub const MAX_OFFERED_NEIGHBORS: usize = 4;
 /// When all that has failed, it starts again after the first delay, which grows fourfold each time up to the second.
 pub const MIN_RETRY_DELAY_S: f64 = 60.0;
-pub const MAX_RETRY_DELAY_S: f64 = 86_400.0;
+pub const MAX_RETRY_DELAY_S: f64 = 4.0 * 3600.0;
 /// One review reads at most this many messages to find their recipients.
 pub const MAX_READ_COUNT: usize = 4096;
 
