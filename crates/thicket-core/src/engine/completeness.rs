@@ -99,11 +99,17 @@ impl Engine {
         !self.is_connected(now) || self.forest.is_in_minority()
     }
 
-    /// Lists the backlogs that suppliers have reported. A silent one counts until another has replaced it.
+    /// Lists the backlogs that suppliers have reported. A silent one counts until another has replaced it, or until it is
+    /// listed as unreachable.
     fn list_reported_counts(&self, now: Instant) -> impl Iterator<Item = u64> {
         let is_current = move |peer| match peer {
             ReportPeer::Link(link) => {
-                self.is_link_up(now, link) || self.forest.is_parent(link) || !self.is_connected(now)
+                let is_listed =
+                    || self.reachability.list_unreachable_servers().contains(&self.config.links[link.0].peer);
+                self.is_link_up(now, link)
+                    || self.forest.is_parent(link)
+                    || !self.is_connected(now)
+                    || !self.forest.are_all_trees_in_majority() && !is_listed()
             }
             _ => self.get_uplink_peer() == Some(peer),
         };
