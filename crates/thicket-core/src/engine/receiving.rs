@@ -149,7 +149,7 @@ impl Engine {
             (Record::Modem(modem), _) => self.links[link].path.peer_modem = Some(modem),
             (Record::Spending(record), _) => self.links.handle_spending(now, link, record, store),
             (Record::Release, _) => self.links.handle_release(link),
-            (Record::Stall(trees, stall), _) => self.forest.handle_stall(link, trees, stall),
+            (Record::Stall(trees, stall), _) => self.forest.handle_stall(now, link, trees, stall),
             (Record::Load(load), _) => self.forest.handle_load(link, load),
             (Record::Tree(tree, record), _) => {
                 if record == TreeRecord::Prune {

@@ -5,6 +5,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::interest::GraftHistory;
 use super::metric::INTERVAL_SCALE;
+use super::tuning::RECOVERY_S;
 use super::{ALL_TREES, Action, Forest, LinkProfile};
 use crate::message::{LinkId, RoomId, ServerId};
 use crate::time::Instant;
@@ -60,6 +61,8 @@ pub(super) struct Neighbor {
     pub advertised_load: Load,
     pub next_summary_at: Instant,
     pub next_stall_at: Instant,
+    /// By tree: until when the peer's path counts as just recovered; see `stalls`.
+    pub recovery_end_times: Vec<Instant>,
     /// The share of the link's rate that is advertised. It falls while a queue persists, which makes the peer move traffic.
     pub rate_share: f64,
     /// The stream position up to which the peer has acknowledged this node's records.
@@ -104,6 +107,7 @@ impl Forest {
             advertised_load: Load::default(),
             next_summary_at: now,
             next_stall_at: now,
+            recovery_end_times: vec![now.add_seconds(RECOVERY_S); self.trees.len()],
             rate_share: 1.0,
             acknowledged_position: 0,
             marginal_shares: vec![0.0; self.trees.len()],

@@ -5,6 +5,9 @@
 //!
 //! Hubs notice a dead relay first, and soon find another path over their fast links. Their slower neighbours would leave them meanwhile,
 //! often for a path through that same relay, so a hub reports an outage to those only once it has lasted.
+//!
+//! When relays return, the news reaches a group of camps over one link first, and the whole group would move behind that link seconds
+//! before its own paths work again. So the end of a stall says whether the path has recovered by itself, and such a path attracts nobody at first.
 
 use smallvec::SmallVec;
 
@@ -62,14 +65,24 @@ impl Forest {
         (backlog_s - OUTAGE_BACKLOG_DECAY * now.get_seconds_since(updated_at)).max(0.0)
     }
 
-    pub fn handle_stall(&mut self, link: LinkId, trees: u32, stall: Stall) {
+    pub fn handle_stall(&mut self, now: Instant, link: LinkId, trees: u32, stall: Stall) {
         let Some(neighbor) = self.neighbors.get_mut(&link) else { return };
         for (index, route) in neighbor.routes.iter_mut().enumerate() {
             if trees >> index & 1 == 1 {
-                route.stall = stall;
+                route.stall = if stall.level == 0 { Stall::default() } else { stall };
+                if stall == Stall::RECOVERY {
+                    neighbor.recovery_end_times[index] = now.add_seconds(RECOVERY_S);
+                }
             }
         }
         self.stale_trees |= trees;
+    }
+
+    /// Returns whether an outage that has just ended in tree `index` did so without a move of this node or of an ancestor.
+    fn has_recovered(&self, now: Instant, index: usize) -> bool {
+        self.trees[index].parent.map(|parent| &self.neighbors[&parent]).is_none_or(|parent| {
+            now < parent.recovery_end_times[index].max(parent.heard_again_at.add_seconds(RECOVERY_S))
+        })
     }
 
     /// Moves the trees whose path is stalled to other neighbours, the most useful move first, while any is useful.
@@ -98,6 +111,10 @@ impl Forest {
                 let mut moves = self.list_moves(&loads, index, &current, MIN_RELATIVE_GAIN * self.get_size_factor());
                 let stall_s = self.trees[index].parent.map_or(0.0, |parent| self.get_stall_s(index, parent));
                 moves.retain(|(_, target)| self.get_stall_s(index, *target) < MAX_STALL_RATIO * stall_s);
+                let parent = self.trees[index].parent.map(|parent| &self.neighbors[&parent]);
+                if parent.is_some_and(|parent| parent.routes[index].stall.is_outage) {
+                    moves.retain(|(_, target)| now >= self.neighbors[target].recovery_end_times[index]);
+                }
                 if let Some(&(_, target)) = moves.first().filter(|(_, target)| !self.is_feasible(index, *target)) {
                     self.request_feasibility(index, target);
                 }
@@ -125,6 +142,8 @@ impl Forest {
             None => (ORPHAN_STALL_S, true),
         };
         let stalls_s: SmallVec<[(f64, bool); 16]> = (0..self.trees.len()).map(get_own_stall).collect();
+        let recoveries: SmallVec<[bool; 16]> =
+            (0..self.trees.len()).map(|index| self.has_recovered(now, index)).collect();
         let hub_links = self.links.values().filter(|_| self.capacity_class >= MIN_HUB_CLASS);
         let min_backbone_bps =
             MIN_BACKBONE_RATE_SHARE * hub_links.map(|profile| profile.sustained_bps).fold(0.0, f64::max);
@@ -149,7 +168,9 @@ impl Forest {
                 let (stall_s, is_outage) = if is_withheld { (0.0, false) } else { (stall_s, is_outage) };
                 let level = update_level(route.stall.level, stall_s.max(queue_stall_s));
                 let stall = Stall { level, is_outage: is_outage && level > 0 };
-                if std::mem::replace(&mut route.stall, stall) != stall {
+                let old = std::mem::replace(&mut route.stall, stall);
+                if old != stall {
+                    let stall = if level == 0 && old.is_outage && recoveries[index] { Stall::RECOVERY } else { stall };
                     match changes.iter_mut().find(|(_, other)| *other == stall) {
                         Some((trees, _)) => *trees |= 1 << index,
                         None => changes.push((1 << index, stall)),

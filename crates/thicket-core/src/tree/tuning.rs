@@ -295,6 +295,8 @@ pub const MIN_HUB_STALL_S: f64 = 170.0;
 pub const MIN_BACKBONE_RATE_SHARE: f64 = 0.75;
 /// The stall of a node that keeps its root without a parent.
 pub const ORPHAN_STALL_S: f64 = 100.0;
+/// For this long after a path has recovered from an outage, it attracts no tree whose parent still reports one.
+pub const RECOVERY_S: f64 = 25.0;
 /// An outage explains a queueing delay of this multiple of its length, which then falls by the decay in each second.
 pub const OUTAGE_BACKLOG_FACTOR: f64 = 1.3;
 pub const OUTAGE_BACKLOG_DECAY: f64 = 0.15;

@@ -117,6 +117,11 @@ pub struct Stall {
     pub is_outage: bool,
 }
 
+impl Stall {
+    /// Ends a stall because its silent link or server has returned.
+    pub const RECOVERY: Self = Self { level: 0, is_outage: true };
+}
+
 /// The value of [`Summary::marginal_share`] for a share of 1.
 pub const MAX_MARGINAL_SHARE: f64 = 7.0;
 

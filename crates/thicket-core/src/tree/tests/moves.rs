@@ -4,17 +4,31 @@ use crate::message::LinkId;
 use crate::tree::ALL_TREES;
 use crate::wire::control::Stall;
 
-/// Server 1 hangs on the root 0 by link 0, whose queue then causes a stall. Returns how many trees have moved to the
-/// parallel link, which has half that stall, after `duration_s`.
-fn count_moved_trees(server_count: usize, duration_s: f64) -> usize {
+/// Server 1 hangs on the root 0 by link 0, and then gets `stalls` on that link and on a parallel one. Returns how many trees have
+/// moved to the latter after `duration_s`.
+fn count_moves_after_stalls(server_count: usize, stalls: [Stall; 2], duration_s: f64) -> usize {
     let layout = Layout { roots: vec![0; TREE_COUNT], origin_trees: Vec::new() };
     let mut network = Network::with_layout(server_count, &[(0, 1, 96_000.0), (0, 1, 48_000.0)], Some(layout));
     network.advance_time(900.0);
     assert_eq!(network.count_trees_on_link(1, 1), 0);
-    network.forests[1].handle_stall(LinkId(0), ALL_TREES, Stall { level: 4, is_outage: false });
-    network.forests[1].handle_stall(LinkId(1), ALL_TREES, Stall { level: 3, is_outage: false });
+    for (link, stall) in stalls.into_iter().enumerate() {
+        network.forests[1].handle_stall(network.now, LinkId(link), ALL_TREES, stall);
+    }
     network.advance_time(duration_s);
     network.count_trees_on_link(1, 1)
+}
+
+/// The parallel link has half the queue of the parent's.
+fn count_moved_trees(server_count: usize, duration_s: f64) -> usize {
+    count_moves_after_stalls(server_count, [4, 3].map(|level| Stall { level, is_outage: false }), duration_s)
+}
+
+#[test]
+fn trees_leave_outage_together_unless_other_path_has_just_recovered() {
+    let outage = Stall { level: 4, is_outage: true };
+    assert_eq!(count_moves_after_stalls(2, [outage, Stall::default()], 10.0), TREE_COUNT);
+    let counts = [10.0, 30.0].map(|duration_s| count_moves_after_stalls(2, [outage, Stall::RECOVERY], duration_s));
+    assert_eq!(counts, [1, TREE_COUNT]);
 }
 
 #[test]

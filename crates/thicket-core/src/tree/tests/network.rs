@@ -147,7 +147,7 @@ impl Network {
                         receiver.handle_record(self.now, direction.link, tree, record).unwrap()
                     }
                     Record::Load(load) => receiver.handle_load(direction.link, load),
-                    Record::Stall(trees, stall) => receiver.handle_stall(direction.link, trees, stall),
+                    Record::Stall(trees, stall) => receiver.handle_stall(self.now, direction.link, trees, stall),
                     other => panic!("the trees sent {other:?}"),
                 }
             }
