@@ -24,3 +24,8 @@ Dropping a `Server` now stops its node. `scripts/run-suite` gives each suite a t
 | A synchronous request whose response updates that copy, which is kept | 0 of 120 |
 
 The test's assertions are unchanged, and it still fails if the page ignores `resume`.
+
+## The badge that stayed
+
+`test_phone_shows_unread_history_and_text_as_text` once waited in vain for three orders to count as read. The server's database showed why: they had come as previews, of which one was in view,
+and were shown a minute later. An order counts as seen only within 15 s of an input, so the page was right. The test now presses a key once the orders are shown.

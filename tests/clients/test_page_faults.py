@@ -77,6 +77,8 @@ async def test_failed_loads_of_previews_and_read_marks_are_repeated(start_federa
     await page.route("**/v1/held", lambda route: route.abort())
     send_preview(federation, amina, jean, "evacuate")
     await expect(page.locator("#status")).to_contain_text(OUTDATED_WARNING)
+    # An order counts as seen only within 15 s of an input, and the preview may have taken longer.
+    await page.keyboard.press("Shift")
     await page.route("**/read", lambda route: route.abort(), times=1)
     async with page.expect_response("**/read"):
         await page.unroute("**/v1/held")

@@ -26,6 +26,8 @@ async def test_phone_shows_unread_history_and_text_as_text(camps, open_page):
     await badge.click()
     await expect(page.locator("#timeline .urgent .body")).to_have_text(bodies)
     await expect(page.locator("#timeline .body").last).to_have_css("direction", "rtl")
+    # The orders may have been held for longer than the 15 s after an input in which they count as seen.
+    await page.keyboard.press("Shift")
     await expect(badge).to_have_count(0)
     assert await page.locator("#scroller").evaluate("element => element.scrollWidth") <= PHONE["viewport"]["width"]
 
