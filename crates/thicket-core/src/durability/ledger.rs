@@ -310,6 +310,7 @@ impl Ledger {
     pub fn examine_messages(
         &mut self,
         origin: ServerId,
+        has_two_peers: bool,
         store: &mut Store,
         list_recipients: &mut dyn FnMut(&Message) -> BTreeSet<ServerId>,
     ) {
@@ -341,11 +342,12 @@ impl Ledger {
                         continue;
                     }
                     let recipients = list_recipients(message);
-                    // Two recipients that have it are two holders.
+                    // Two recipients that have it are two holders. Nearly all answers have one collector, whose totals must survive its disk.
                     let set = match recipients.first() {
                         None => &mut copies.unaddressed,
                         Some(&server)
                             if recipients.len() == 1
+                                && !(has_two_peers && message.kind == MessageKind::FORM_ANSWER)
                                 && is_present(&self.holders, server, HOLDER_TIMEOUT_S)
                                 && !copies.find_held(server, &sequence).is_empty() =>
                         {

@@ -402,7 +402,7 @@ impl Origin {
         list_recipients: &mut dyn FnMut(&Message) -> BTreeSet<ServerId>,
         actions: &mut Vec<Action>,
     ) {
-        self.ledger.examine_messages(view.config.server, store, list_recipients);
+        self.ledger.examine_messages(view.config.server, view.has_two_peers, store, list_recipients);
         self.attempts.remove_safe(&self.ledger);
         if self.ledger.count_unsent() == 0 && self.ledger.holders.values().all(|holder| holder.restart_count == 0) {
             self.exhausted_backoff = None;

@@ -23,6 +23,8 @@ pub struct DurabilityView<'a> {
     pub broadcaster: &'a Broadcaster,
     /// Whether this server is receiving a long backlog.
     pub has_backlog: bool,
+    /// Whether the roster has two other servers that are not retired.
+    pub has_two_peers: bool,
     /// In ascending order.
     pub unreachable_servers: Vec<ServerId>,
 }

@@ -309,3 +309,16 @@ fn orders_overtake_the_answers_of_all_camps_on_a_full_link() {
     };
     assert_at_most(measure_p99_s(NODE_COUNT), 1.2 * measure_p99_s(0));
 }
+
+#[test]
+fn answer_of_a_closed_camp_survives_the_disk_loss_of_its_only_collector() {
+    let mut scenario = build_network(1200, (1..4).map(|node| (node, 0)));
+    scenario.add_node_fault(START_S + 1200.0, Some(10.0), 0, NodeFault::Wipe);
+    let (clients, mut simulator) = start_with_form(&scenario, &[0]);
+    clients.send_count(&mut simulator, 3, 12);
+    run_until_second(&mut simulator, START_S + 900.0);
+    assert_eq!(simulator.get_status(3).unwrap().unsent_count, Some(0));
+    simulator.stop_node(3);
+    run_until_second(&mut simulator, START_S + 7200.0);
+    assert_eq!(clients.get_total(&mut simulator, 0), 12);
+}

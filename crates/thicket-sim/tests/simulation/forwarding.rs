@@ -687,3 +687,19 @@ fn delivered_message_survives_its_recipient_its_origin_and_any_other_server() {
         assert!(events.find_shown_time_s(1, "order").is_some(), "other={other}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the message is lost")]
+fn known_issue_message_for_one_neighbor_is_lost_if_its_origin_closes_and_that_neighbor_is_wiped_afterwards() {
+    let mut scenario = build_network(1200, (1..5).map(|leaf| (0, leaf)));
+    scenario.rooms.push(Room::new("pair".to_owned(), vec![0, 1]));
+    scenario.add_room_message(SEND_S, 1, 2, Priority::Normal, "order");
+    scenario.add_node_fault(SEND_S + 1200.0, Some(10.0), 0, NodeFault::Wipe);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, SEND_S + 900.0);
+    assert_eq!(get_unsent_count(&simulator, 1), 0);
+    simulator.stop_node(1);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, SEND_S + 7200.0);
+    assert!(events.find_shown_time_s(0, "order").is_some(), "the message is lost");
+}
