@@ -64,7 +64,7 @@ fn format_body(message: &MessageView) -> String {
 fn build_notification(alert: &Alert, Topic { language, base_url, .. }: &Topic) -> Notification {
     let (title_key, priority, tag) = match alert.kind {
         AlertKind::Test => ("alert.test_title", 5, "bell"),
-        AlertKind::Urgent => ("alert.urgent_title", 5, "rotating_light"),
+        AlertKind::Urgent | AlertKind::Restoration => ("alert.urgent_title", 5, "rotating_light"),
         AlertKind::Direct => ("alert.direct_title", 4, "speech_balloon"),
         AlertKind::Mention => ("alert.mention_title", 4, "speech_balloon"),
         AlertKind::Reminder => ("alert.reminder_title", 4, "clipboard"),
@@ -76,6 +76,7 @@ fn build_notification(alert: &Alert, Topic { language, base_url, .. }: &Topic) -
         title_parts.extend((alert.kind != AlertKind::Direct).then(|| format!("{}@{}", message.user, message.origin)));
         let is_corrected = message.corrects.is_some() || !message.corrections.is_empty();
         title_parts.extend(is_corrected.then(|| get_text("relation.corrected")));
+        title_parts.extend((alert.kind == AlertKind::Restoration).then(|| get_text("alert.restored_title")));
         title_parts.extend(message.shown_at_ms.is_none().then(|| get_text("message.held")));
     }
     if let Some(count) = alert.unread_count {
@@ -92,7 +93,7 @@ fn build_notification(alert: &Alert, Topic { language, base_url, .. }: &Topic) -
     });
     Notification {
         title: title_parts.join(" · "),
-        message: alert.message.as_ref().map_or_else(other_text, format_body),
+        message: alert.message.as_deref().map_or_else(other_text, format_body),
         priority,
         tags: [tag],
         click: format!("{base_url}/{}", fragment.unwrap_or_default()),

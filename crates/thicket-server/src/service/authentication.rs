@@ -90,7 +90,7 @@ impl Authenticator {
     ///
     /// A request's session is older than the data that it reads, which may include messages that follow the user's removal.
     pub async fn fetch_current_session(self: &Arc<Self>, session: &Session) -> Result<Session> {
-        let version = self.database.read_with(&self.rooms, |rooms, connection| {
+        let version = self.database.run_lookup(&self.rooms, |rooms, connection| {
             Ok(AccessVersion { accounts: accounts::get_access_version(connection)?, directory: rooms.wait_for_table() })
         });
         let mut session = session.clone();

@@ -86,7 +86,7 @@ async fn refill_after_a_lost_disk_alerts_nobody_but_a_later_order_with_a_wrong_c
 }
 
 #[tokio::test]
-async fn restore_keeps_the_topic_and_alerts_only_what_the_server_had_not_shown() {
+async fn restore_keeps_the_topic_and_alerts_only_what_the_user_had_not_read() {
     let deployment = Deployment::new(&build_chain(""));
     let [hq, _relay, field] = crate::federation::start_chain_servers(&deployment).await;
     let (amina, jean) = (Client::add_user(&hq, "amina"), Client::add_user(&field, "jean"));
@@ -97,8 +97,10 @@ async fn restore_keeps_the_topic_and_alerts_only_what_the_server_had_not_shown()
     for server in [&hq, &field] {
         inject_faults(server, InjectedFaults { clock_offset_s: -7200.0, ..Default::default() }).await;
     }
-    amina.send_urgent_text("shown two hours ago").await;
-    wait_for_texts(&field, &["shown two hours ago"]).await;
+    let read_id = amina.send_urgent_text("read two hours ago").await;
+    amina.send_urgent_text("still unread").await;
+    poll_texts_until(&jean, &topic, &["read two hours ago", "still unread"]).await;
+    jean.call_api("PUT /v1/rooms/operations/read", json!({"message_ids": [read_id]})).await;
     field.stop().await.unwrap();
     inject_faults(&hq, InjectedFaults { clock_offset_s: -3600.0, ..Default::default() }).await;
     amina.send_urgent_text("sent during the outage").await;
@@ -106,8 +108,37 @@ async fn restore_keeps_the_topic_and_alerts_only_what_the_server_had_not_shown()
     restore_backup(&backup_path, &data_directory, &deployment.load_identity("field"), UnsentPolicy::Discard).unwrap();
     let field = deployment.start_server("field").await;
     let jean = Client::new(&field, &jean.token);
-    jean.wait_for_bodies("operations", &["shown two hours ago", "sent during the outage"]).await;
-    assert_eq!(poll_texts_until(&jean, &topic, &["sent during the outage"]).await, ["sent during the outage"]);
+    jean.wait_for_bodies("operations", &["read two hours ago", "still unread", "sent during the outage"]).await;
+    let texts = poll_texts_until(&jean, &topic, &["sent during the outage"]).await;
+    assert_eq!(texts, ["sent during the outage", "still unread"]);
+    AlertStream::open(&jean, &topic, "").await.wait_for_repeat("Still unread: 2", "sent during the outage").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the order from the outage has no alert")]
+async fn known_issue_order_sent_while_a_disk_was_lost_is_not_alerted() {
+    let deployment = Deployment::new(&build_chain(""));
+    let [hq, relay, field] = crate::federation::start_chain(&deployment).await;
+    let amina = Client::add_user(&hq, "amina");
+    for server in [relay, field] {
+        server.stop().await.unwrap();
+    }
+    std::fs::remove_dir_all(deployment.load_config("field").data_directory).unwrap();
+    inject_faults(&hq, InjectedFaults { clock_offset_s: -3600.0, ..Default::default() }).await;
+    amina.send_urgent_text("during the outage").await;
+
+    let field = deployment.start_server("field").await;
+    let jean = Client::add_user(&field, "jean");
+    let topic = enable_alerts(&jean).await;
+    inject_faults(&hq, InjectedFaults { clock_offset_s: 3600.0, ..Default::default() }).await;
+    amina.send_urgent_text("afterwards").await;
+    let _relay = deployment.start_server("relay").await;
+    jean.wait_for_bodies("operations", &["first", "during the outage", "afterwards"]).await;
+    assert_eq!(
+        poll_texts_until(&jean, &topic, &["afterwards"]).await.len(),
+        2,
+        "the order from the outage has no alert"
+    );
 }
 
 #[tokio::test]
@@ -125,6 +156,13 @@ async fn command_gets_each_urgent_message_as_data_and_no_private_text() {
     amina.send_text(&create_room(&amina, json!({"name": "ward", "urgent": true})).await, "patient Okoro").await;
     amina.send_urgent_text(text).await;
     assert_eq!(wait_for_command_input(&deployment, text).await, json!([{"private": true}, text]));
+
+    let path = "POST /v1/rooms/operations/messages";
+    let order = amina.send_urgent_text("give 50 mg").await;
+    let correction = amina.call_api(&format!("{path}/{order}/corrections"), json!({"body": "give 5 mg"})).await;
+    wait_for_command_input(&deployment, "give 5 mg").await;
+    amina.call_api(&format!("{path}/{}/withdrawal", get_string(&correction, "message_id")), json!({})).await;
+    wait_for_command_input(&deployment, "give 50 mg").await;
 }
 
 #[tokio::test]

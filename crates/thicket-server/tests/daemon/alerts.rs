@@ -202,8 +202,7 @@ async fn topic_has_each_format_and_filter_and_refuses_bad_input() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "no alert has the restored text")]
-async fn known_issue_text_that_a_withdrawn_correction_restores_is_not_alerted() {
+async fn text_that_a_withdrawn_correction_restores_is_alerted() {
     let deployment = Deployment::new(SINGLE_CAMP);
     let server = deployment.start_server("hq").await;
     let [amina, jean] = ["amina", "jean"].map(|name| Client::add_user(&server, name));
@@ -215,5 +214,8 @@ async fn known_issue_text_that_a_withdrawn_correction_restores_is_not_alerted() 
     amina.call_api(&path, json!({})).await;
     amina.send_urgent_text("next order").await;
     let texts = poll_texts_until(&jean, &topic, &["next order"]).await;
-    assert_eq!(texts, ["give 50 mg", "next order"], "no alert has the restored text");
+    assert_eq!(texts, ["give 50 mg", "next order"]);
+    assert_contains(&poll_alerts(&jean, &topic, "").await[0]["title"], &["URGENT", "correction withdrawn"]);
+    amina.call_api(&format!("POST {MESSAGES_PATH}/{order}/withdrawal"), json!({})).await;
+    assert_eq!(poll_texts_until(&jean, &topic, &[]).await, ["next order"]);
 }

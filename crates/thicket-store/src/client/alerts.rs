@@ -1,11 +1,11 @@
 //! The topics of devices, their alerts, and the timeline rows that can cause one.
 
 use rusqlite::{Connection, OptionalExtension, Result, Row, params};
-use thicket_core::{MessageId, RoomId};
+use thicket_core::{MessageId, MessageKind, RoomId};
 
 use super::accounts::advance_access_version;
 use super::messages::ORIGINAL_CLOCK;
-use crate::rows::{decode_id, encode_log};
+use crate::rows::{decode_id, decode_kind, encode_log};
 use crate::timeline::{clamp_integer, get_last_position};
 
 /// A topic keeps this many of its last unread alerts.
@@ -84,24 +84,29 @@ pub struct Arrival {
     pub position: u64,
     pub room: RoomId,
     pub user: String,
-    /// Whether it is the reminder of a form, and no text. Its `room` is then undisclosed.
-    pub is_reminder: bool,
+    /// A kind with text; the withdrawal of an urgent correction; or the reminder of a form, whose `room` is undisclosed.
+    pub kind: MessageKind,
 }
 
 /// Lists the urgent or the normal arrivals after `start` and up to `end`. An urgent message arrives with its preview. That
 /// row is deleted once the message is shown, so for urgent arrivals `end` must be the end of the timeline.
 pub fn list_arrivals(connection: &Connection, start: u64, end: u64, is_urgent: bool) -> Result<Vec<Arrival>> {
     let mut statement = connection.prepare_cached(
-        "SELECT log, sequence, position, timeline.room, user, NOT has_text
+        "SELECT log, sequence, position, timeline.room, user, kind
          FROM timeline CROSS JOIN messages ON messages.id = timeline.message
-         WHERE position > ?1 AND position <= ?2 AND +timeline.is_urgent = ?3 AND (has_text OR kind = 29 AND NOT ?3) AND delivery != 2
+         WHERE position > ?1 AND position <= ?2 AND +timeline.is_urgent = ?3 AND delivery != 2
+             AND (has_text OR kind = 29 AND NOT ?3 OR kind = 9 AND ?3 AND EXISTS (
+                 SELECT 1 FROM relations AS withdrawal
+                 JOIN messages AS target ON target.log = withdrawal.target_log AND target.sequence = withdrawal.target_sequence
+                 JOIN relations AS correction ON correction.message = target.id AND correction.kind = 7
+                 WHERE withdrawal.message = messages.id AND target.is_urgent))
              AND iif(?3, ifnull(preview_position, position) > ?1, delivery != 3)
              AND NOT EXISTS (SELECT 1 FROM refill WHERE sent_minute < start_minute AND position <= ifnull(end_position, position))
          ORDER BY position",
     )?;
     let decode_arrival = |row: &Row<'_>| {
         let (position, room) = (row.get::<_, i64>(2)? as u64, RoomId(row.get::<_, i64>(3)? as u64));
-        Ok(Arrival { id: decode_id(row)?, position, room, user: row.get(4)?, is_reminder: row.get(5)? })
+        Ok(Arrival { id: decode_id(row)?, position, room, user: row.get(4)?, kind: decode_kind(row, 5)? })
     };
     statement.query_map(params![clamp_integer(start), clamp_integer(end), is_urgent], decode_arrival)?.collect()
 }
@@ -112,6 +117,20 @@ pub(crate) fn limit_refill(source: &Connection, target: &Connection) -> Result<(
     let sql = "SELECT shown_at_ms / 60000 + 1 FROM timeline ORDER BY position DESC LIMIT 1";
     let end_minute: Option<i64> = source.query_row(sql, [], |row| row.get(0)).optional()?;
     target.execute("UPDATE refill SET start_minute = ?1 WHERE start_minute > ?1", [end_minute]).map(drop)
+}
+
+/// Copies the progress and the unread urgent alerts of each topic of `source` to `target`, which is a backup of it with its
+/// tokens. An alert's message may return only with the refill.
+pub(crate) fn copy_unread_alerts(source: &Connection, target: &Connection) -> Result<()> {
+    for topic in list_topics(source)? {
+        record_sent_alert(target, topic.id, topic.sent_alert_id)?;
+        for AlertRow { id, kind, created_at_ms, message_id, .. } in list_pending_alerts(source, &topic, 0, u32::MAX)? {
+            if kind == AlertKind::Urgent {
+                insert_row(target, id, topic.id, kind, message_id, created_at_ms)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 pub fn is_refilling(connection: &Connection) -> Result<bool> {
@@ -147,6 +166,8 @@ pub enum AlertKind {
     Direct = 2,
     Mention = 3,
     Reminder = 4,
+    /// The withdrawal of an urgent correction, which makes an earlier text current again.
+    Restoration = 5,
 }
 
 /// Returns the highest ID ever assigned to an alert, or 0.
@@ -167,9 +188,20 @@ pub fn insert_alert(
     if message.is_none() {
         connection.execute("DELETE FROM alerts WHERE topic_id = ? AND log ISNULL", [topic_id])?;
     }
-    let (time_ms, log) = (clamp_integer(unix_time_ms), message.map(|id| encode_log(id.log)));
-    let id = time_ms.max(get_last_alert_id(connection)? + 1);
-    let values = params![id, topic_id, kind as u8, log, message.map(|id| id.sequence), time_ms];
+    let id = clamp_integer(unix_time_ms).max(get_last_alert_id(connection)? + 1);
+    insert_row(connection, id, topic_id, kind, message, unix_time_ms)
+}
+
+fn insert_row(
+    connection: &Connection,
+    id: i64,
+    topic_id: i64,
+    kind: AlertKind,
+    message: Option<MessageId>,
+    unix_time_ms: u64,
+) -> Result<()> {
+    let (log, sequence) = message.map(|id| (encode_log(id.log), id.sequence)).unzip();
+    let values = params![id, topic_id, kind as u8, log, sequence, clamp_integer(unix_time_ms)];
     connection
         .prepare_cached("INSERT INTO alerts VALUES (?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING")?
         .execute(values)
@@ -181,35 +213,41 @@ pub struct AlertRow {
     pub id: i64,
     pub kind: AlertKind,
     pub created_at_ms: u64,
-    /// The room and the position of its message or of that message's preview. `None` for a test.
-    pub target: Option<(RoomId, u64)>,
+    /// That of its message. `None` for a test.
+    pub room: Option<RoomId>,
     pub original_clock: Option<u32>,
     pub message_id: Option<MessageId>,
 }
 
-/// Selects the alerts of the topic `?1` that are tests or reminders, or whose message has its text and is unread for the user `?2`.
+/// Selects the alerts of the topic `?1` that are tests, restorations or reminders, or whose message has its text and is unread for the user `?2`.
 const PENDING_ALERTS: &str = "alerts INDEXED BY alerts_by_topic LEFT JOIN messages USING (log, sequence)
     LEFT JOIN timeline ON position = ifnull(timeline_position, (
         SELECT position FROM timeline INDEXED BY timeline_previews WHERE delivery = 3 AND message = messages.id))
-    WHERE topic_id = ?1 AND (alerts.log ISNULL OR messages.kind = 29 OR has_text AND position >= ifnull((
+    WHERE topic_id = ?1 AND (alerts.log ISNULL OR messages.kind IN (9, 29) OR has_text AND position >= ifnull((
         SELECT end_position FROM read_ranges WHERE user = ?2 AND room = timeline.room AND start_position <= position
         ORDER BY start_position DESC LIMIT 1), 0))";
 
 /// Returns the first `limit` pending alerts of `topic` after `after_id`.
 pub fn list_pending_alerts(connection: &Connection, topic: &Topic, after_id: i64, limit: u32) -> Result<Vec<AlertRow>> {
     let mut statement = connection.prepare_cached(&format!(
-        "SELECT alerts.log, alerts.sequence, alerts.id, alerts.kind, created_at_ms, timeline.room, position, {ORIGINAL_CLOCK}
+        "SELECT alerts.log, alerts.sequence, alerts.id, alerts.kind, created_at_ms, timeline.room, {ORIGINAL_CLOCK}
          FROM {PENDING_ALERTS} AND alerts.id > ?3 ORDER BY alerts.id"
     ))?;
     let decode_alert = |row: &Row<'_>| {
         let message_id = row.get::<_, Option<i64>>(0)?.map(|_| decode_id(row)).transpose()?;
         let (id, code, created_at_ms, original_clock) =
-            (row.get(2)?, row.get::<_, u8>(3)?, row.get::<_, i64>(4)?, row.get(7)?);
-        let (room, position): (Option<i64>, Option<i64>) = (row.get(5)?, row.get(6)?);
-        let kinds = [AlertKind::Test, AlertKind::Urgent, AlertKind::Direct, AlertKind::Mention, AlertKind::Reminder];
+            (row.get(2)?, row.get::<_, u8>(3)?, row.get::<_, i64>(4)?, row.get(6)?);
+        let room = row.get::<_, Option<i64>>(5)?.map(|room| RoomId(room as u64));
+        let kinds = [
+            AlertKind::Test,
+            AlertKind::Urgent,
+            AlertKind::Direct,
+            AlertKind::Mention,
+            AlertKind::Reminder,
+            AlertKind::Restoration,
+        ];
         let kind = *kinds.get(usize::from(code)).ok_or(rusqlite::Error::IntegralValueOutOfRange(3, code.into()))?;
-        let target = room.zip(position).map(|(room, position)| (RoomId(room as u64), position as u64));
-        Ok(AlertRow { id, kind, created_at_ms: created_at_ms as u64, target, original_clock, message_id })
+        Ok(AlertRow { id, kind, created_at_ms: created_at_ms as u64, room, original_clock, message_id })
     };
     statement.query_map(params![topic.id, topic.user, after_id], decode_alert)?.take(limit as usize).collect()
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use thicket_core::directory::{Access, Membership, RoomTable, UserId};
-use thicket_core::{MessageId, RoomId};
+use thicket_core::{MessageId, MessageKind, RoomId};
 use thicket_store::client::alerts::{self, AlertKind, Arrival, Topic};
 use thicket_store::client::rooms::list_member_revisions;
 use thicket_store::rusqlite::{self, Connection};
@@ -95,7 +95,8 @@ fn examine_urgent_rows(history: &History, connection: &Connection, position: Opt
     let mut recipients = Recipients::load(connection, history)?;
     for arrival in alerts::list_arrivals(connection, recipients.find_start(URGENT_READER, position)?, end, true)? {
         let topics = recipients.list_topics(&arrival)?;
-        batch.alerts.extend(topics.iter().map(|topic| (topic.id, AlertKind::Urgent, arrival.id)));
+        let kind = if arrival.kind.has_text() { AlertKind::Urgent } else { AlertKind::Restoration };
+        batch.alerts.extend(topics.iter().map(|topic| (topic.id, kind, arrival.id)));
         batch.is_cursor_needed = true;
     }
     Ok(batch)
@@ -112,7 +113,7 @@ fn examine_normal_rows(
     let end = get_last_position(connection)?.min(start + NORMAL_BATCH_COUNT);
     let mut batch = Batch { start, end, alerts: Vec::new(), is_cursor_needed: false };
     for arrival in alerts::list_arrivals(connection, start, end, false)? {
-        if arrival.is_reminder {
+        if arrival.kind == MessageKind::FORM_REMINDER {
             let Some((form, _)) = forms.find_reminded_form(connection, arrival.id)? else { continue };
             let topics = recipients.list_topics(&Arrival { room: form.room, ..arrival })?;
             batch.alerts.extend(topics.iter().map(|topic| (topic.id, AlertKind::Reminder, arrival.id)));
@@ -172,6 +173,8 @@ impl Alerts {
     /// Returns the end of `batch`. Its cursor is stored with its last alerts, and storing an alert twice has no effect.
     async fn store_batch(&self, reader: &'static str, batch: Batch) -> Result<u64> {
         let Batch { end, alerts: mut pending, mut is_cursor_needed, .. } = batch;
+        // A transaction then changes few pages of the indexes, and each stream is woken once.
+        pending.sort_by_key(|&(topic_id, ..)| topic_id);
         let time_ms = self.context.node.get_clock().get_unix_time_ms();
         while std::mem::take(&mut is_cursor_needed) || !pending.is_empty() {
             let rows = Vec::from_iter(pending.drain(..pending.len().min(WRITE_BATCH_COUNT)));

@@ -5,6 +5,7 @@
 
 mod dispatch;
 mod mentions;
+mod messages;
 mod subscription;
 mod urgent_command;
 
@@ -63,6 +64,8 @@ pub struct Alerts {
     history: Arc<History>,
     feed: Arc<Feed>,
     forms: Arc<Forms>,
+    /// Emptied at each tick.
+    views: messages::SharedViews,
     /// By ID, the topics that have had a stream since the start.
     states: Mutex<HashMap<i64, TopicState>>,
 }
@@ -77,7 +80,17 @@ impl Alerts {
         feed: Arc<Feed>,
         forms: Arc<Forms>,
     ) -> Self {
-        Self { context, database, rooms, authenticator, history, feed, forms, states: Mutex::default() }
+        Self {
+            context,
+            database,
+            rooms,
+            authenticator,
+            history,
+            feed,
+            forms,
+            views: Default::default(),
+            states: Mutex::default(),
+        }
     }
 
     async fn load_topic(&self, session: &Session) -> Result<Topic> {
@@ -169,6 +182,7 @@ impl Alerts {
         let mut pruned_at = Instant::now();
         loop {
             sleep(TICK_INTERVAL).await;
+            self.views.clear();
             self.save_progress().await.ok();
             if !self.feed.is_catching_up() {
                 self.finish_refill().await.ok();
@@ -209,6 +223,10 @@ impl Alerts {
 
     /// Writes run on the node's thread, so the rows are found beforehand, and are deleted in short transactions.
     async fn prune_alerts(&self) -> Result<()> {
+        // The message of an alert that a restore has kept may yet return.
+        if self.database.read(alerts::is_refilling).await? {
+            return Ok(());
+        }
         let now_ms = self.context.node.get_clock().get_unix_time_ms();
         let expiry_ms = now_ms.saturating_sub(ALERT_LIFETIME.as_millis() as u64);
         let mut obsolete_ids = Vec::new();

@@ -4,21 +4,22 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use thicket_core::RoomId;
 use thicket_core::directory::Membership;
 use thicket_forms::Label;
 use thicket_store::client::alerts::{self, AlertKind, AlertRow, Topic};
 use thicket_store::rusqlite::Connection;
-use thicket_store::timeline::read_row;
+use thicket_store::timeline::get_last_position;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use super::{Alerts, TopicState};
 use crate::accounts::{TokenHash, hash_token};
-use crate::service::{Error, History, Item, MessageView, Result, RoomView, Session, ViewCache, lock_mutex};
+use crate::service::{Error, MessageView, Result, RoomView, Session, lock_mutex};
 
 const REPEAT_INTERVAL: Duration = Duration::from_secs(120);
-const BATCH_COUNT: u32 = 16;
+const BATCH_COUNT: u32 = 64;
 
 /// Which of a topic's unread alerts a new subscription starts with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,7 +41,7 @@ pub struct Alert {
     /// `None` for a test.
     pub room: Option<RoomView>,
     /// `None` also while the user is only invited to the room.
-    pub message: Option<MessageView>,
+    pub message: Option<Arc<MessageView>>,
     /// Set for a repeat, which has the last of the unread urgent messages.
     pub unread_count: Option<usize>,
     /// For a reminder, the form's title and the period.
@@ -173,7 +174,7 @@ impl Subscription {
         self.session = self.alerts.authenticator.fetch_current_session(&self.session).await?;
         let rooms = self.session.list_rooms();
         rows.retain(|row| {
-            row.target.filter(|_| row.kind != AlertKind::Reminder).is_none_or(|(room, _)| {
+            row.room.filter(|_| row.kind != AlertKind::Reminder).is_none_or(|room| {
                 rooms.binary_search(&room).is_ok()
                     && self.session.get_readable_clocks(room).contains(row.original_clock)
             })
@@ -193,28 +194,27 @@ impl Subscription {
     /// Examines the first `limit` unread alerts after `after_id`. Returns those that the user may have, and the last ID.
     async fn read_alerts(&mut self, after_id: i64, limit: u32) -> Result<(Vec<Alert>, Option<i64>)> {
         let topic_hash = self.topic_hash;
-        let query = move |history: &History, connection: &Connection, cache: &mut ViewCache| {
+        let lookup = self.alerts.database.run_lookup(&self.alerts, move |_, connection| {
             let Some(topic) = alerts::find_topic(connection, &topic_hash)? else { return Ok(None) };
-            let mut rows = Vec::new();
-            for row in alerts::list_pending_alerts(connection, &topic, after_id, limit)? {
-                let timeline_row = row.target.map(|(_, position)| read_row(connection, position)).transpose()?;
-                let entry = timeline_row.map(|row| history.build_entry(connection, cache, row, None)).transpose()?;
-                rows.push((row, entry.flatten().map(|entry| entry.item)));
-            }
-            Ok(Some((topic, rows)))
-        };
-        let rows;
-        (self.topic, rows) = self.alerts.history.read_views(query).await?.ok_or(Error::UnknownToken)?;
-        let last_id = rows.last().map(|(row, _)| row.id);
+            let rows = alerts::list_pending_alerts(connection, &topic, after_id, limit)?;
+            Ok(Some((topic, rows, get_last_position(connection)?)))
+        });
+        let (rows, last_position);
+        (self.topic, rows, last_position) = lookup.await?.ok_or(Error::UnknownToken)?;
+        let (last_id, mut messages, mut alerts) = (rows.last().map(|row| row.id), Vec::new(), Vec::new());
+        for row in &rows {
+            let target = row.room.zip(row.message_id).filter(|_| row.kind != AlertKind::Reminder);
+            let loading =
+                target.map(|target| self.alerts.views.load_message(&self.alerts.history, target, last_position));
+            messages.push(OptionFuture::from(loading).await.transpose()?.flatten());
+        }
         if last_id.is_some() {
             self.session = self.alerts.authenticator.fetch_current_session(&self.session).await?;
         }
-        let mut alerts = Vec::new();
-        for (row, item) in rows {
-            alerts.extend(if row.kind == AlertKind::Reminder {
-                self.build_reminder(row).await?
-            } else {
-                self.build_alert(row, item)
+        for (row, message) in rows.into_iter().zip(messages) {
+            alerts.extend(match row.kind {
+                AlertKind::Reminder => self.build_reminder(row).await?,
+                _ => self.build_alert(row, message),
             });
         }
         Ok((alerts, last_id))
@@ -240,14 +240,16 @@ impl Subscription {
         }))
     }
 
-    fn build_alert(&self, AlertRow { id, kind, created_at_ms, .. }: AlertRow, item: Option<Item>) -> Option<Alert> {
+    fn build_alert(
+        &self,
+        AlertRow { id, kind, created_at_ms, .. }: AlertRow,
+        message: Option<Arc<MessageView>>,
+    ) -> Option<Alert> {
         let alert = Alert { id, kind, created_at_ms, room: None, message: None, unread_count: None, reminder: None };
-        match item {
-            Some(Item::Message(message) | Item::Preview(message))
-                if !message.withdrawn && self.session.may_read_message(&message) =>
-            {
+        match message {
+            Some(message) if self.session.may_read_message(&message) => {
                 let room = self.find_room(message.room_id)?;
-                let message = (room.membership == Membership::Joined).then_some(*message);
+                let message = (room.membership == Membership::Joined).then_some(message);
                 Some(Alert { room: Some(room), message, ..alert })
             }
             _ => (kind == AlertKind::Test).then_some(alert),

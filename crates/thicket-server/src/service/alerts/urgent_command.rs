@@ -13,8 +13,8 @@ use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 
 use super::Alerts;
-use crate::service::history::find_row;
-use crate::service::{History, Item, Result, ViewCache};
+use super::messages::read_alerted_message;
+use crate::service::{History, Result, ViewCache};
 
 const READER: &str = "on_urgent";
 const INTERVAL: Duration = Duration::from_millis(20);
@@ -78,15 +78,13 @@ impl Alerts {
             history.rooms.wait_for_table();
             let (table, mut input) = (history.rooms.get_table().0, String::new());
             for arrival in &arrivals {
-                let Some(row) = find_row(connection, arrival.room, arrival.id)? else { continue };
-                if table.get_room(arrival.room).is_none_or(|room| room.is_private()) {
-                    input += &format!("{}\n", json!({"private": true}));
-                } else if let Some(Item::Message(message) | Item::Preview(message)) =
-                    history.build_entry(connection, cache, row, None)?.map(|entry| entry.item)
-                    && !message.withdrawn
-                {
-                    input += &format!("{}\n", json!({"private": false, "message": message}));
-                }
+                let Some(message) = read_alerted_message(history, connection, cache, arrival.room, arrival.id)? else {
+                    continue;
+                };
+                let is_private = table.get_room(arrival.room).is_none_or(|room| room.is_private());
+                let line =
+                    if is_private { json!({"private": true}) } else { json!({"private": false, "message": message}) };
+                input += &format!("{line}\n");
             }
             Ok(input)
         };

@@ -16,7 +16,7 @@ CREATE TABLE topic_progress (
 CREATE TABLE alerts (
     id INTEGER PRIMARY KEY AUTOINCREMENT, -- at least created_at_ms, so that a restored database reuses none
     topic_id INTEGER NOT NULL,
-    kind INTEGER NOT NULL, -- 0 test, 1 urgent, 2 direct message, 3 mention, 4 reminder of a form
+    kind INTEGER NOT NULL, -- 0 test, 1 urgent, 2 direct message, 3 mention, 4 reminder of a form, 5 withdrawn correction
     log INTEGER, -- NULL for a test
     sequence INTEGER,
     created_at_ms INTEGER NOT NULL,
