@@ -33,6 +33,12 @@ async fn wait_for_command_input(deployment: &Deployment, last_body: &str) -> Val
     json!(bodies)
 }
 
+/// A first start counts as a refill too.
+async fn wait_for_refill_end(server: &Server) {
+    let is_refilling = || server.get_context().readers.read(thicket_store::client::alerts::is_refilling).unwrap();
+    wait_until("the end of the refill", async || !is_refilling()).await;
+}
+
 #[tokio::test]
 async fn client_misses_no_alert_across_a_restart_and_gets_none_twice() {
     let deployment = Deployment::new(SINGLE_CAMP);
@@ -77,8 +83,7 @@ async fn refill_after_a_lost_disk_alerts_nobody_but_a_later_order_with_a_wrong_c
     amina.send_urgent_text("during the refill").await;
     let _relay = deployment.start_server("relay").await;
     jean.wait_for_bodies("operations", &["old order", "during the refill"]).await;
-    let is_refilling = || field.get_context().readers.read(thicket_store::client::alerts::is_refilling).unwrap();
-    wait_until("the end of the refill", async || !is_refilling()).await;
+    wait_for_refill_end(&field).await;
     inject_faults(&hq, InjectedFaults { clock_offset_s: -3600.0, ..Default::default() }).await;
     amina.send_urgent_text("wrong clock").await;
     assert_eq!(poll_texts_until(&jean, &topic, &["wrong clock"]).await, ["during the refill", "wrong clock"]);
@@ -88,7 +93,8 @@ async fn refill_after_a_lost_disk_alerts_nobody_but_a_later_order_with_a_wrong_c
 #[tokio::test]
 async fn restore_keeps_the_topic_and_alerts_only_what_the_user_had_not_read() {
     let deployment = Deployment::new(&build_chain(""));
-    let [hq, _relay, field] = crate::federation::start_chain_servers(&deployment).await;
+    let [hq, _relay, field] = crate::federation::start_chain(&deployment).await;
+    wait_for_refill_end(&field).await;
     let (amina, jean) = (Client::add_user(&hq, "amina"), Client::add_user(&field, "jean"));
     let (data_directory, backup_path) =
         (deployment.load_config("field").data_directory, deployment.get_path("backup.db"));
@@ -108,7 +114,8 @@ async fn restore_keeps_the_topic_and_alerts_only_what_the_user_had_not_read() {
     restore_backup(&backup_path, &data_directory, &deployment.load_identity("field"), UnsentPolicy::Discard).unwrap();
     let field = deployment.start_server("field").await;
     let jean = Client::new(&field, &jean.token);
-    jean.wait_for_bodies("operations", &["read two hours ago", "still unread", "sent during the outage"]).await;
+    jean.wait_for_bodies("operations", &["first", "read two hours ago", "still unread", "sent during the outage"])
+        .await;
     let texts = poll_texts_until(&jean, &topic, &["sent during the outage"]).await;
     assert_eq!(texts, ["sent during the outage", "still unread"]);
     AlertStream::open(&jean, &topic, "").await.wait_for_repeat("Still unread: 2", "sent during the outage").await;
