@@ -24,13 +24,14 @@ These are from its documentation and from the source of its Go client and Androi
 | What alerts | Deriving alerts from the unread messages. A user who joins a room would be alerted for all its old orders | A row for each topic and message, written once on arrival, without text. Access, withdrawals and read marks are checked at each sending |
 | One cursor or two | One, with which an order would wait for a backlog to be decoded in search of mentions | Urgent rows have their own, which needs no text |
 | What a refill is | Age alone, which would silence an origin with a wrong clock for ever. Everything while catching up, which would silence new orders for hours | Both together: it arrived during the recovery, and was sent before that began, or before the server last showed a message if that is known |
+| What a restore keeps | Only the topics, which ended the repeats of unread orders | Also their unread urgent alerts, which are not pruned before the refill has brought their messages back |
 | When an order is read | As soon as it is on a screen. An unattended laptop would end the phone's repeats | [Only while the page is in use](bugs/page/page-third-review.md) |
 
 ## Speed
 
-[The figures](../docs/performance.md#alerts) meet the target of 2 s, except for 50 orders at once to 1,000 topics. Those 50,000 alerts took 11 to 14 s of CPU, or about 0.25 ms each.
-Each is a row of its own, and each stream builds its own view of the message. Sharing both between the topics of one message is the next step; it has not been profiled.
-A camp has about 40 users.
+[The figures](../docs/performance.md#alerts) meet the target of 2 s. At first, 50 orders at once to 1,000 topics took 7.7 s and 13.8 s of CPU. The profile showed a cold database snapshot
+for each wake of each stream, thread switches, and scattered index writes. Streams now share a message's view, an order's topics are looked up together, and its rows are
+written in index order. That takes 1.6 s and 2.3 s of CPU. The three changes were only measured together.
 
 The benchmark first counted from the order's row in the timeline. An order that overtakes a long text or a backlog is alerted as a preview, before it has that
 row, which gave negative delays. It now counts from the send, which includes the link.
@@ -41,4 +42,3 @@ row, which gave negative delays. It now counts from the send, which includes the
 - After a lost disk, orders that were sent during the outage count as refill and do not alert. Neighbours know what they had delivered, and could say so.
 - The trigger `recovery_begun` marks a refill from the table `recovery`. It has to follow when the recovery state moves into the core.
 - A withdrawal does not remove a notification that a phone already has.
-- Forms and files come next. A form's reminder can be a further `AlertKind`.

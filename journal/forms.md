@@ -1,0 +1,37 @@
+# Forms with totals
+
+Camps reported their daily counts as chat messages, and somebody at headquarters added them up by hand and looked for the camps that had not written.
+[The manual](../docs/manual/forms.md) describes the result, [the protocol](../docs/protocol/forms.md) its messages, and [performance.md](../docs/performance.md#forms) its figures.
+Forms add three message kinds and no protocol mechanism: an answer is an undisclosed message with recipients.
+
+## Choices
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Where a definition is | A message in the room. It would expire, and a camp that joins later would lack it | A kept record in the federation room. Every server can read it, so only open and seeded rooms have forms |
+| How an answer names its definition | The definition's message ID, about 55 bits | A random number of 20 bits. Versions that share one are ignored |
+| The key of an answer | A random key wrapped for each recipient, as in other messages between servers | The first recipient's pad is the key, which saves 16 bytes of about 45 |
+| Which answer of a camp holds | A revision counter or a hybrid clock. A camp that lost its disk does not know its last value | The origin's send order: sequence, timeline and lineage, and the clock last |
+| What a withdrawal leaves | The earlier answer, which its author had already called wrong | A missing camp |
+| A field whose label or type changes | One column across versions, which would add up different things | A new column |
+| Where totals are | A derived table, which restores, repairs, expiry and late keys would all have to maintain | One expression index on the messages, and caches in memory that a fingerprint of each period validates |
+| What Matrix clients see | A room event type that no client would show | An ordinary text that announces the form. They cannot answer, and see no reminder |
+| A record's state | Only the latest | Every change with its note, which is the reply part of an ICS-213 |
+
+## Measuring
+
+The first test compared the p99 of orders among 30 servers with and without answers. On three seeds the previews took 33.3, 37.0 and 26.0 s against 28.3, 37.4 and 25.1 s.
+So few orders decide that percentile that any further message moves it either way. The suite now saturates the collector's link with answers and times orders across it:
+10.9 against 10.6 s among 60 servers. The comparison of percentiles is an ignored test for large federations.
+
+Totals of 90 days take 0.65 s when no cache is filled. The export of records is bound by the text model, at about 0.55 ms for each text.
+
+## Open
+
+- The list of records reads all of a form's records for each page: 0.4 s at 32,000. Their export takes 18 s.
+- Answers expire with other messages, after 90 days by default. A camp that becomes a collector gets only later answers.
+- A withdrawal does not erase the values from the log.
+- Whoever has a server's replaced key can still forge its answers.
+- The simulator's fuzzer sends no forms. The directed scenario covers partitions, kills and lost disks.
+- No native speaker has read the translations, and no real phone has been tried.
+- Files are the remaining part of reports from the field.
