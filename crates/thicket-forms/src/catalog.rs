@@ -74,17 +74,18 @@ pub struct Form {
 
 impl Form {
     /// `versions` is newest first. Returns `None` if none has a definition.
-    fn from_versions(room: RoomId, name: String, versions: Vec<(&Message, Version)>) -> Option<Self> {
+    fn from_versions(room: RoomId, name: String, mut versions: Vec<(&Message, Version)>) -> Option<Self> {
+        let revision = versions.first()?.1.revision;
+        // A camp that is cut off, or has lost its disk, can create a form of the same name. The older one keeps its answers.
+        let schedule = versions.iter().rev().find_map(|(_, version)| version.definition.as_ref())?.schedule;
+        versions.retain(|(_, version)| version.definition.as_ref().is_none_or(|other| other.schedule == schedule));
         let (newest_message, newest) = versions.first()?;
-        let (revision, closed_minute) =
-            (newest.revision, newest.definition.is_none().then_some(newest_message.sent_minute));
+        let closed_minute = newest.definition.is_none().then_some(newest_message.sent_minute);
         let created_minute = versions.iter().map(|(message, _)| message.sent_minute).min()?;
         let last_change = (newest_message.id, newest_message.user.clone());
-        let schedule = versions.iter().find_map(|(_, version)| version.definition.as_ref())?.schedule;
         let mut columns = Vec::new();
         let build_version = |(message, version): (&Message, Version)| {
-            // Two camps that are cut off from each other can each create a form of one name.
-            let definition = version.definition.filter(|definition| definition.schedule == schedule)?;
+            let definition = version.definition?;
             let column_indexes = definition.fields.iter().map(|field| add_column(&mut columns, field)).collect();
             let author = UserId { server: message.id.log.origin, name: message.user.clone() };
             Some(StoredVersion { id: message.id, author, number: version.number, definition, column_indexes })
@@ -152,12 +153,14 @@ impl Catalog {
     }
 
     /// Returns the version that gives the form `name` of `room` the `definition`, or `None` if it has that already. A
-    /// `definition` of `None` closes it.
+    /// `definition` of `None` closes it. The revision is at least `unix_time_s`, so that it also exceeds those that a restore
+    /// has lost.
     pub fn plan_version(
         &self,
         (room, name): (RoomId, &str),
         definition: Option<Definition>,
         random_bits: u32,
+        unix_time_s: u32,
     ) -> Result<Option<Version>, FormError> {
         let form = self.find_form(room, name);
         if form.filter(|form| form.closed_minute.is_none()).map(|form| form.get_definition()) == definition.as_ref() {
@@ -175,7 +178,7 @@ impl Catalog {
         let mut numbers = (0..1 << VERSION_BITS).map(|offset| random_bits.wrapping_add(offset) % (1 << VERSION_BITS));
         let number = numbers.find(|number| !self.number_counts.contains_key(number));
         let number = number.ok_or_else(|| FormError("every version number is in use".to_owned()))?;
-        let revision = form.map_or(0, |form| form.revision.saturating_add(1));
+        let revision = form.map_or(0, |form| form.revision.saturating_add(1)).max(unix_time_s);
         Ok(Some(Version { number, name: name.to_lowercase(), revision, definition }))
     }
 }

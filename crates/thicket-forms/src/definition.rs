@@ -45,10 +45,15 @@ impl Label {
         entry.or(self.0.first_key_value()).map_or(("", ""), |(language, text)| (language, text))
     }
 
-    /// Returns whether the two share a language, and differ in no language that they share.
+    /// Returns whether the two share a language, and differ in no language that they share. A text of undetermined language
+    /// shares the language in which the other label has it.
     pub(crate) fn is_compatible(&self, other: &Self) -> bool {
         let mut pairs = self.0.iter().filter_map(|(language, text)| Some((text, other.0.get(language)?))).peekable();
-        pairs.peek().is_some() && pairs.all(|(text, other_text)| text == other_text)
+        let is_translated = |label: &Self, translated: &Self| {
+            label.0.get(UNDETERMINED_LANGUAGE).is_some_and(|text| translated.0.values().any(|other| other == text))
+        };
+        (pairs.peek().is_some() || is_translated(self, other) || is_translated(other, self))
+            && pairs.all(|(text, other_text)| text == other_text)
     }
 
     fn validate(&self, path: &str) -> Result<(), FormError> {

@@ -41,7 +41,8 @@ fn build_definition_message(version: &Version) -> Message {
 fn build_catalog(files: &[&str]) -> Catalog {
     let mut messages = Vec::new();
     for file in files {
-        let version = Catalog::new(&messages).plan_version((ROOM, "stock"), Some(parse_definition(file).unwrap()), 7);
+        let version =
+            Catalog::new(&messages).plan_version((ROOM, "stock"), Some(parse_definition(file).unwrap()), 7, 0);
         messages.push(build_definition_message(&version.unwrap().unwrap()));
     }
     Catalog::new(&messages)
@@ -157,11 +158,33 @@ fn changed_form_keeps_the_meaning_of_earlier_answers() {
 #[test]
 fn next_version_is_planned_only_for_a_change_that_keeps_the_schedule() {
     let (catalog, key) = (build_catalog(&[STOCK]), (ROOM, "stock"));
-    assert_eq!(catalog.plan_version(key, parse_definition(STOCK).ok(), 7), Ok(None));
-    let closing = catalog.plan_version(key, None, 7).unwrap().unwrap();
+    assert_eq!(catalog.plan_version(key, parse_definition(STOCK).ok(), 7, 0), Ok(None));
+    let closing = catalog.plan_version(key, None, 7, 0).unwrap().unwrap();
     assert_eq!((closing.number, closing.revision), (8, 1));
-    let error = catalog.plan_version(key, parse_definition(&STOCK.replace("24", "12")).ok(), 7).unwrap_err();
+    let error = catalog.plan_version(key, parse_definition(&STOCK.replace("24", "12")).ok(), 7, 0).unwrap_err();
     assert!(error.0.contains("cannot change"), "{error}");
+}
+
+#[test]
+fn version_saved_after_a_disk_loss_wins_unless_its_schedule_differs() {
+    let weekly = STOCK.replace("24", "168");
+    let files = [STOCK, STOCK, &STOCK.replace("litres", "tonnes"), &weekly];
+    let messages = [1, 2, 3, 4].map(|number| {
+        let definition = parse_definition(files[number as usize - 1]).ok();
+        let version = Catalog::default().plan_version((ROOM, "stock"), definition, 9 - number, 100 * number);
+        build_definition_message(&version.unwrap().unwrap())
+    });
+    let catalog = Catalog::new(&messages);
+    assert!(catalog.find_form(ROOM, "stock").unwrap().versions.iter().map(|version| version.number).eq([6, 7, 8]));
+}
+
+#[test]
+fn translating_a_label_keeps_its_column() {
+    for (english, column_count) in [("Water (litres)", 2), ("Water (tonnes)", 3)] {
+        let translated = STOCK.replace("\"Water (litres)\"", &format!("{{ en = {english:?}, fr = 'Eau' }}"));
+        let catalog = build_catalog(&[STOCK, &translated]);
+        assert_eq!(catalog.find_form(ROOM, "stock").unwrap().columns.len(), column_count, "{english}");
+    }
 }
 
 #[test]

@@ -187,6 +187,32 @@ async fn totals_return_after_lost_disks_of_the_collector_and_of_a_camp() {
 }
 
 #[tokio::test]
+async fn returning_collector_counts_no_replaced_answer_and_its_reminder_is_shown() {
+    let deployment = create_deployment(&build_chain(""));
+    let (_servers, [amina, kofi, jean]) = start_camps(&deployment).await;
+    let set_collector = async |collector: &str| {
+        let mut form = build_stock_form();
+        form["collectors"] = json!([collector]);
+        post_form(&amina, form).await;
+        jean.wait_for_reply(STOCK, |form| form["collectors"] == json!([collector])).await;
+    };
+    set_collector("amina@hq").await;
+    answer_water(&jean, 70).await;
+    wait_for_total(&amina, 70, &["hq", "relay"]).await;
+    set_collector("kofi@relay").await;
+    answer_water(&jean, 7).await;
+    wait_for_total(&kofi, 7, &["hq", "relay"]).await;
+
+    set_collector("amina@hq").await;
+    wait_for_total(&amina, 0, &["field", "hq", "relay"]).await;
+    amina.call_api(&format!("POST {STOCK}/periods/current/reminders"), json!({})).await;
+    jean.wait_for_reply(STOCK, |form| form["reminded_periods"] == json!([form["current_period"]])).await;
+    answer_water(&jean, 7).await;
+    wait_for_total(&amina, 7, &["hq", "relay"]).await;
+    assert_eq!(jean.fetch_json(STOCK).await["reminded_periods"], json!([]));
+}
+
+#[tokio::test]
 async fn sender_sees_its_form_and_its_answer_while_they_are_held() {
     let mut deployment = create_deployment(&build_chain(""));
     deployment.time_scale = 1.0;

@@ -114,7 +114,7 @@ impl Clients {
         let mut definition =
             FormFile::parse_toml(TEMPLATES[0].1).unwrap().into_definition(&get_user(node), |_| None).unwrap();
         definition.collectors = collectors.iter().copied().map(get_user).collect();
-        let version = Catalog::default().plan_version((self.room, FORM_NAME), Some(definition), node as u32);
+        let version = Catalog::default().plan_version((self.room, FORM_NAME), Some(definition), node as u32, 0);
         let payload = version.unwrap().unwrap().encode().unwrap();
         self.send_message(simulator, node, (MessageKind::FORM, payload), &BTreeSet::new()).unwrap()
     }

@@ -241,11 +241,20 @@ impl Forms {
         Ok(if answers.is_empty() { answers } else { self.resolve_replacements(answers).await?.0 })
     }
 
-    async fn has_own_answer(&self, form: &Arc<Form>, period: u32) -> Result<bool> {
-        Ok(!self.load_current_answers(form, period..=period, Some(self.context.server_id)).await?.is_empty())
+    async fn find_own_answer(&self, form: &Arc<Form>, period: u32) -> Result<Option<MessageId>> {
+        let answers = self.load_current_answers(form, period..=period, Some(self.context.server_id)).await?;
+        Ok(answers.first().map(|received| received.id))
     }
 
-    /// Returns the periods of which this camp has been reminded and that it has yet to answer, each with a reminder.
+    /// Returns the servers that can read this camp's answer `id`, this one too, or none without an answer.
+    async fn list_recipients(&self, id: Option<MessageId>) -> Result<BTreeSet<ServerId>> {
+        let Some(id) = id else { return Ok(BTreeSet::new()) };
+        let message = self.database.read(move |connection| forms::find_message(connection, id)).await?;
+        let recipients = message.iter().flat_map(|message| message.addressing.recipients.iter().copied());
+        Ok(recipients.chain([id.log.origin]).collect())
+    }
+
+    /// Returns the reminders from collectors to which this camp has not sent an answer, each with its period.
     async fn list_open_reminders(&self, form: &Arc<Form>) -> Result<Vec<(u32, MessageId)>> {
         let (own_form, now_minute, mut open_reminders) = (form.clone(), self.get_minute(), Vec::new());
         if form.closed_minute.is_some() || form.get_definition().exempt_servers.contains(&self.context.server_id) {
@@ -256,9 +265,9 @@ impl Forms {
         reminders.retain(|(_, message)| now_minute.saturating_sub(message.sent_minute) < REMINDER_LIFETIME_MINUTES);
         reminders.sort_by_key(|&(period, _)| period);
         for group in reminders.chunk_by(|first, second| first.0 == second.0) {
-            if !self.has_own_answer(form, group[0].0).await? {
-                open_reminders.extend(group.iter().map(|(period, message)| (*period, message.id)));
-            }
+            let recipients = self.list_recipients(self.find_own_answer(form, group[0].0).await?).await?;
+            let unanswered = group.iter().filter(|(_, message)| !recipients.contains(&message.id.log.origin));
+            open_reminders.extend(unanswered.map(|(period, message)| (*period, message.id)));
         }
         Ok(open_reminders)
     }

@@ -158,7 +158,8 @@ impl Forms {
         }
         let guard = self.sending_lock.lock().await;
         let random_bits = compute_hash(generate_secret()) as u32;
-        if let Some(version) = self.load_catalog().await?.plan_version((room, name), definition, random_bits)? {
+        let (catalog, now_s) = (self.load_catalog().await?, self.context.node.get_clock().get_unix_time_ms() / 1000);
+        if let Some(version) = catalog.plan_version((room, name), definition, random_bits, now_s as u32)? {
             self.save_message(session, (room, MessageKind::FORM, version.encode()?), BTreeSet::new(), (None, 0))
                 .await?;
         }
@@ -266,14 +267,15 @@ impl Forms {
             return Ok(saved);
         }
         let (mut recipients, mut owner) = (form.get_definition().list_collector_servers(), session.server);
-        let slot = match target {
+        let (slot, replaced_id) = match target {
             AnswerTarget::Period(text) => {
                 let period = self.parse_answerable_period(access, &text)?;
-                if body == Body::Withdrawal && !self.has_own_answer(form, period).await? {
+                let replaced_id = self.find_own_answer(form, period).await?;
+                if body == Body::Withdrawal && replaced_id.is_none() {
                     let message = format!("this camp has no answer for period {text:?}");
                     return Err(Error::NotFound(message).with_reason("unknown_record"));
                 }
-                period
+                (period, replaced_id)
             }
             AnswerTarget::Record(text) => {
                 let record = self.load_record(access, &text).await?;
@@ -285,16 +287,27 @@ impl Forms {
                     let message = format!("only the camp of record {text:?} may correct or withdraw it");
                     return Err(Error::Forbidden(message).with_reason("not_author"));
                 }
-                record.values.answer.slot
+                (record.values.answer.slot, (!matches!(body, Body::State { .. })).then_some(record.values.id))
             }
             AnswerTarget::NewRecord => {
                 access.check_records()?;
                 match self.choose_record_number(access, key.as_deref(), &body).await? {
                     (number, Some(id)) => return Ok((id, RecordId { owner, number }.to_string())),
-                    (number, None) => number,
+                    (number, None) => (number, None),
                 }
             }
         };
+        // A former collector must not get the new values, nor count the replaced ones if it collects again.
+        let mut former_collectors = &self.list_recipients(replaced_id).await? - &recipients;
+        former_collectors.remove(&session.server);
+        if !former_collectors.is_empty() {
+            former_collectors = &former_collectors & &self.list_room_servers(form.room);
+        }
+        if !former_collectors.is_empty() {
+            let payload = Answer { version: version.number, slot, body: Body::Withdrawal }.encode(&version.definition);
+            self.save_message(session, (form.room, MessageKind::FORM_ANSWER, payload), former_collectors, (None, 0))
+                .await?;
+        }
         let payload = Answer { version: version.number, slot, body }.encode(&version.definition);
         let id = self
             .save_message(session, (form.room, MessageKind::FORM_ANSWER, payload), recipients, (key, request_hash))

@@ -264,7 +264,7 @@ impl Forms {
         if let Some(schedule) = definition.schedule {
             let period = schedule.get_period(self.get_minute());
             (current_period, answered) =
-                (Some(schedule.format_period(period)), self.has_own_answer(form, period).await?);
+                (Some(schedule.format_period(period)), self.find_own_answer(form, period).await?.is_some());
             reminded_periods.extend(
                 self.list_open_reminders(form).await?.iter().map(|&(period, _)| schedule.format_period(period)),
             );
