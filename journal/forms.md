@@ -10,7 +10,7 @@ Forms add three message kinds and no protocol mechanism: an answer is an undiscl
 |---|---|---|
 | Where a definition is | A message in the room. It would expire, and a camp that joins later would lack it | A kept record in the federation room. Every server can read it, so only open and seeded rooms have forms |
 | How an answer names its definition | The definition's message ID, about 55 bits | A random number of 20 bits. Versions that share one are ignored |
-| Which version holds | The last known revision + 1. A change after a restore lost to the versions that came back | At least the Unix time. The schedule is that of the first version, so a form posted again after a disk loss cannot hide the earlier answers |
+| Which version or state holds | The last known revision + 1. A change after a restore lost to the versions that came back | At least the Unix time. The schedule is that of the first version, so a form posted again after a disk loss cannot hide the earlier answers |
 | What a former collector gets | Nothing, with which it counted a corrected value when it collected again | A withdrawal. It then lists the camp as missing, and its reminder is shown there |
 | The key of an answer | A random key wrapped for each recipient, as in other messages between servers | The first recipient's pad is the key, which saves 16 bytes of about 45 |
 | Which answer of a camp holds | A revision counter or a hybrid clock. A camp that lost its disk does not know its last value | The origin's send order: sequence, timeline and lineage, and the clock last |
@@ -18,6 +18,7 @@ Forms add three message kinds and no protocol mechanism: an answer is an undiscl
 | A field whose label or type changes | One column across versions, which would add up different things | A new column |
 | Where totals are | A derived table, which restores, repairs, expiry and late keys would all have to maintain | One expression index on the messages, and caches in memory that a fingerprint of each period validates |
 | What Matrix clients see | A room event type that no client would show | An ordinary text that announces the form. They cannot answer, and see no reminder |
+| A correction after an approval | Returning to the first state silently, after which a fixed typo would order a second truck | Refused until the camp sets the first state itself |
 | A record's state | Only the latest | Every change with its note, which is the reply part of an ICS-213 |
 
 ## Measuring
@@ -30,6 +31,7 @@ Totals of 90 days take 0.65 s when no cache is filled. The export of records is 
 
 ## Open
 
+- A correction that crosses an approval is shown as approved. A state should name the values that its author saw.
 - The list of records reads all of a form's records for each page: 0.4 s at 32,000. Their export takes 18 s.
 - Answers expire with other messages, after 90 days by default. A camp that becomes a collector gets only later answers; origins could resend their current ones.
 - The withdrawal for a former collector and the new values are two messages. If only the second is refused as busy, the camp sees no answer of its own until it retries.

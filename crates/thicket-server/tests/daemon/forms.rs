@@ -3,10 +3,12 @@
 use serde_json::{Value, json};
 use thicket_server::Server;
 use thicket_server::testing::InjectedFaults;
+use thicket_store::{UnsentPolicy, create_backup, restore_backup};
 
 use crate::alert_client::{enable_alerts, poll_alerts};
 use crate::client::*;
 use crate::federation::{build_chain, start_chain_servers};
+use crate::rooms::{create_room, wait_for_membership};
 use crate::support::*;
 
 const STOCK: &str = "/v1/rooms/operations/forms/stock";
@@ -213,6 +215,56 @@ async fn returning_collector_counts_no_replaced_answer_and_its_reminder_is_shown
 }
 
 #[tokio::test]
+async fn collector_whose_camp_has_left_the_room_is_sent_no_answer() {
+    let deployment = create_deployment(&build_chain(""));
+    let (_servers, [amina, kofi, _]) = start_camps(&deployment).await;
+    let room = create_room(&amina, json!({"name": "water", "access": "open"})).await;
+    let wait_for_servers = async |count: usize| {
+        amina.wait_for_reply("/v1/rooms/water", |room| room["servers"].as_array().unwrap().len() == count).await
+    };
+    wait_for_membership(&kofi, &room, "left").await;
+    assert_eq!(kofi.fetch_status_code("POST /v1/rooms/water/join").await, 204);
+    wait_for_servers(2).await;
+    let mut form = build_stock_form();
+    form["collectors"] = json!(["kofi@relay"]);
+    amina.call_api("POST /v1/rooms/water/forms", form).await;
+    assert_eq!(kofi.fetch_status_code("POST /v1/rooms/water/leave").await, 204);
+    wait_for_servers(1).await;
+    let request = "PUT /v1/rooms/water/forms/stock/periods/current";
+    assert_eq!(amina.send_request(request, json!({"values": {"water": 1}})).await.1["reason"], "no_collector");
+}
+
+#[tokio::test]
+async fn state_set_after_a_restore_wins_over_the_states_that_return() {
+    let deployment = create_deployment(&build_chain(""));
+    let ([hq, relay, _field], [amina, _, jean]) = start_camps(&deployment).await;
+    post_supply_request_form(&amina).await;
+    wait_for_form(&jean, REQUESTS).await;
+    let values = json!({"values": {"item": "tents", "quantity": 40, "needed": "today"}});
+    let reply = jean.call_api(&format!("POST {REQUESTS}/records"), values).await;
+    let record = format!("{REQUESTS}/records/{}", get_string(&reply, "record"));
+    amina.wait_for_reply(&record, |record| record["state"] == "requested").await;
+    let (data_directory, backup_path) = (deployment.load_config("hq").data_directory, deployment.get_path("backup.db"));
+    create_backup(&data_directory, &backup_path).unwrap();
+    for state in ["approved", "dispatched"] {
+        amina.call_api(&format!("POST {record}/states"), json!({"state": state})).await;
+    }
+    jean.wait_for_reply(&record, |record| record["state"] == "dispatched").await;
+    for server in [hq, relay] {
+        server.stop().await.unwrap();
+    }
+
+    restore_backup(&backup_path, &data_directory, &deployment.load_identity("hq"), UnsentPolicy::Discard).unwrap();
+    let hq = deployment.start_server("hq").await;
+    inject_faults(&hq, InjectedFaults { clock_offset_s: 60.0, ..Default::default() }).await;
+    let amina = Client::new(&hq, &amina.token);
+    amina.call_api(&format!("POST {record}/states"), json!({"state": "refused"})).await;
+    let _relay = deployment.start_server("relay").await;
+    let reply = jean.wait_for_reply(&record, |record| record["changes"].as_array().unwrap().len() == 3).await;
+    assert_eq!(reply["state"], "refused");
+}
+
+#[tokio::test]
 async fn sender_sees_its_form_and_its_answer_while_they_are_held() {
     let mut deployment = create_deployment(&build_chain(""));
     deployment.time_scale = 1.0;
@@ -268,8 +320,11 @@ async fn each_request_is_a_record_whose_state_both_ends_set() {
         jean.wait_for_reply(&first, |record| record["state"] == "dispatched").await["changes"][0]["note"],
         "Truck 4, at 14:00"
     );
-    jean.call_api(&format!("POST {first}/states"), json!({"state": "received"})).await;
+    let (_, refusal) = jean.send_request(&format!("PUT {first}"), build_body("family tents")).await;
+    assert_eq!(refusal["reason"], "record_has_state");
+    jean.call_api(&format!("POST {first}/states"), json!({"state": "requested"})).await;
     jean.call_api(&format!("PUT {first}"), build_body("family tents")).await;
+    jean.call_api(&format!("POST {first}/states"), json!({"state": "received"})).await;
     jean.call_api(&format!("DELETE {second}"), json!({})).await;
     let reply = amina.wait_for_reply(&format!("{REQUESTS}/records"), |reply| reply["count"] == 1).await;
     assert_eq!(

@@ -191,11 +191,19 @@ impl Forms {
         (self.context.node.get_clock().get_unix_time_ms() / MS_PER_MINUTE) as u32
     }
 
+    fn get_unix_time_s(&self) -> u32 {
+        (self.context.node.get_clock().get_unix_time_ms() / 1000) as u32
+    }
+
+    fn is_retired(&self, server: ServerId) -> bool {
+        self.context.node.get_roster().get_server(server).is_some_and(|entry| entry.retired)
+    }
+
     /// Returns the servers of `room` that are not retired.
     fn list_room_servers(&self, room: RoomId) -> BTreeSet<ServerId> {
-        let (table, roster) = (self.rooms.get_table().0, self.context.node.get_roster());
+        let table = self.rooms.get_table().0;
         let mut servers = table.get_room(room).map(|room| room.list_servers()).unwrap_or_default();
-        servers.retain(|&server| roster.get_server(server).is_none_or(|entry| !entry.retired));
+        servers.retain(|&server| !self.is_retired(server));
         servers
     }
 

@@ -8,8 +8,8 @@ use sha2::{Digest, Sha256};
 use thicket_core::directory::{RoomError, UserId};
 use thicket_core::{Draft, MessageId, MessageKind, Payload, Priority, RoomId, SendError, ServerId};
 use thicket_forms::{
-    Answer, Body, Choice, Definition, FieldError, Form, FormFile, Key, MAX_TEXT_BYTES, StoredVersion, ValueError,
-    parse_values,
+    Answer, Body, Choice, Definition, FieldError, Form, FormFile, Key, MAX_TEXT_BYTES, Record, StoredVersion,
+    ValueError, parse_values,
 };
 use thicket_store::client::forms::{find_message, store_own_plaintext};
 use thicket_store::client::messages::{SentMessage, insert_sent_message};
@@ -77,6 +77,17 @@ impl From<FieldError> for Error {
 fn check_open(form: &Form) -> Result<()> {
     form.closed_minute
         .map_or(Ok(()), |_| Err(Error::Conflict(format!("form {:?} is closed", form.name)).with_reason("closed_form")))
+}
+
+/// An approval of the present values of `record` must not cover a correction.
+fn check_first_state(form: &Form, record: &Record) -> Result<()> {
+    match (record.get_state(form), form.get_definition().states.first()) {
+        (Some(Choice { name, .. }), Some(Choice { name: first_name, .. })) if name != first_name => {
+            let message = format!("the record's state is {name:?}; set it to {first_name:?} before a correction");
+            Err(Error::Conflict(message).with_reason("record_has_state"))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Returns the text by which every client of the room, a Matrix one too, learns of a new version.
@@ -158,8 +169,8 @@ impl Forms {
         }
         let guard = self.sending_lock.lock().await;
         let random_bits = compute_hash(generate_secret()) as u32;
-        let (catalog, now_s) = (self.load_catalog().await?, self.context.node.get_clock().get_unix_time_ms() / 1000);
-        if let Some(version) = catalog.plan_version((room, name), definition, random_bits, now_s as u32)? {
+        let catalog = self.load_catalog().await?;
+        if let Some(version) = catalog.plan_version((room, name), definition, random_bits, self.get_unix_time_s())? {
             self.save_message(session, (room, MessageKind::FORM, version.encode()?), BTreeSet::new(), (None, 0))
                 .await?;
         }
@@ -266,7 +277,13 @@ impl Forms {
         if let Some(saved) = self.find_saved_answer(access, key.as_deref(), request_hash).await? {
             return Ok(saved);
         }
-        let (mut recipients, mut owner) = (form.get_definition().list_collector_servers(), session.server);
+        let (room_servers, mut owner) = (self.list_room_servers(form.room), session.server);
+        let mut recipients = &form.get_definition().list_collector_servers() & &room_servers;
+        if recipients.is_empty() {
+            let message =
+                format!("no collector of form {:?} is in its room; an administrator must name one", form.name);
+            return Err(Error::Conflict(message).with_reason("no_collector"));
+        }
         let (slot, replaced_id) = match target {
             AnswerTarget::Period(text) => {
                 let period = self.parse_answerable_period(access, &text)?;
@@ -281,11 +298,14 @@ impl Forms {
                 let record = self.load_record(access, &text).await?;
                 owner = record.values.get_origin();
                 if let Body::State { owner: state_owner, revision, .. } = &mut body {
-                    (*state_owner, *revision) = (owner, record.get_next_revision());
-                    recipients.insert(owner);
+                    // The time exceeds the revisions that a restore has lost.
+                    (*state_owner, *revision) = (owner, record.get_next_revision().max(self.get_unix_time_s()));
+                    recipients.extend(room_servers.get(&owner));
                 } else if owner != session.server {
                     let message = format!("only the camp of record {text:?} may correct or withdraw it");
                     return Err(Error::Forbidden(message).with_reason("not_author"));
+                } else if body != Body::Withdrawal {
+                    check_first_state(form, &record)?;
                 }
                 (record.values.answer.slot, (!matches!(body, Body::State { .. })).then_some(record.values.id))
             }
@@ -299,10 +319,7 @@ impl Forms {
         };
         // A former collector must not get the new values, nor count the replaced ones if it collects again.
         let mut former_collectors = &self.list_recipients(replaced_id).await? - &recipients;
-        former_collectors.remove(&session.server);
-        if !former_collectors.is_empty() {
-            former_collectors = &former_collectors & &self.list_room_servers(form.room);
-        }
+        former_collectors.retain(|&server| server != session.server && !self.is_retired(server));
         if !former_collectors.is_empty() {
             let payload = Answer { version: version.number, slot, body: Body::Withdrawal }.encode(&version.definition);
             self.save_message(session, (form.room, MessageKind::FORM_ANSWER, payload), former_collectors, (None, 0))
