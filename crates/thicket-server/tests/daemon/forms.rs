@@ -206,7 +206,7 @@ async fn returning_collector_counts_no_replaced_answer_and_its_reminder_is_shown
     wait_for_total(&kofi, 7, &["hq", "relay"]).await;
 
     set_collector("amina@hq").await;
-    wait_for_total(&amina, 0, &["field", "hq", "relay"]).await;
+    amina.wait_for_reply(&format!("{STOCK}/periods/current"), |reply| reply["answers"] == json!([])).await;
     amina.call_api(&format!("POST {STOCK}/periods/current/reminders"), json!({})).await;
     jean.wait_for_reply(STOCK, |form| form["reminded_periods"] == json!([form["current_period"]])).await;
     answer_water(&jean, 7).await;
