@@ -54,7 +54,8 @@ async def test_draft_survives_busy_and_a_lost_reply_without_a_duplicate(camps, o
     await click_button(page, "Send")
     await expect(page.locator("#draft")).to_have_value("")
     await send_from_page(page, "end")
-    await expect(page.locator("#timeline .body")).to_have_text(["40 blankets", "end"])
+    bodies = page.locator("#timeline .body").filter(has_not_text="New form:")
+    await expect(bodies).to_have_text(["40 blankets", "end"])
     await expect(page.locator("#timeline .message").last).to_contain_text("left this camp")
 
 

@@ -265,6 +265,25 @@ async fn state_set_after_a_restore_wins_over_the_states_that_return() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the approval covers values that its author never saw")]
+async fn known_issue_approval_covers_a_correction_that_crossed_it() {
+    let deployment = create_deployment(&build_chain(""));
+    let ([_hq, relay, _field], [amina, _, jean]) = start_camps(&deployment).await;
+    post_supply_request_form(&amina).await;
+    wait_for_form(&jean, REQUESTS).await;
+    let build_body = |quantity: u32| json!({"values": {"item": "tents", "quantity": quantity, "needed": "today"}});
+    let reply = jean.call_api(&format!("POST {REQUESTS}/records"), build_body(10)).await;
+    let record = format!("{REQUESTS}/records/{}", get_string(&reply, "record"));
+    amina.wait_for_reply(&record, |record| record["state"] == "requested").await;
+    relay.stop().await.unwrap();
+    amina.call_api(&format!("POST {record}/states"), json!({"state": "approved"})).await;
+    jean.call_api(&format!("PUT {record}"), build_body(1000)).await;
+    let _relay = deployment.start_server("relay").await;
+    let reply = amina.wait_for_reply(&record, |record| record["values"]["quantity"] == 1000).await;
+    assert_ne!(reply["state"], "approved", "the approval covers values that its author never saw");
+}
+
+#[tokio::test]
 async fn sender_sees_its_form_and_its_answer_while_they_are_held() {
     let mut deployment = create_deployment(&build_chain(""));
     deployment.time_scale = 1.0;
