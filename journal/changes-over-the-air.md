@@ -51,21 +51,24 @@ it fell silent, and the faulty end never did. Now only nets are suspended, and a
 
 ## Results
 
-Real processes on real Dire Wolf modems at 1,200 baud, with one message every 3 s, by `tests/modems/run_changes.py`. No message was lost in any run, and no running server was restarted.
+Real processes on real Dire Wolf modems at 1,200 baud, with one message every 3 s, by `tests/modems/run_changes.py`, before plans were sent a cycle ahead. No message was lost in any run, and no running server was restarted.
 
-| Seed | 1 | 501 | 502 |
-|---|---:|---:|---:|
-| An order reaches the ninth station, from its first start | 64 s | 73 s | 71 s |
-| Its order reaches a station that starts with its old files, from that start | 69 s | 43 s | 43 s |
-| The slowest message between the seven others, before the change | 17 s | 20 s | 39 s |
-| The same, from the change on | 50 s | 51 s | 48 s |
-| An order after the team's first retuning, to a net whose key it lacks | 30 s | 18 s | 26 s |
-| The slowest after three further ones | 17 s | 17 s | 17 s |
+| Seed | 1 | 501 | 502 | 503 |
+|---|---:|---:|---:|---:|
+| An order reaches the ninth station, from its first start | 64 s | 73 s | 71 s | 84 s |
+| Its order reaches a station that starts with its old files, from that start | 69 s | 43 s | 43 s | 60 s |
+| The slowest message between the seven others, before the change | 17 s | 20 s | 39 s | 14 s |
+| The same, from the change on | 50 s | 51 s | 48 s | 48 s |
+| An order after the team's first retuning, to a net whose key it lacks | 30 s | 18 s | 26 s | 38 s |
+| The slowest after three further ones | 17 s | 17 s | 17 s | 19 s |
 
 The target for the team was 120 s. I did not separate what the new term and the two catch-ups each add to the others' latency.
 
 ## What stands in the way
 
+- **A team's own messages reach the net that it has just left about 9 minutes late** (seed 503). Its former parent stands in the trees for it until that session times out, and so does not
+  request its log from the links. The parent could drop a child that it no longer hears once a link neighbour names a longer log of it, as `remove_moved_child` does within one net. In that run it learned
+  of the message only after 4 minutes, so a flag in the join that shortens a mobile child's timeout would gain more. Neither is built.
 - A change of a server's links restarts its protocol engine, and so all its sessions. The engine's modules index their state by link. A hub with hundreds of links pays that for each new camp.
 - A net's rate, profile and budgets do not change over the air, since every modem has to change at once. Nor can all stations move to a net of another name: those that switch first no longer answer the others' checks.
 - The accepted changes are in the data directory. After a lost disk a server starts from its files, and is cut off if none of their links still exists.

@@ -283,8 +283,8 @@ async fn station_that_is_mistakenly_removed_from_its_only_net_returns_to_it() {
     assert_eq!(get_report(&delta).await.net_names, ["valley"]);
 }
 
-#[tokio::test]
-async fn mobile_team_joins_whichever_of_its_nets_it_hears() {
+/// Starts `north` and `south`, which share a link and have a net each, on frequencies 0 and 1, and a `team` that lists both nets.
+async fn start_mobile_team() -> (Deployment, Air, [Server; 3]) {
     let (air, [north_address, south_address]) = (Air::start().await, [(); 2].map(|()| allocate_udp_address()));
     let camps = format_camps(&["north", "south", "team"])
         .replace("'north'", &format!("'north', address = '{north_address}'"))
@@ -293,7 +293,27 @@ async fn mobile_team_joins_whichever_of_its_nets_it_hears() {
     let deployment =
         Deployment::for_nets(&format!("{camps}links = [{{ a = 'north', b = 'south', {LINK_FIELDS} }}]{nets}"));
     air.tune_radio("south", 1);
-    let [north, south, team] = start_servers(&deployment, ["north", "south", "team"]).await;
+    let servers = start_servers(&deployment, ["north", "south", "team"]).await;
+    (deployment, air, servers)
+}
+
+#[tokio::test]
+#[should_panic(expected = "the former net lacks the message")]
+async fn known_issue_message_of_a_retuned_team_reaches_its_former_net_late() {
+    let (_deployment, air, [north, south, team]) = start_mobile_team().await;
+    // The former parent has to be below the new one in the trees.
+    air.tune_radio("team", 1);
+    assert_delivery(&north, &team, "order").await;
+    assert_delivery(&team, &north, "before").await;
+    air.tune_radio("team", 0);
+    assert_delivery(&team, &north, "after").await;
+    wait_for_hours(&south, 30.0 / 3600.0).await;
+    assert_eq!(read_texts(&south).len(), 3, "the former net lacks the message");
+}
+
+#[tokio::test]
+async fn mobile_team_joins_whichever_of_its_nets_it_hears() {
+    let (_deployment, air, [north, south, team]) = start_mobile_team().await;
     for (index, frequency) in [0, 1, 0].into_iter().enumerate() {
         air.tune_radio("team", frequency);
         assert_delivery(&north, &team, &format!("order {index}")).await;
