@@ -24,7 +24,7 @@ The longest catch-up on `mixed-faults` fell from 2,868 to 2,157.
 The three bold figures are over 10% worse, and none is traced. They were accepted because the main job's worst bystander halved, but they come first in the next measurements.
 
 - On `nets` the worst server had 338 with the changes to nets alone and 329 with durability alone. Durability's records queue on a stalled net, and should replace each other.
-- On `headquarters` it had 208 and 222 at two earlier commits. Stripes now start later, which is the first suspect.
+- On `headquarters` it had 208 and 222 at two earlier commits. [Three seeds](scope.md#headquarters) show that this was noise.
 - Before durability, `mixed-faults` had a bystander p99 of 90 and `mixed` a p99 of 55. So durability may cost the main job's bystanders a sixth.
 
 ## Outside cases that need a new set-up
