@@ -48,8 +48,43 @@ One run each on seed 501, against 0.3.0, with queries at 0.5% of the first hop.
 | `nets` | +1.1% | 36.6 to 38.1 | 134.5 to 138.9 | 287 to 329 |
 | `metered` | +0.2% | 11.7 to 11.8 | 29.6 to 29.5 | 65 to 64 |
 
-The count takes longer to reach 0 than when one neighbour sufficed. A lone message of a root for absent recipients is allowed 180 s in the tests, against 60 s, and a burst from a root's child about 400 s, against 86 s.
 The queries were slowed to 0.1% after the table's runs, which were not repeated.
+
+### On the main job
+
+In one run of `mixed-faults` the records and copies took 1.4 Mbit, of which 0.14 Mbit were on nets. Copies were 0.3% of that, and a parent's reports on nets under 1 bps a net,
+so one report for all children was not built. The suspect is the turn that a station takes for its query. The bystanders' p99, in seconds, with one run for each entry:
+
+| Version | Seed 501 | Seed 502 |
+|---|---|---|
+| No record sent at all | 91 | 97 |
+| Early queries at an idle server; on a net a record replaces the queued one of its slot | 99 | 105 |
+| Queries also wait while their origin keeps sending; with notices of disk losses and reports of silence | 99 | 118 |
+| The final pacing, together with the nets' plans a cycle ahead and all other changes up to 158ba764 | 80 | 86 |
+
+The first version had 106 on seed 501. So durability seems to cost about 8%, but the runs vary by as much, and **deferring the queries shows no gain.** The last row's gain is probably that of the nets.
+
+### The time until the count is 0
+
+| Case | One neighbour sufficed | First version | Now |
+|---|---|---|---|
+| A burst from a root's child, with a dead recipient: the test's limit | 86 s | 400 s | 86 s |
+| A root's lone message whose second copy crosses 100 bps: the test's limit | 60 s | 180 s | 90 s, and 60 s until it is forwarded |
+| The audit with nets, on real processes | 37 s | 95 s | 99 s |
+
+Early queries are sent only on links. Allowing them on idle nets gave 73 s in one audit. That is on the branch `durability-next`, and has had no other test.
+
+- **A fixed reserve of four early queries** was spent during a slow burst, and its end then waited. Each early query now triples the idle time that the next one needs.
+- **An idle time of 5 s at every rate** sent too many on a link of 100 bps. It is now the time of 6,000 bits.
+
+## A gone recipient
+
+At first a message stayed safe once all its recipients had it. If the only one was destroyed, the origin closed at a count of 0, and the replacement lacked the message. A recipient now counts only while it is present,
+and two present recipients are simply two holders. Marking the messages of a gone recipient too made the ledger grow with each outage.
+
+That still leaves the other order: the origin closes, and the only recipient loses its disk afterwards. It needs a recipient that is the origin's neighbour, and one of them the root. Answers to forms
+often are such messages, so they need two holders. Requiring that of all messages is the second commit of `durability-next`. It passed 442 of 445 simulator tests: the known issue ended, and two tests
+rest on a message with one copy. No fuzz seed has run with it, and a copy under a budget may be the obstacle. **It comes first in the next changes.**
 
 ## Checks
 
@@ -58,10 +93,8 @@ at every running server, cut off or not, and that the count has reached 0 wherev
 
 ## What stands in the way
 
-- A delivered message needs no present holder, so it is lost to a replaced recipient if its origin closes meanwhile, as real processes have shown. `find_safe` should require one holder that is not gone, as for a message without recipients.
-- An origin learns of a distant holder's restart from its new log. When logs are scoped, the holders must stay in the origin's scope.
+- An origin learns of a distant holder's restart from its new log. A holder outside its scope is checked only every 6 hours, so a rollback that the holder does not notice itself is uncounted for that long.
+  The test of that check has not been seen to fail without it.
+- One query makes copies at a time, and times out after 20 minutes. On real processes a message was still counted 30 minutes after its recipient's end, perhaps because its query was passed on to that recipient.
 - A holder whose retention period is shorter than the origin's deletes its copies unnoticed. Damage that a running holder finds is noticed only at its next acknowledgement or restart.
-- A station's query and report take about 300 bits of its net. One report from a parent for all its children would take less.
-- A stalled stream on a net keeps the records of requests that have timed out: one relay sent 414 in an hour after a restart. A new request should replace its origin's queued one.
 - A message whose holder is gone is never copied once 40% of an allowance is spent. It stays counted.
-- Freshness is still reported by warnings (`Lag`, `Backlog`, `Delays`), so silence reads as up to date: for 30 to 37 minutes on real processes, after an idle metered link had failed. A message on its way up a net is reported only after 3 minutes at that station. Positive reports should replace all three.
