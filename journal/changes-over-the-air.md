@@ -36,6 +36,9 @@ changed its address minutes later, or in another trial, so a trial now starts 60
 costs the stranded camp 15 minutes each time, until the correction comes. An addition needs no trial, but must not make a working connection invalid; one that needs the address
 of a removed link takes effect with that removal's trial.
 
+A trial cannot tell that a budget is too small. A model that tested this typed 30,000 bytes a month for 30,000,000: the trial passed, traffic spent the budget, and the correction's own checks then
+waited for it. An update that only raises a budget therefore needs no trial, so the end that gets it first can send it on. The other end still has to pay for a handshake.
+
 An update is TOML, of about 200 bytes with its signature for a net of three. A binary form would save about 100 bytes on a rare message, and need a new format for each new setting.
 It is addressed to its camps. Relays and the holders of its second copies store it too.
 
@@ -43,6 +46,7 @@ It is addressed to its camps. Relays and the holders of its second copies store 
 
 A handshake does not name its sender, so a hub would have to try every key of the roster for each unknown datagram, and still lack the link's rate and budget.
 A request of the same length replaces every second handshake datagram instead. On loopback, the link was up 1 s after `thicket link add`.
+With a daily budget of 50,000 bytes it at first never came up: that is under 40 broadband frames, so it was paced from empty. Such a link now has frames of 240 bytes.
 
 ## Exchanged serial devices
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, ensure};
 
 use super::Device;
-use crate::config::{KissConfig, NetConfig, ServerConfig};
+use crate::config::{KissConfig, LinkConfig, NetConfig, ServerConfig};
 use crate::roster::{Connection, NetEntry, Radio};
 
 /// A link or net keeps its device, and a new one takes it from `devices`. A net that `config` has only gains stations.
@@ -85,7 +85,15 @@ pub(crate) fn find_endangered_peers(config: &ServerConfig, entry: &Connection) -
     let find_link = |name: &String| config.links.iter().find(|link| link.name == *name);
     match entry {
         Connection::Link { camp, link } => {
-            let current = find_link(&link.name).filter(|current| Connection::from_link(camp, current) != *entry);
+            // A larger budget endangers nothing, and a spent one could not pay for the checks of its correction.
+            let is_harmless = |current: &LinkConfig| {
+                let keeps_budget = link.budget.is_none_or(|budget| {
+                    current.budget.is_some_and(|old| budget.bytes >= old.bytes && budget.window_s <= old.window_s)
+                });
+                keeps_budget
+                    && Connection::from_link(camp, &LinkConfig { budget: link.budget, ..current.clone() }) == *entry
+            };
+            let current = find_link(&link.name).filter(|current| !is_harmless(current));
             Vec::from_iter(current.map(|current| current.peer.clone()))
         }
         Connection::RemovedLink { name, .. } => Vec::from_iter(find_link(name).map(|link| link.peer.clone())),
@@ -97,6 +105,31 @@ pub(crate) fn find_endangered_peers(config: &ServerConfig, entry: &Connection) -
                 .filter(|station| **station != config.name)
                 .cloned()
                 .collect()
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::BudgetConfig;
+
+    #[test]
+    fn only_a_change_that_just_raises_the_budget_needs_no_trial() {
+        let build_link = |budget: Option<(u64, f64)>, bps| LinkConfig {
+            budget: budget.map(|(bytes, window_s)| BudgetConfig { bytes, window_s }),
+            ..LinkConfig::new("hq-east", "east", bps, 700)
+        };
+        let config = ServerConfig { links: vec![build_link(Some((30_000, 7200.0)), 1200)], ..ServerConfig::new("hq") };
+        for (budget, bps, needs_trial) in [
+            (Some((30_000_000, 7200.0)), 1200, false),
+            (None, 1200, false),
+            (Some((20_000, 7200.0)), 1200, true),
+            (Some((30_000, 86_400.0)), 1200, true),
+            (None, 300, true),
+        ] {
+            let peers = find_endangered_peers(&config, &Connection::from_link("hq", &build_link(budget, bps)));
+            assert_eq!(peers.len(), usize::from(needs_trial), "budget={budget:?} bps={bps}");
         }
     }
 }

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use thicket_core::{Key, MIN_MTU_BYTES, ServerId, compute_shared_secret};
 
 use crate::config::{
-    BudgetConfig, LinkConfig, MIN_BPS, NAT_KEEP_ALIVE_S, RemoteAddress, UdpConfig, UnlistedLinksConfig,
+    BudgetConfig, DEFAULT_MTU_BYTES, LinkConfig, MIN_BPS, NAT_KEEP_ALIVE_S, RemoteAddress, UdpConfig,
+    UnlistedLinksConfig,
 };
 
 /// A request is as long as the handshake datagram that it replaces, so the link's budget has paid for it.
@@ -17,6 +18,10 @@ const TAG_BYTES: usize = 16;
 const MAGIC: [u8; 6] = *b"\xd5link\x01";
 /// Nobody has measured the path.
 const JITTER: f64 = 0.9;
+/// A budget of under 40 full frames is spent at a steady rate from empty, so the first handshake would wait for hours. One of less
+/// than the second value therefore gets short frames, and the first is a little over 40 of those.
+const MIN_BUDGET_BYTES: u64 = 12_000;
+const MIN_BROADBAND_BUDGET_BYTES: u64 = 200_000;
 const MAX_LATENCY_MS: u32 = 60_000;
 
 /// Encoded as: [`MAGIC`], the camp's server ID (2 bytes), `version` (4), `bps` (4), `latency_ms` (4), the budget's bytes (8) and
@@ -78,14 +83,22 @@ impl LinkRequest {
             "latency_ms is {}, but must be at most {MAX_LATENCY_MS}",
             self.latency_ms
         );
-        let bytes = self.budget.map_or(1, |budget| budget.bytes);
-        ensure!((1..=i64::MAX as u64).contains(&bytes), "the budget is {bytes} bytes, but must be 1 to {}", i64::MAX);
+        let bytes = self.budget.map_or(MIN_BUDGET_BYTES, |budget| budget.bytes);
+        ensure!(
+            (MIN_BUDGET_BYTES..=i64::MAX as u64).contains(&bytes),
+            "the budget is {bytes} bytes, but must be {MIN_BUDGET_BYTES} to {}",
+            i64::MAX
+        );
         Ok(())
     }
 
     fn build_link(&self, name: String, peer: &str, udp: UdpConfig) -> LinkConfig {
         LinkConfig {
             jitter: JITTER,
+            mtu_bytes: self
+                .budget
+                .filter(|budget| budget.bytes < MIN_BROADBAND_BUDGET_BYTES)
+                .map(|_| DEFAULT_MTU_BYTES),
             budget: self.budget,
             udp: Some(udp),
             ..LinkConfig::new(name, peer, self.bps, self.latency_ms)

@@ -207,6 +207,7 @@ impl Driver {
             let peers = Vec::from_iter(trial.silent_peers.iter().map(|&peer| roster.get_server_name(peer))).join(", ");
             match (trial.is_in_effect(), trial.failure_count) {
                 (true, _) => format!("{} is on trial, and is undone unless {peers} can still be reached", trial.update),
+                (false, 0) if peers.is_empty() => format!("{} goes on trial within a minute", trial.update),
                 (false, 0) => format!("{} waits until {peers} can be reached", trial.update),
                 (false, _) => format!("{} was undone because it cut a camp off, and will be tried again", trial.update),
             }

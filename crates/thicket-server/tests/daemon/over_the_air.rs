@@ -209,8 +209,8 @@ async fn camp_connects_by_itself_only_to_a_hub_that_accepts_unlisted_links() {
     let deployment = Deployment::new(&camps.format_file(&CHAIN[..1]).replace("name = 'hq'", &hub_fields));
     let [hq, relay, field] = start_servers(&deployment, ["hq", "relay", "field"]).await;
     let load_files = || LoadedFiles::load(deployment.install_files("field")).unwrap();
-    let budget = Some(thicket_server::config::BudgetConfig { bytes: 900_000, window_s: 86_400.0 });
-    let request = LinkRequest { version: 1, bps: 9600, latency_ms: 1000, budget };
+    let budget = Some(thicket_server::config::BudgetConfig { bytes: 50_000, window_s: 86_400.0 });
+    let request = LinkRequest { version: 1, bps: 256_000, latency_ms: 1000, budget };
     let add_link =
         |hub, index: usize| add_unlisted_link(&load_files(), hub, RemoteAddress::Ip(camps.0[index]), request.clone());
     assert_contains(add_link("depot", 0).unwrap_err(), &["not in the roster"]);
