@@ -39,6 +39,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [modem-profiles.md](modem-profiles.md) | The timing of real modems, and nets on them |
 | [radio-nets.md](radio-nets.md) | Turns, repair, takeover, hidden stations and catch-up on a shared frequency |
 | [net-faults.md](net-faults.md) | Resuming a net after a fault, repair among stations, further bursts and the catch-up stream |
+| [net-turns.md](net-turns.md) | Plans a cycle ahead, the sizes of turns, and what filled slow nets |
 | [net-baselines.md](net-baselines.md) | The model of a net, flooding and links on it, and the floors with loss |
 | [text-model.md](text-model.md) | Context mixing, a neural model and their mix; distillation for 25 languages |
 

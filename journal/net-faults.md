@@ -96,6 +96,8 @@ One camp on each net of that region was off for 10 minutes:
 
 ## Open, and next
 
+[net-turns.md](net-turns.md) continues this list.
+
 - Headers, closed ends and each 128 filtered numbers of every log still reach every net, though behind all other traffic. Only a scope for nets removes that.
 - Each joining child still empties the stream's tables of logs and users.
 - A child that holds a dead origin's messages which are in no frontier tells its parent only in an audit, after five to ten minutes.

@@ -5,6 +5,7 @@ The exit status is 1 unless every message is shown once, unaltered and in order 
 
 import argparse
 import json
+import math
 import os
 import random
 import shutil
@@ -46,6 +47,7 @@ class Station:
     token: str = ""
     # The message ID, the body and the time of each message, in the order shown.
     shown: list[tuple[str, str, float]] = field(default_factory=list)
+    last_event_id: str = ""
 
     def run_command(self, *arguments: str) -> str:
         return subprocess.check_output([THICKET, *arguments, "--config", self.config_path], text=True)
@@ -61,11 +63,16 @@ class Station:
             return str(json.load(response)["message_id"])
 
     def record_events(self) -> None:
-        with suppress(OSError, HTTPException), urlopen(self.build_request("events")) as stream:
+        request = self.build_request("events")
+        if self.last_event_id:
+            request.add_header("Last-Event-ID", self.last_event_id)
+        with suppress(OSError, HTTPException), urlopen(request) as stream:
             event_name = b""
             for line in stream:
                 if line.startswith(b"event:"):
                     event_name = line.removeprefix(b"event:").strip()
+                elif line.startswith(b"id:"):
+                    self.last_event_id = line.removeprefix(b"id:").strip().decode()
                 elif line.startswith(b"data:") and event_name == b"message":
                     message = json.loads(line.removeprefix(b"data:"))
                     self.shown.append((message["message_id"], message["body"], time.monotonic()))
@@ -93,8 +100,8 @@ def provision_camps(rig: Rig, federation_text: str) -> None:
     subprocess.run(command, check=True, cwd=rig.directory, stdout=subprocess.DEVNULL)
 
 
-def start_stations(rig: Rig, indexes: Sequence[int], log_level: str) -> list[Station]:
-    """A camp keeps the files of its first start."""
+def start_stations(rig: Rig, indexes: Sequence[int], log_level: str, killed: Station | None = None) -> list[Station]:
+    """A camp keeps the files of its first start. The one that was `killed` continues its events."""
     stations, new_indexes = [], [index for index in indexes if not (rig.directory / f"camp-{index}").exists()]
     for index in indexes:
         if index in new_indexes:
@@ -108,6 +115,8 @@ def start_stations(rig: Rig, indexes: Sequence[int], log_level: str) -> list[Sta
         if station.index in new_indexes:
             station.run_command("user", "add", "operator", "--room", "operations")
         station.token = station.run_command("user", "token", "operator").split()[-1]
+        if killed and killed.index == station.index:
+            station.shown, station.last_event_id = killed.shown, killed.last_event_id
         threading.Thread(target=station.record_events, daemon=True).start()
     return stations
 
@@ -150,6 +159,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--chat-s", type=float, default=360)
     parser.add_argument("--interval-s", type=float, default=2, help="mean time between messages, of all stations")
     parser.add_argument("--kill-at-s", type=float, help="time into the chat at which the busiest station is killed")
+    parser.add_argument("--downtime-s", type=float, default=math.inf, help="time after which it starts again")
     parser.add_argument("--timeout-s", type=float, default=600, help="for the last deliveries")
     parser.add_argument("--text", type=Path, default=DEFAULT_TEXT, help="one message a line")
     parser.add_argument("--log-level", default="info", help="of the servers; trace logs each frame")
@@ -170,12 +180,16 @@ def run_net(rig: Rig, arguments: argparse.Namespace) -> dict[str, Any]:
 
     messages: dict[str, Message] = {}
     refused_count, killed_station, chat_start_s = 0, None, time.monotonic()
-    offset_s = 0.0
+    offset_s, killed = 0.0, None
     while offset_s < arguments.chat_s:
         time.sleep(max(0, chat_start_s + offset_s - time.monotonic()))
         if killed_station is None and arguments.kill_at_s is not None and offset_s >= arguments.kill_at_s:
             killed_station = channel.find_busiest_station(chat_start_s)
-            stations.pop(killed_station).process.kill()
+            killed = stations.pop(killed_station)
+            killed.process.kill()
+        if killed and offset_s >= arguments.kill_at_s + arguments.downtime_s:
+            stations += start_stations(rig, [killed.index], arguments.log_level, killed)
+            killed = None
         station = generator.choice(stations)
         message = Message(station.index, generator.choice(bodies), time.monotonic())
         try:
