@@ -66,7 +66,7 @@ Real processes on real Dire Wolf modems at 1,200 baud, with one message every 3 
 | An order after the team's first retuning, to a net whose key it lacks | 30 s | 18 s | 26 s | 38 s |
 | The slowest after three further ones | 17 s | 17 s | 17 s | 19 s |
 
-With plans sent a cycle ahead, seed 504 has 67, 54, 17, 33, 31 and 17 s. The target for the team was 120 s. I did not separate what the new term and the two catch-ups each add to the others' latency.
+Seed 504 has 67, 54, 17, 33, 31 and 17 s. The target for the team was 120 s. I did not separate what the new term and the two catch-ups each add to the others' latency.
 
 ## What stands in the way
 
