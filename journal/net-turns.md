@@ -14,6 +14,7 @@ net with the presets' losses, fades, hidden pairs and message lengths. It has no
 | `mixed` | p99; worst server | 58; 152 | 49; 144 | 45 |
 | `mixed-faults` † | Bystander p99; worst bystander | 106; 924 | 85; 716 | 120; 600 |
 | `nets-rejoin` † | Longest catch-up; bystander p99 | 2,510; 168 | 2,497; 150 | 1,000; 110 |
+| `nets-relay-death` | Bystanders' worst window | 223 | 194 | 200 |
 | `nets-chaos` | Bystander p99; worst bystander | 812; 4,846 | 724; 4,569 | 240; 900 |
 
 *After* is f4e0e164, which includes other work on scope and durability. Rows marked † have these changes without that work. The presets' earlier figures are from the last runs before d10050fb. Nothing was refused.
