@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::bundle::{Opener, Sealer};
 use crate::link::Link;
 use crate::wire::batch::BatchCoder;
 use crate::wire::bits::{BitReader, BitWriter};
@@ -73,6 +74,53 @@ pub fn check_wire_round_trips(input: &[u8]) {
         let decoded = decode_items(&mut BitReader::new(encoded.code.as_payload()), context, &model);
         assert_eq!(decoded, Ok((items, encoded.observations)));
     }
+}
+
+/// Reads `input` as a bundle. Then has node 1 import a bundle of node 0, whose plaintext is edited as `input` says before it is
+/// sealed. Each edit is the arguments of [`edit_bytes`]. Returns whether that bundle was valid.
+pub fn import_edited_bundle(input: &[u8]) -> bool {
+    let mut network = Network::new(1);
+    let build_entry = |config: &Config| directory::RosterServer {
+        public_key: derive_public_key(&config.private_key),
+        version: 0,
+        is_retired: false,
+    };
+    let roster = directory::Roster { servers: network.configs.iter().map(build_entry).collect(), ..Default::default() };
+    network.configs.iter_mut().for_each(|config| config.roster = Arc::new(roster.clone()));
+    (0..NODE_COUNT).for_each(|node| network.restart_node(node));
+    network.exchange_messages(90);
+    let (now, keys) = (network.now, network.nodes[1].get_bundle_keys());
+    assert!(BundleReader::open(keys.clone(), input).is_err());
+
+    let mut export = network.nodes[0].begin_bundle_export(now, ServerId(1), true).unwrap();
+    let parts = std::iter::from_fn(|| network.nodes[0].export_bundle_part(now, &mut export).unwrap());
+    let original = Vec::from_iter(parts.flatten());
+    let (mut opener, _) = Opener::open(&network.configs[1], &original[..]).unwrap();
+    let mut records = Vec::from_iter(std::iter::from_fn(|| opener.read_record().ok()));
+    let record_count = records.len();
+    for &[code, offset, operand] in input.as_chunks().0 {
+        edit_bytes(&mut records[if code < 224 { 0 } else { record_count - 1 }], code, offset, operand);
+    }
+    let mut sealer = Sealer::new(&network.configs[0], ServerId(1), [1; 32]).unwrap();
+    records.iter().for_each(|record| sealer.write_record(record));
+
+    // On an empty disk every message is new.
+    if input.len().is_multiple_of(2) {
+        network.nodes.remove(1);
+        network.start_node(1, MemoryStorage::default());
+    }
+    let (mut reader, mut import) = (BundleReader::open(keys, &sealer.output[..]).unwrap(), BundleImport::default());
+    let is_valid = loop {
+        match reader.read_part() {
+            Ok(Some(part)) => network.nodes[1].import_bundle_part(now, &mut import, part).unwrap(),
+            result => break result.is_ok(),
+        }
+    };
+    network.nodes[1].list_held_origins(now).unwrap();
+    network.exchange_messages(60);
+    network.restart_node(1);
+    network.advance_time(30);
+    is_valid
 }
 
 /// Runs three nodes in memory, of which node 0 has valid keys and misbehaves as `script` says. Each operation is a
@@ -312,6 +360,11 @@ mod tests {
     }
 
     #[test]
+    fn unedited_bundle_is_accepted() {
+        assert!(super::import_edited_bundle(&[]));
+    }
+
+    #[test]
     fn unedited_state_is_accepted() {
         assert!(super::run_on_edited_state(&[]));
     }
@@ -342,6 +395,11 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn edited_bundle_causes_no_panic(edits in vec(any::<u8>(), 3..8)) {
+            super::import_edited_bundle(&edits);
+        }
+
         #[test]
         fn edited_state_causes_no_panic_or_busy_loop(inputs in vec(vec(any::<u8>(), 4..14), 8)) {
             inputs.iter().for_each(|edits| _ = super::run_on_edited_state(edits));

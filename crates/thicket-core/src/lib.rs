@@ -5,6 +5,7 @@
 mod admission;
 mod audience;
 mod broadcast;
+mod bundle;
 mod config;
 mod config_error;
 pub mod directory;
@@ -21,6 +22,7 @@ mod log;
 mod message;
 mod net;
 mod node;
+mod node_bundles;
 mod node_config;
 mod node_forms;
 mod node_rooms;
@@ -38,12 +40,13 @@ mod wire;
 
 pub use admission::BusyReason;
 pub use audience::Audience;
+pub use bundle::{BundleError, BundleExport, BundleKeys, BundlePart, BundleReader, ExportSummary, MAX_BUNDLE_BYTES};
 pub use config::{
     BUILTIN_TEXT_MODEL, Budget, Config, Key, LinkConfig, MAX_NET_STATIONS, MIN_MTU_BYTES, ModemConfig, NetConfig,
     Station, get_min_net_mtu_bytes,
 };
 pub use config_error::ConfigError;
-pub use engine::{NetTransmit, Transmit};
+pub use engine::{BundleImport, HeldOrigin, NetTransmit, Transmit};
 pub use event::{Event, SendError};
 pub use federation::{DEFAULT_TREE_COUNT, Federation, Layout, MAX_REDUNDANCY, MAX_TREE_COUNT};
 pub use link::{compute_shared_secret, derive_public_key};

@@ -7,12 +7,12 @@ use std::path::{Path, PathBuf};
 /// From the top. A module may import only those of later layers.
 const LAYERS: &[&[&str]] = &[
     &["lib", "fuzzing"],
-    &["node_config", "node_forms", "node_rooms"],
+    &["node_bundles", "node_config", "node_forms", "node_rooms"],
     &["node"],
     &["engine"],
     &["event"],
     &["directory"],
-    &["admission", "durability", "hints", "receipts", "health"],
+    &["admission", "bundle", "durability", "hints", "receipts", "health"],
     &["broadcast"],
     &["replication"],
     &["tree", "log"],

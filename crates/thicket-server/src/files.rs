@@ -1,7 +1,7 @@
 //! Reads and writes the text files that operators handle.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
+use std::io::{self, Read};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -43,24 +43,31 @@ pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
 
 /// Durably replaces `path` by a rename, so that a power cut or a full disk leaves the previous content.
 pub fn write_text(path: &Path, text: &str) -> Result<()> {
-    write_file(path, text, 0o666, NamedTempFile::persist).with_context(|| format!("cannot write {}", path.display()))
+    write_file(path, text.as_bytes(), 0o666, NamedTempFile::persist)
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Durably creates a file that only its owner can read, whole or not at all. Fails if `path` exists.
 pub fn create_private_file(path: &Path, content: &str) -> Result<()> {
-    write_file(path, content, 0o600, NamedTempFile::persist_noclobber)
+    write_file(path, content.as_bytes(), 0o600, NamedTempFile::persist_noclobber)
+        .with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// Like [`create_private_file`], with the default permissions.
+pub fn create_file_from_reader(path: &Path, content: impl Read) -> Result<()> {
+    write_file(path, content, 0o666, NamedTempFile::persist_noclobber)
         .with_context(|| format!("cannot create {}", path.display()))
 }
 
 fn write_file<'a>(
     path: &'a Path,
-    content: &str,
+    mut content: impl Read,
     mode: u32,
     persist: fn(NamedTempFile, &'a Path) -> Result<File, PersistError>,
 ) -> io::Result<()> {
     let directory = get_parent_directory(path);
     let mut file = tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(directory)?;
-    file.write_all(content.as_bytes())?;
+    io::copy(&mut content, &mut file)?;
     file.as_file().sync_all()?;
     persist(file, path)?;
     File::open(directory)?.sync_all()

@@ -104,6 +104,11 @@ impl Durability {
         self.origin.ledger.logs.get(&incarnation).map(|copies| copies.find_acknowledged(sequences)).unwrap_or_default()
     }
 
+    /// Like [`Self::find_acknowledged`], for the acknowledgements of `server` alone.
+    pub fn find_held(&self, server: ServerId, incarnation: u32, sequences: &RangeSet) -> RangeSet {
+        self.origin.ledger.logs.get(&incarnation).map(|copies| copies.find_held(server, sequences)).unwrap_or_default()
+    }
+
     /// Call it for each newly stored message.
     pub fn record_message(&mut self, now: Instant, logs: &Logs, store: &mut Store, log: LogIndex, message: &Message) {
         let LogId { origin, incarnation } = message.id.log;

@@ -18,6 +18,7 @@ macro_rules! build_view {
 
 mod acknowledgements;
 mod answers;
+mod bundles;
 mod catch_up;
 mod collection;
 mod completeness;
@@ -47,6 +48,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use answers::Answers;
+pub use bundles::{BundleImport, HeldOrigin};
 use catch_up::CatchUp;
 use collection::Collection;
 use completeness::Completeness;

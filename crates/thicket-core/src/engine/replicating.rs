@@ -141,13 +141,26 @@ impl Engine {
         let new_message = message.filter(|message| self.store_message(now, store, log, message, is_live));
         self.logs.add_coverage(log, sequences, &rooms);
         if let Some(message) = new_message {
-            if self.logs[log].is_stripe() {
-                self.logs.raise_stripe_ends(store, log, &message);
-            }
             let is_history = !is_live || build_view!(self, now, store).predates_link(link, &message);
-            self.start_recovery.history_count += u64::from(is_history);
-            self.publish_message(now, store, log, &message, is_live);
+            self.publish_received_message(now, store, log, &message, is_live, is_history);
         }
+    }
+
+    /// Like [`Self::publish_message`], for a message from a link or a bundle.
+    pub(super) fn publish_received_message(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        log: LogIndex,
+        message: &Arc<Message>,
+        is_live: bool,
+        is_history: bool,
+    ) {
+        if self.logs[log].is_stripe() {
+            self.logs.raise_stripe_ends(store, log, message);
+        }
+        self.start_recovery.history_count += u64::from(is_history);
+        self.publish_message(now, store, log, message, is_live);
     }
 
     /// Stores a message from another server. Returns `false` if one with its ID was stored already.

@@ -27,7 +27,7 @@ use peer_selection::PeerSelection;
 use rand_chacha::ChaCha12Rng;
 pub use recovery::receive_window::RECEIVE_WINDOW_FRAMES;
 pub use session::FrameBuilder;
-pub use session::handshake::{compute_shared_secret, derive_public_key};
+pub use session::handshake::{SeededResolver, compute_shared_secret, derive_public_key};
 use smallvec::SmallVec;
 
 use crate::config::Config;

@@ -21,6 +21,12 @@ pub(super) fn read_origin_logs(store: &mut Store, origin: ServerId) -> Vec<(LogI
     store.read_archived_logs(LogId { origin, incarnation: 0 }..=LogId { origin, incarnation: u32::MAX })
 }
 
+pub(super) fn read_all_logs(store: &mut Store) -> Vec<(LogId, ArchivedLog)> {
+    let [first, last] =
+        [(0, 0), (u16::MAX, u32::MAX)].map(|(origin, incarnation)| LogId { origin: ServerId(origin), incarnation });
+    store.read_archived_logs(first..=last)
+}
+
 impl Log {
     pub(super) fn archive(&mut self, store: &mut Store) {
         store.archive_log(self.id, &(&self.state, &self.extension));
@@ -73,9 +79,7 @@ impl Logs {
     }
 
     pub(super) fn load_archived_logs(&mut self, store: &mut Store) {
-        let [first, last] =
-            [(0, 0), (u16::MAX, u32::MAX)].map(|(origin, incarnation)| LogId { origin: ServerId(origin), incarnation });
-        for (id, archived) in store.read_archived_logs(first..=last) {
+        for (id, archived) in read_all_logs(store) {
             if self.find_log(id).is_none() {
                 self.restore_archived_log(store, id, archived);
             }

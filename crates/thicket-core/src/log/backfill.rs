@@ -92,7 +92,7 @@ impl Logs {
     }
 
     /// Lists the loaded logs of `origin` so that each group precedes those that its lineage records name.
-    fn list_logs_newest_first(&self, origin: ServerId) -> Vec<LogIndex> {
+    pub(super) fn list_logs_newest_first(&self, origin: ServerId) -> Vec<LogIndex> {
         let indexes = self.list_origin_logs(origin);
         let groups =
             FxHashMap::from_iter(indexes.iter().map(|&index| (self[index].id.incarnation, self[index].get_group())));

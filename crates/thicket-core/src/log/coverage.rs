@@ -76,6 +76,15 @@ impl Coverage {
         self.0.iter().rposition(|segment| segment.sequences.end <= sequence).map_or(0, |index| index + 1)
     }
 
+    /// Iterates over the covered parts of `window` in ascending order, each with its rooms.
+    pub fn list_segments(&self, window: Range<u32>) -> impl Iterator<Item = (Range<u32>, &RoomSet)> {
+        let first = self.0.partition_point(|segment| segment.sequences.end <= window.start);
+        let segments = self.0[first..].iter().take_while(move |segment| segment.sequences.start < window.end);
+        segments.map(move |Segment { sequences, rooms }| {
+            (sequences.start.max(window.start)..sequences.end.min(window.end), &**rooms)
+        })
+    }
+
     /// Removes from `sequences` those that are covered for all of `rooms`.
     pub fn remove_covered(&self, sequences: &mut RangeSet, rooms: &RoomSet) {
         let span = sequences.get_span();

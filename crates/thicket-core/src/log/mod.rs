@@ -14,6 +14,7 @@ mod lists;
 mod ordering;
 mod origin;
 mod persistence;
+mod positions;
 mod repair;
 mod restore;
 mod scope;

@@ -202,6 +202,15 @@ impl Nets {
         }
     }
 
+    /// Starts a new session with each parent, which then forgets this station's requests.
+    pub fn restart_parent_sessions(&mut self, now: Instant, rng: &mut impl Rng) {
+        for own in &mut self.stations {
+            if let Some(parent) = own.parent.as_ref().map(|session| session.parent) {
+                own.restart_session(now, Some(parent), rng, &mut self.events);
+            }
+        }
+    }
+
     /// Starts terms, and reviews the sessions and the route, if that is due.
     pub fn apply_changes(
         &mut self,

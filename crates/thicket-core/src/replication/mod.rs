@@ -375,6 +375,17 @@ impl Replicator {
         }
     }
 
+    /// Cancels the requests for `logs`, of which messages have arrived by other means. Their review requests what is still missing.
+    pub fn renew_requests(&mut self, view: &View, logs: &[LogIndex]) {
+        for Peer { session, subscriptions, .. } in self.peers.values_mut().map(Box::as_mut) {
+            for log in Vec::from_iter(logs.iter().copied().filter(|&log| subscriptions.find_channel(log).is_some())) {
+                view.list_replicas()
+                    .for_each(|replica| subscriptions.cancel_request(view, session, SubscriptionKey { log, replica }));
+                session.add_action(Action::Review(log));
+            }
+        }
+    }
+
     /// Like [`Self::audit_requests`], but leaves the links with an allowance to the next audit.
     pub fn report_extents(&mut self, view: &View, logs: &[LogIndex]) {
         let peers = self.peers.values_mut();

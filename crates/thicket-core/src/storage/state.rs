@@ -75,6 +75,8 @@ pub(crate) enum StateKey {
     EarlierDiskTokens,
     /// This server may have acknowledged messages in the scoped logs of that origin.
     PinnedOrigin(ServerId),
+    /// The positions in the last bundle that was imported from this server.
+    BundlePositions(ServerId),
 }
 
 impl StateKey {

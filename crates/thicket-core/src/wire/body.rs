@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::bits::{BitSink, BitSource, DecodeError, DecodeResult, Reader, Writer, check_below};
+use super::bits::{BitReader, BitSink, BitSource, BitWriter, DecodeError, DecodeResult, Reader, Writer, check_below};
 use super::field_model::Field;
 use super::fields::{read_servers, write_servers};
 use super::lineage::decode_lineage;
@@ -10,6 +10,7 @@ use super::payload_length::{read_payload_length, write_payload_length};
 use super::room_clock::ClockCode;
 use super::room_code::{RoomCode, read_escaped_room, write_escaped_room};
 use super::user_code::UserCode;
+use crate::federation::Federation;
 use crate::message::{
     Addressing, Draft, MAX_ENCRYPTED_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES, Message, MessageId, MessageKind, Payload,
     Priority, RoomId, Signature,
@@ -258,6 +259,31 @@ impl Body {
         self.payload = reader.read_payload(bit_count)?;
         Ok(())
     }
+}
+
+/// Encodes `message` without reference to earlier ones, and pads it to whole bytes.
+pub fn encode_standalone_body(federation: &Federation, message: &Message) -> Vec<u8> {
+    let mut writer = BitWriter::default();
+    let encode_room = |room| RoomCode::from_room(federation, room, |_| None);
+    let encode_user = |name: &Arc<str>| UserCode::Literal { name: name.clone(), new_index: None };
+    Body::from_message(message, encode_room, encode_user, ClockCode::from_absolute(message.room_clock))
+        .encode(0, &mut writer);
+    writer.into_payload().bytes
+}
+
+/// The inverse of [`encode_standalone_body`].
+pub fn decode_standalone_body(
+    federation: &Federation,
+    id: MessageId,
+    text_model: u32,
+    bytes: Vec<u8>,
+) -> DecodeResult<Message> {
+    let decode_user = |code| match code {
+        UserCode::Literal { name, .. } => Ok(name),
+        UserCode::Index(index) => Err(DecodeError::InvalidValue { field: "user index", value: index.into() }),
+    };
+    let body = Body::decode(&mut BitReader::new(&bytes.into()), 0)?;
+    body.into_message(id, text_model, |code| code.resolve(federation, |_| None), decode_user, |_| 0)
 }
 
 /// `addressing` is `None` if it has the default value.

@@ -3,6 +3,7 @@
 //! It has no authentication. It reveals no message or key, and a roster update is authenticated by its signature.
 
 mod alerts;
+mod bundles;
 mod metrics;
 mod monitor;
 mod rendering;
@@ -22,6 +23,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{Html, IntoResponse};
 use axum::routing::{get, post, put};
 use axum::{Json, Router, middleware};
+pub use bundles::{BundleProgress, SUMMARY_HEADER};
 pub(crate) use monitor::log_status_changes;
 pub use report::{AdapterStatus, StatusReport};
 use thicket_core::ServerId;
@@ -67,6 +69,7 @@ pub(crate) async fn start_operator_listener(context: ServerContext) -> Result<im
         .route("/", get(get_page))
         .route("/status", get(async |State(node)| fetch_report(&node).await.map(Json)))
         .route("/camps", get(get_camps).with_state(context.clone()))
+        .merge(bundles::build_router(context.clone()))
         .route("/metrics", get(get_metrics))
         .route("/health", get(get_health))
         .route("/roster", post(post_roster_updates).with_state(context.clone()))

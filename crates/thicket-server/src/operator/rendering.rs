@@ -22,6 +22,7 @@ impl StatusReport {
                 }
                 body {
                     h1 { (self.name) }
+                    p { a href="bundles" { "Export or import a bundle" } }
                     @for alert in &self.alerts { p role="alert" { strong { (alert.format_heading()) } br; (alert.action) } }
                     dl { @for (label, value) in self.list_summary_fields() { dt { (label) } dd { (value) } } }
                     @for table in self.list_tables() {

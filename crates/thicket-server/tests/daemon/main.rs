@@ -6,6 +6,7 @@ mod alert_client;
 mod alert_recovery;
 mod alerts;
 mod backlogs;
+mod bundles;
 mod camps;
 mod client;
 mod client_limits;

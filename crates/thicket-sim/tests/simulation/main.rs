@@ -2,6 +2,7 @@
 
 mod allowances;
 mod announcements;
+mod bundles;
 mod catch_up;
 mod contacts;
 mod defective_nodes;

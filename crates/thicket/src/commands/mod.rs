@@ -3,6 +3,7 @@
 mod alert;
 mod api_client;
 mod backup;
+mod bundle;
 mod camps;
 mod cluster;
 mod codec;
@@ -96,6 +97,9 @@ pub enum Command {
     Backup(backup::Arguments),
     /// Replace a stopped server's database with a backup
     Restore(backup::RestoreArguments),
+    /// Carry messages to or from another camp in a file
+    #[command(subcommand)]
+    Bundle(bundle::Command),
     /// Measure or train a text model
     #[command(subcommand)]
     Codec(codec::Command),
@@ -129,6 +133,7 @@ impl Command {
             Self::Config(command) => command.run(),
             Self::Key(command) => command.run(),
             Self::Roster(command) => command.run(),
+            Self::Bundle(command) => command.run(),
             Self::Backup(arguments) => arguments.create_backup(),
             Self::Restore(arguments) => arguments.restore_backup(),
         }

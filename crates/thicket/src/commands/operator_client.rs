@@ -1,16 +1,20 @@
 //! The client of a local server's operator listener.
 
+use std::fs::File;
+use std::io::Read;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use thicket_server::camps::CampList;
 use thicket_server::config::ServerConfig;
-use thicket_server::operator::{StatusReport, find_operator_address};
+use thicket_server::operator::{BundleProgress, SUMMARY_HEADER, StatusReport, find_operator_address};
 use ureq::http::Response;
 use ureq::{Agent, Body};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// Suffices for the largest bundle.
+const BUNDLE_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 
 #[derive(clap::Args)]
 pub struct ConfigArgument {
@@ -61,11 +65,36 @@ impl OperatorClient {
     pub fn post_roster_updates(&self, update_text: &str) -> Result<String> {
         read_body(self.agent.post(format!("{}roster", self.url)).send(update_text))
     }
+
+    pub fn fetch_bundle_progress(&self) -> Result<Option<BundleProgress>> {
+        Ok(serde_json::from_str(&read_body(self.agent.get(format!("{}bundle/progress", self.url)).call())?)?)
+    }
+
+    /// Returns the description of the bundle, and its content.
+    pub fn export_bundle(&self, recipient: &str, includes_acknowledged: bool) -> Result<(String, impl Read + use<>)> {
+        let request =
+            self.agent.get(format!("{}bundle", self.url)).config().timeout_global(Some(BUNDLE_TIMEOUT)).build();
+        let response =
+            check_status(request.query("for", recipient).query("all", includes_acknowledged.to_string()).call())?;
+        let summary = response.headers().get(SUMMARY_HEADER).context("the response has no summary")?.to_str()?;
+        Ok((summary.to_owned(), response.into_body().into_reader()))
+    }
+
+    /// Returns the server's report.
+    pub fn import_bundle(&self, file: File) -> Result<String> {
+        let request =
+            self.agent.put(format!("{}bundle", self.url)).config().timeout_global(Some(BUNDLE_TIMEOUT)).build();
+        read_body(request.send(file))
+    }
+}
+
+fn check_status(response: Result<Response<Body>, ureq::Error>) -> Result<Response<Body>> {
+    let mut response = response?;
+    let status = response.status();
+    ensure!(status.is_success(), "{} (HTTP {})", response.body_mut().read_to_string()?.trim(), status.as_u16());
+    Ok(response)
 }
 
 fn read_body(response: Result<Response<Body>, ureq::Error>) -> Result<String> {
-    let mut response = response?;
-    let body = response.body_mut().read_to_string()?;
-    ensure!(response.status().is_success(), "{} (HTTP {})", body.trim(), response.status().as_u16());
-    Ok(body)
+    Ok(check_status(response)?.body_mut().read_to_string()?)
 }

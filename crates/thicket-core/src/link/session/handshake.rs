@@ -35,8 +35,8 @@ pub fn compute_shared_secret(private_key: &Key, public_key: &Key) -> Option<Key>
 }
 
 /// Makes snow draw its ephemeral key from the node's seed.
-struct SeededResolver {
-    seed: [u8; 32],
+pub struct SeededResolver {
+    pub seed: [u8; 32],
 }
 
 struct SeededRandom(ChaCha12Rng);

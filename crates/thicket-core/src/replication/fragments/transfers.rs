@@ -11,12 +11,8 @@ use crate::message::{Message, MessageId, MessageKind, Priority};
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::replication::tuning::PAUSED_TRANSFER_TIMEOUT_S;
 use crate::time::Instant;
-use crate::wire::bits::BitWriter;
-use crate::wire::body::Body;
+use crate::wire::body::encode_standalone_body;
 use crate::wire::item::Item;
-use crate::wire::room_clock::ClockCode;
-use crate::wire::room_code::RoomCode;
-use crate::wire::user_code::UserCode;
 
 /// Each class has its own limit on active transfers. The order is that of their priority.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -128,16 +124,7 @@ impl Transfers {
         is_live: bool,
         deadline: Instant,
     ) {
-        let mut writer = BitWriter::default();
-        let encode_user = |name: &Arc<str>| UserCode::Literal { name: name.clone(), new_index: None };
-        Body::from_message(
-            message,
-            |room| RoomCode::from_room(federation, room, |_| None),
-            encode_user,
-            ClockCode::from_absolute(message.room_clock),
-        )
-        .encode(0, &mut writer);
-        let encoding = writer.into_payload().bytes;
+        let encoding = encode_standalone_body(federation, message);
 
         let (all_bytes, key) = (RangeSet::from(0..encoding.len() as u32), (log, message.id.sequence));
         let partial = self.peer_partials.iter().find(|(other, bytes)| *other == key && !bytes.is_superset(&all_bytes));
