@@ -35,6 +35,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [item-coding.md](item-coding.md) | Every bit of a full link, and the adaptive code for item headers |
 | [link-conditions.md](link-conditions.md) | Fades, bit errors, wrong rates, collisions, overlapping rate controls and allowances |
 | [fast-links.md](fast-links.md) | Urgent messages behind a backlog, a hub's restart, better links, swinging rates and exchanged devices |
+| [bundles.md](bundles.md) | Messages in a sealed file, and what a courier has to know |
 | [radio.md](radio.md) | Half-duplex radios and their physical limit |
 | [modem-profiles.md](modem-profiles.md) | The timing of real modems, and nets on them |
 | [radio-nets.md](radio-nets.md) | Turns, repair, takeover, hidden stations and catch-up on a shared frequency |

@@ -84,4 +84,3 @@ In the case that found this, the metered modem then carried 1,171 of its 12,000 
 4. **What is in flight when a rate falls** has to drain: 24 s under live traffic, and up to the modem's whole buffer under a bulk transfer.
 5. Exchanged devices of links to *different* peers are detected, but have no test. A device that is exchanged with a net's is not detected.
 6. **A limited Matrix sync** decodes the latest events of each room before it answers, long texts too. Each sync also scanned the whole backlog for replaced previews, which an index now finds; that gain is not measured by itself.
-7. Bundles are not begun. They and [couriers](bugs/replication/courier-leaves-messages-held.md) first need coverage for the rooms of the camps that they serve.

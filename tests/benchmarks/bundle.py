@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Measures how a bundle catches up a camp that has never had contact.
 
-Four origins post to headquarters, which exports a bundle. The camp's replies return in another, and then its link heals. The exit
-status is 1 unless the camp's event stream has every message once and in order, and the healed link carries none of them.
+Four origins post to headquarters, which exports a bundle. Replies return in another, and then the link heals.
+The exit status is 1 unless the camp shows every message once and in order, and the healed link carries none.
 """
 
 import argparse
@@ -34,7 +34,8 @@ def post_backlog(federation: Federation, message_count: int, texts: list[str]) -
 
 def carry_bundle(federation: Federation, exporter: str, importer: str) -> Json:
     start_time = time.monotonic()
-    federation.run_command("bundle", "export", "--config", federation.get_config_path(exporter), "--for", importer, importer)
+    config_path = federation.get_config_path(exporter)
+    federation.run_command("bundle", "export", "--config", config_path, "--for", importer, importer)
     export_s = time.monotonic() - start_time
     federation.run_command("bundle", "import", "--config", federation.get_config_path(importer), importer)
     byte_count = (federation.directory / importer).stat().st_size

@@ -17,6 +17,7 @@ use crate::wire::item_coder::{EncodedItems, ItemEncoder, decode_items};
 use crate::wire::lineage::{decode_lineage, encode_lineage};
 use crate::wire::net_frame::NetFrame;
 use crate::wire::net_item::NetItem;
+use crate::wire::vouched::{decode_vouched, encode_vouched};
 use crate::*;
 
 const TREE_COUNT: usize = 2;
@@ -44,6 +45,10 @@ pub fn check_wire_round_trips(input: &[u8]) {
 
     if let Ok(entries) = decode_lineage(&payload) {
         assert_eq!(decode_lineage(&encode_lineage(&entries)), Ok(entries));
+    }
+    if let Ok((log, sequences)) = decode_vouched(&payload) {
+        let Record::Optional { body, .. } = encode_vouched(log, &sequences) else { panic!("the record is optional") };
+        assert_eq!(decode_vouched(&body), Ok((log, sequences)));
     }
     if let Ok(record) = DurabilityRecord::decode(&payload) {
         assert_eq!(DurabilityRecord::decode(&record.encode()), Ok(record));
@@ -250,6 +255,7 @@ pub(crate) fn build_config(node: usize, federation: &Arc<Federation>) -> Config 
         private_key: get_private_key(node),
         previous_private_key: None,
         history_limit: None,
+        carried_servers: Vec::new(),
         roster: Default::default(),
         accepts_any_user: true,
         federation: federation.clone(),

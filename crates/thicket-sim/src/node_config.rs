@@ -72,6 +72,7 @@ pub fn build_node_configs(
             private_key: private_keys[node],
             previous_private_key: None,
             history_limit: None,
+            carried_servers: Vec::new(),
             roster: roster.clone(),
             accepts_any_user: true,
             federation: federation.clone(),

@@ -1,6 +1,6 @@
 # A courier left a camp with 4 of 5,000 messages
 
-**Found by** a model that evaluated real processes as a field deployment. It is open.
+**Found by** a model that evaluated real processes as a field deployment.
 
 **How it showed.** A laptop that was enrolled as a camp carried 5,000 messages from headquarters to a cut-off camp. That camp showed 4, and held the rest behind the fifth of the
 origin's log, which belonged to a room of neither. Further trips changed nothing.
@@ -15,7 +15,6 @@ It would fetch for an absent camp, but `record_absence` forgets every absence on
 | The courier is in that room too, so it sees the message and skips it itself | All 199 |
 | No message of another room | All 200 |
 
-**Fix to build.** A courier's configuration names its camps, and its `Interest` always lists them as absent servers. Its parent's ranges then hold for them too, and it need not be in their rooms.
-A bundle needs the same coverage.
+**Fix.** `courier_for` names the camps, and the courier fetches and stores coverage for them; [bundles.md](../../bundles.md#couriers) has the design. Rooms that such a camp has joined at run time are still open.
 
-**Tests.** `known_issue_courier_leaves_messages_held_behind_one_of_a_room_that_it_is_not_in` and `courier_in_all_rooms_of_an_origin_releases_its_messages` in the simulator's `fast_links.rs`.
+**Tests.** `couriers.rs` in the simulator.

@@ -139,6 +139,9 @@ pub struct Config {
     pub accepts_any_user: bool,
     /// Replaces the number of earlier messages that an invitee is sent. It lets a short test exceed that limit.
     pub history_limit: Option<usize>,
+    /// The servers for which this one is a *courier*. It fetches their configured rooms, and the messages that name them, whether or
+    /// not they are reachable, and so can pass those on when it meets them or exports a bundle.
+    pub carried_servers: Vec<ServerId>,
     pub links: Vec<LinkConfig>,
     pub modems: Vec<ModemConfig>,
     pub nets: Vec<NetConfig>,

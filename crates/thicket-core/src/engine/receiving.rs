@@ -13,6 +13,7 @@ use crate::wire::control::{Record, TreeRecord};
 use crate::wire::durability::LINK_DURABILITY_KIND;
 use crate::wire::expiry::{EXPIRY_KIND, decode_expiry};
 use crate::wire::link_name::{LINK_NAME_KIND, LinkName};
+use crate::wire::vouched::VOUCHED_KIND;
 
 impl Engine {
     pub fn handle_datagram(
@@ -138,6 +139,7 @@ impl Engine {
             (Record::Optional { kind: LINK_DURABILITY_KIND, body }, _) => {
                 self.handle_durability_record(now, store, Neighbor::Link(link), &body)?
             }
+            (Record::Optional { kind: VOUCHED_KIND, body }, _) => self.handle_vouched_record(&body)?,
             (Record::Optional { kind: LINK_NAME_KIND, body }, _) => {
                 if self.links.check_name(now, &self.config, link, LinkName::decode(&body)?) {
                     self.forget_peer(now, link);

@@ -16,6 +16,7 @@ use crate::wire::bits::DecodeResult;
 use crate::wire::control::{LogRecord, Record};
 use crate::wire::descriptor::LogDescriptor;
 use crate::wire::expiry::encode_expiry;
+use crate::wire::vouched::{decode_vouched, encode_vouched};
 
 impl Engine {
     /// Calls `operation`, and then carries out the actions that it has produced.
@@ -36,6 +37,9 @@ impl Engine {
                 Action::Send(link, record) => _ = self.links.enqueue_record(link, Record::Log(record)),
                 Action::SendExpiry(link, log, end) => {
                     _ = self.links.enqueue_record(link, encode_expiry(self.logs[log].id, end))
+                }
+                Action::SendVouched(link, log, sequences) => {
+                    _ = self.links.enqueue_record(link, encode_vouched(self.logs[log].id, &sequences))
                 }
                 Action::DivideModem(link, supplier_count) => {
                     self.links[link].path.set_supplier_count(now, supplier_count)
@@ -84,6 +88,16 @@ impl Engine {
             _ => {}
         }
         self.call_replicator(now, store, |replicator, view| replicator.handle_record(view, link, record))
+    }
+
+    pub(super) fn handle_vouched_record(&mut self, body: &Payload) -> DecodeResult<()> {
+        let (id, sequences) = decode_vouched(body)?;
+        if let Some(log) = self.logs.find_log(id).filter(|&log| !self.logs[log].is_own) {
+            let rooms = self.config.federation.build_room_set([self.config.server].into_iter(), &Default::default());
+            let rooms = Arc::new(rooms);
+            sequences.iter().for_each(|range| self.logs.add_coverage(log, range, &rooms));
+        }
+        Ok(())
     }
 
     /// Keeps a `Graft` in the bit set `trees` from making this node request the numbers again whose destinations it knows.

@@ -48,8 +48,10 @@ impl Log {
 impl Logs {
     /// Archives the complete logs. They stay in memory until the next start, and a later change undoes it.
     pub fn archive_logs(&mut self, store: &mut Store) {
-        for log in self.logs.iter_mut().filter(|log| !log.is_archived && log.is_complete()) {
-            log.archive(store);
+        for index in 0..self.logs.len() {
+            if !self[index].is_archived && self[index].is_complete() && !self.has_carried_needs(index) {
+                self.logs[index].archive(store);
+            }
         }
     }
 

@@ -115,6 +115,7 @@ impl Logs {
         let missing = store.find_unstored(log.id, &(sequences.start..sequences.end.min(log.state.known_end)).into());
         let passed = missing.get_intersection(&(0..log.state.shown_end * u32::from(log.is_followed)).into());
         self.logs[index].coverage.remove(&missing);
+        missing.get_first().into_iter().for_each(|first| self.lower_carried_end(store, index, first.start));
         self.release_gaps(index, &passed);
         add_ranges(&mut self.edit_state(index).gaps, &passed);
         missing

@@ -6,6 +6,7 @@
 
 mod archive;
 mod backfill;
+mod carried;
 mod clock_offsets;
 mod coverage;
 mod first_release;
@@ -184,6 +185,7 @@ pub struct Logs {
     incomplete: BTreeSet<LogIndex>,
     writer: origin::Writer,
     repaired: repair::RepairedLogs,
+    carried: Option<carried::CarriedCoverage>,
     /// What the server has subscribed to without interruption since the founding.
     configured_rooms: Arc<RoomSet>,
     joined_rooms: BTreeSet<RoomId>,
@@ -383,6 +385,9 @@ impl Logs {
     pub fn add_coverage(&mut self, index: LogIndex, sequences: Range<u32>, rooms: &Arc<RoomSet>) {
         self.raise_known_end(index, sequences.end);
         self.logs[index].coverage.insert(sequences, rooms);
+        if self.carried.is_some() {
+            push_unless_last(&mut self.unsaved, index);
+        }
         self.mark_changed(index);
         self.mark_ready(index);
     }
@@ -496,6 +501,7 @@ impl Logs {
         let log = &self[index];
         if !log.is_own && log.relayed_needs.is_empty() && log.absent_needs.count_below(log.state.known_end) == 0 {
             self.logs[index].coverage.restrict_rooms(&self.own_rooms);
+            self.restore_carried_coverage(index);
         }
     }
 }

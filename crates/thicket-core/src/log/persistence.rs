@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::carried::CarriedCoverage;
 use super::{LogExtension, LogIndex, LogState, Logs, StateRepair, take_sorted};
 use crate::config::Config;
 use crate::message::{LogId, RoomId, ServerId};
@@ -49,6 +50,7 @@ impl Logs {
             incomplete: BTreeSet::new(),
             writer: Default::default(),
             repaired: Default::default(),
+            carried: CarriedCoverage::load(config, stored, store)?,
             own_rooms: configured_rooms.clone(),
             configured_rooms,
             joined_rooms: stored.get_value(StateKey::JoinedRooms)?.unwrap_or_default(),
@@ -121,6 +123,7 @@ impl Logs {
             RangeSet::from(0..log.state.shown_end * u32::from(log.is_followed)).get_difference(&log.get_gaps());
         covered.iter().for_each(|range| log.coverage.insert(range, &self.configured_rooms));
         self.cover_expired_range(index);
+        self.restore_carried_coverage(index);
         self.mark_ready(index);
         Ok(index)
     }
@@ -152,6 +155,7 @@ impl Logs {
     /// Writes the changed state into the open transaction. `get_tree_rooms` returns the rooms of this node's subtree in a tree.
     pub fn save<'a>(&mut self, store: &mut Store, get_tree_rooms: impl Fn(usize) -> &'a Arc<RoomSet>) {
         for index in take_sorted(&mut self.unsaved) {
+            self.save_carried_end(store, index);
             let log = &mut self.logs[index];
             if log.count_missing() == 0 {
                 self.incomplete.remove(&index);

@@ -24,7 +24,12 @@ impl Logs {
     }
 
     /// Returns the logs that `follower` follows, each after its predecessors. It omits the archived ones that end at their entry in `starts`.
-    pub fn load_logs_oldest_first(&mut self, store: &mut Store, follower: ServerId, starts: &BTreeMap<LogId, u32>) -> Vec<LogIndex> {
+    pub fn load_logs_oldest_first(
+        &mut self,
+        store: &mut Store,
+        follower: ServerId,
+        starts: &BTreeMap<LogId, u32>,
+    ) -> Vec<LogIndex> {
         for (id, (state, extension)) in read_all_logs(store) {
             let is_followed = extension.placement.audience.contains_server(&self.federation, id.origin, follower);
             if is_followed && state.known_end > starts.get(&id).copied().unwrap_or(0) {

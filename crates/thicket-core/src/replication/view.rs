@@ -22,6 +22,8 @@ pub enum Action {
     Send(LinkId, LogRecord),
     /// The peer on the link is told that the log's text below this sequence number has expired.
     SendExpiry(LinkId, LogIndex, u32),
+    /// The peer on the link is told that it needs none of these messages, which this node has not stored.
+    SendVouched(LinkId, LogIndex, RangeSet),
     /// The log's requests and answers have to be examined again.
     Review(LogIndex),
     /// The sequence numbers below this one exist. The log is also reviewed.

@@ -77,6 +77,8 @@ pub(crate) enum StateKey {
     PinnedOrigin(ServerId),
     /// The positions in the last bundle that was imported from this server.
     BundlePositions(ServerId),
+    /// How far a courier has covered this log for the servers that it carries, after the digest of their rooms.
+    CarriedEnd(LogId),
 }
 
 impl StateKey {

@@ -103,6 +103,7 @@ impl Forest {
         self.changed_trees |= u32::from(self.trees[index].absent_rooms != rooms) << index;
         self.trees[index].absent_rooms = rooms;
         interest.absent_servers.append(&mut own.absent_servers);
+        interest.absent_servers.extend(&self.carried_servers);
     }
 
     /// Suspends the fetching for absent servers while messages for the present ones are delayed. Called periodically.

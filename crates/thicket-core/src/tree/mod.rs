@@ -167,6 +167,8 @@ pub struct Forest {
     links: LinkProfiles,
     actions: Vec<Action>,
     absent_servers: Vec<absence::AbsentServer>,
+    /// [`Config::carried_servers`], which are always listed as absent.
+    carried_servers: Vec<ServerId>,
     /// When congestion last suspended the fetching for `absent_servers`, if that still holds.
     absences_suspended_at: Option<Instant>,
     probation: probation::Probation,
@@ -218,6 +220,7 @@ impl Forest {
             links: BTreeMap::new(),
             actions: Vec::new(),
             absent_servers: Vec::new(),
+            carried_servers: config.carried_servers.clone(),
             absences_suspended_at: None,
             probation: Default::default(),
             resumption: None,

@@ -37,6 +37,7 @@ pub mod survey;
 mod type_code;
 pub mod user_code;
 pub mod user_table;
+pub mod vouched;
 pub mod window_code;
 
 /// Sent in the first control record of each session. The handshake, the frame header and the start of that record

@@ -120,6 +120,9 @@ impl LoadedFiles {
             };
             problems.add_problem(format!("links[{index}].peer {:?} is {cause}, so the link is disabled", link.peer));
         }
+        for name in self.config.courier_for.iter().filter(|name| roster.find_entry(name).is_none()) {
+            problems.add_problem(format!("courier_for names {name:?}, which is not in the roster"));
+        }
         for net in &self.config.nets {
             for station in net.list_stations().filter(|station| roster.find_entry(station).is_none()) {
                 problems.add_problem(format!("station {station:?} of net {:?} is not in the roster", net.name));

@@ -43,6 +43,9 @@ pub struct ServerConfig {
     /// is off because that log writes several times as much to the disk. See `journal/disk-writes.md`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub standard_log: bool,
+    /// The camps whose messages this server fetches too, in order to pass them on when it meets them or in bundles.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub courier_for: Vec<String>,
     /// The address of the client APIs and the web page. Port 0 selects a free port.
     #[serde(default = "get_default_listen")]
     pub listen: SocketAddr,
@@ -136,6 +139,7 @@ impl ServerConfig {
             versions: BTreeMap::new(),
             data_directory: get_default_data_directory(),
             standard_log: false,
+            courier_for: Vec::new(),
             listen: get_default_listen(),
             client: ClientConfig::default(),
             operator: OperatorConfig::default(),

@@ -50,6 +50,11 @@ impl ResolvedConfig {
         }
         let federation = Arc::new(roster.build_federation()?);
         let modems = config.modems.iter().map(ModemConfig::to_core_config).collect();
+        let find_carried_server = |name: &String| {
+            roster
+                .find_server(name)
+                .filter(|&id| id != server && roster.get_server(id).is_some_and(|entry| !entry.retired))
+        };
         let core = Config {
             server,
             private_key: files.key.0,
@@ -58,6 +63,7 @@ impl ResolvedConfig {
             roster: Arc::new(roster.build_directory_roster(server)),
             accepts_any_user: config.client.service_token_file.is_some(),
             history_limit: None,
+            carried_servers: config.courier_for.iter().filter_map(find_carried_server).collect(),
             links,
             modems,
             nets,
@@ -94,6 +100,7 @@ fn build_empty_config() -> Result<Config, ConfigError> {
         private_key: [0; 32],
         previous_private_key: None,
         history_limit: None,
+        carried_servers: Vec::new(),
         roster: Arc::default(),
         accepts_any_user: false,
         federation: Arc::new(Federation::new(Vec::new(), 1, 1)?),

@@ -47,7 +47,7 @@ async fn bundle_carries_corrections_withdrawals_rooms_and_roster_updates() {
     amina.call_api(&format!("POST {MESSAGES_PATH}/{corrected}/corrections"), json!({"body": "41"})).await;
     amina.call_api(&format!("POST {MESSAGES_PATH}/{withdrawn}/withdrawal"), json!({})).await;
     let room = json!({"name": "medical", "access": "invite_only", "invite": ["kofi@north"]});
-    let room = get_string(&amina.call_api("POST /v1/rooms", room).await, "room_id");
+    let room = get_string(&amina.call_api("POST /v1/rooms", room).await, "room");
     amina.send_text(&room, "private").await;
     deployment.provision_text(&FEDERATION.replace("'south' }", "'south' }, { name = 'east' }")).unwrap();
     assert_contains(apply_updates(&deployment, &hq).await, &["east", "sent"]);

@@ -123,9 +123,13 @@ pub struct EventStream {
 impl EventStream {
     /// Returns the ID and the data of the next event of `event_type`, or `None` if the stream ends first.
     pub async fn read_event(&mut self, event_type: &str) -> Option<(String, Value)> {
+        self.read_matching_event(|name| name == event_type).await
+    }
+
+    pub async fn read_matching_event(&mut self, is_expected_type: impl Fn(&str) -> bool) -> Option<(String, Value)> {
         loop {
             while let Some(event) = self.events.pop_front() {
-                if event.event == event_type {
+                if is_expected_type(&event.event) {
                     return Some((event.last_event_id.unwrap_or_default().to_string(), event.data.parse().unwrap()));
                 }
             }

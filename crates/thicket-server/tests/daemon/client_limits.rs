@@ -115,3 +115,19 @@ async fn login_may_have_the_longest_password_and_not_much_more() {
         assert_eq!(client.send_request(&format!("POST {path}"), request).await.0, 413);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the long text came first")]
+async fn known_issue_urgent_message_waits_for_a_long_urgent_text_before_it() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let mut stream = Client::add_user(&server, "jean").open_stream("", "").await;
+    show_message(&server, &build_message(&server, 1, Urgent, &build_long_text())).await;
+    show_message(&server, &build_message(&server, 2, Urgent, "evacuate")).await;
+    let event =
+        tokio::time::timeout(TIMEOUT, stream.read_matching_event(|name| name == "message" || name == "preview"));
+    assert!(
+        event.await.expect("the stream has no message").unwrap().1["body"] == "evacuate",
+        "the long text came first"
+    );
+}

@@ -1,6 +1,6 @@
 //! Links that are far better than the others, and the restart of a hub.
 
-use thicket_sim::scenario::{Budget, Link, NodeFault, Priority, Room, Scenario};
+use thicket_sim::scenario::{Budget, Link, NodeFault, Scenario};
 use thicket_sim::simulator::Simulator;
 
 use crate::support::*;
@@ -96,34 +96,4 @@ fn restarted_hub_relays_again_within_seconds() {
     scenario.add_message(restart_s - 2.0, 1, "during the restart");
     let (_, events) = run_scenario(&scenario);
     assert_at_most(events.find_shown_time_s(2, "during the restart"), restart_s + 10.0);
-}
-
-/// Node 1 is a courier that visits node 0 and then node 2. Returns whether node 2 then shows the second message of their room,
-/// which follows one of a room with `other_members`.
-fn run_courier_trip(other_members: Vec<usize>) -> bool {
-    let mut scenario = build_network(1_000_000, [(0, 1), (1, 2), (0, 3), (0, 4), (0, 5)]);
-    scenario.links.iter_mut().for_each(|link| (link.latency_ms, link.jitter) = (20, 0.0));
-    scenario.rooms = vec![Room::new("far".to_owned(), vec![0, 1, 2]), Room::new("near".to_owned(), other_members)];
-    scenario.add_cut(START_S, 900.0, 0);
-    scenario.add_cut(START_S + 1020.0, 3000.0, 0);
-    scenario.add_cut(START_S, 1900.0, 1);
-    for (offset_s, room, body) in [(300.0, 0, "first"), (302.0, 1, "other"), (304.0, 0, "second")] {
-        scenario.add_room_message(START_S + offset_s, 0, room, Priority::Normal, body);
-    }
-    let mut simulator = start_simulator(&scenario);
-    let events = EventLog::attach_to(&mut simulator);
-    run_until_second(&mut simulator, START_S + 2500.0);
-    assert_at_most(events.find_shown_time_s(2, "first"), START_S + 2000.0);
-    events.find_shown_time_s(2, "second").is_some()
-}
-
-#[test]
-fn courier_in_all_rooms_of_an_origin_releases_its_messages() {
-    assert!(run_courier_trip(vec![0, 1, 3, 4, 5]));
-}
-
-#[test]
-#[should_panic(expected = "the second message is held")]
-fn known_issue_courier_leaves_messages_held_behind_one_of_a_room_that_it_is_not_in() {
-    assert!(run_courier_trip(vec![0, 3, 4, 5]), "the second message is held");
 }

@@ -5,6 +5,7 @@ mod announcements;
 mod bundles;
 mod catch_up;
 mod contacts;
+mod couriers;
 mod defective_nodes;
 mod disk_loss;
 mod fast_links;

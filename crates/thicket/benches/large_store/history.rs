@@ -205,6 +205,7 @@ pub fn write_history(data_directory: &Path, roster: &Roster, message_count: usiz
             private_key: generate_secret(),
             previous_private_key: None,
             history_limit: None,
+            carried_servers: Vec::new(),
             roster: Default::default(),
             accepts_any_user: true,
             federation: federation.clone(),

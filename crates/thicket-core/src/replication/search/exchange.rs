@@ -1,7 +1,9 @@
 //! The records of the search for one log on one link.
 
+use std::collections::BTreeSet;
+
 use crate::log::LogIndex;
-use crate::message::Message;
+use crate::message::{Message, ServerId};
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::replication::peer::Peer;
 use crate::replication::tuning::*;
@@ -67,6 +69,16 @@ fn announce_batch(
         peer.send_named(view, log, |log| LogRecord::Have { log, sequences });
     }
     has_messages
+}
+
+/// Returns those of `sequences` that this node has not stored, and knows not to be for `server`. A search moves only messages, so
+/// `server` would otherwise wait for these whenever it is not below its courier in the log's tree.
+fn find_vouched(view: &View, log: LogIndex, server: ServerId, sequences: &RangeSet) -> RangeSet {
+    let (state, mut uncovered) = (&view.logs[log], sequences.clone());
+    let rooms = view.config.federation.build_room_set([server].into_iter(), &BTreeSet::new());
+    state.coverage.remove_covered(&mut uncovered, &rooms);
+    let covered = sequences.get_difference(&uncovered);
+    view.find_unstored(log, &covered.get_difference(&state.get_unavailable()).get_difference(&state.get_gaps()))
 }
 
 impl Exchange {
@@ -138,11 +150,16 @@ impl Exchange {
     }
 
     pub fn announce_stored(&mut self, view: &View, peer: &mut Peer, log: LogIndex) {
+        let server = view.config.links[peer.session.link.0].peer;
+        let queried = view.config.carried_servers.contains(&server).then(|| self.unannounced.clone());
         if announce_batch(view, peer, log, &mut self.unannounced, |_| true) {
             self.record_position = peer.session.get_position(view);
         }
+        if let Some(queried) = queried.filter(|queried| !queried.is_empty() && view.logs[log].id.origin != server) {
+            let vouched = find_vouched(view, log, server, &queried.get_difference(&self.unannounced));
+            peer.session.send_vouched(log, &vouched);
+        }
         // A repair is for the peer itself. Of its rooms, only the configured ones are known here.
-        let server = view.config.links[peer.session.link.0].peer;
         let rooms = view.config.federation.get_configured_rooms(server);
         announce_batch(view, peer, log, &mut self.unannounced_repairs, |message| {
             let recipients = &message.addressing.recipients;

@@ -115,6 +115,14 @@ impl Session {
         self.queued_record_count += 1;
     }
 
+    /// Tells the peer that no message of `log` within `sequences` is for its configured rooms or names it.
+    pub fn send_vouched(&mut self, log: LogIndex, sequences: &RangeSet) {
+        for ranges in Vec::from_iter(sequences.iter()).chunks(MAX_QUERY_RANGES) {
+            self.actions.push(Action::SendVouched(self.link, log, RangeSet::from_ranges(ranges)));
+            self.queued_record_count += 1;
+        }
+    }
+
     /// Returns the position in the control stream of the last record, for `Links::is_processed`.
     pub fn get_position(&self, view: &View) -> u64 {
         view.links.get_last_position(self.link) + self.queued_record_count

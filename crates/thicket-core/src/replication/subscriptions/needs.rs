@@ -42,6 +42,7 @@ impl Needs {
         }
         let absent_rooms = view.forest.get_absent_rooms(tree).filter(|rooms| view.logs.is_in_scope(key.log, rooms));
         absent_rooms.into_iter().for_each(|rooms| add_needs(&log.absent_needs, rooms));
+        view.logs.find_carried_needs(key.log).into_iter().for_each(|(rooms, sequences)| add_needs(&sequences, rooms));
         // An earlier root of the minority may have left with messages for the servers outside, and so may their origin.
         if view.forest.fetches_for_minority(tree)
             && view.forest.is_in_minority()

@@ -56,6 +56,7 @@ pub fn apply_directory_records(input: &[u8]) {
         private_key: [1; 32],
         previous_private_key: None,
         history_limit: None,
+        carried_servers: Vec::new(),
         federation: Federation::new(vec![vec![ServerId(0)]], 1, 1).unwrap().into(),
         roster: Default::default(),
         accepts_any_user: true,
