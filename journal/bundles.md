@@ -20,6 +20,9 @@ For stored messages that it leaves out, it lists their rooms instead, and the im
 
 **Verifying first.** The valid start of a damaged file could be imported safely. The server nevertheless verifies all of it while it copies the upload to a temporary file, so that an error means that nothing has changed, and a stranger can make it write only one block.
 
+**Where the time goes.** One run of real processes with 86,400 messages, at a load average of 35 to 90, took 0.25 s to export, 5.2 s to verify and store, and 54 s in all until a client had read every message.
+The camp used 138 CPU s on four cores and at most 151 MB, so the limit is [the decoding of text](fast-links.md#urgent-messages-behind-a-backlog) and not the bundle. The bundle with 100 replies had 2.6 kB, thanks to the positions.
+
 ## Couriers
 
 [The bug](bugs/replication/courier-leaves-messages-held.md) was that a courier's ranges held only for itself.
@@ -40,4 +43,4 @@ A first version of that test passed without exercising any range: its origin was
 3. `Vouched` reaches only a direct neighbour on a link, not the other camps of its region or a net.
 4. A bundle counts as no acknowledgement, so a camp that only sticks reach never gets to 0 unsent messages. Positions with a disk token could serve as one.
 5. A bundle whose exporter has a new key cannot carry the update that would authenticate it.
-6. The simulator's fuzzer has neither bundles nor couriers.
+6. The simulator's fuzzer has neither bundles nor couriers, and no test combines them with stripes, scoped logs or expired text.
