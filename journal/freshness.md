@@ -19,8 +19,8 @@ There are two times, so that one rarely heard camp does not make all others look
 ## What failed
 
 - **Dropping a link's level when the trees gave it up.** The lower bound then overtook the list of unreachable servers. The fuzzer's new oracle found that in 4 of its first 200 cases. A neighbour now counts for 5 more minutes.
-- **An oracle without tolerance.** The bound is the highest of the links, and not their sum, so it assumes that a report crosses the federation in 4 minutes. Over 11 hops with 30% loss the claim passed a failure by 290 s, and on slow shared modems by about 90 s.
-  The oracle allows 10 minutes, and the rest is a known issue. A sum would be exact, but every link would then carry reports, and each move would change them.
+- **An oracle without tolerance.** The bound is the highest of the links, and not their sum, so it assumes that a report crosses the federation in 4 minutes. Over 11 hops with 30% loss the claim passed a failure in 8 of 60 runs, by up to 552 s, and on slow shared modems by about 90 s.
+  The oracle allows 10 minutes, and the rest is a known issue. `--nets` seeds 8041 and 8380, 2 of 400, exceed that too, and are not traced. A sum would be exact, but every link would then carry reports, and each move would change them.
 
 ## The full design
 

@@ -2,7 +2,7 @@
 
 use thicket_core::ServerId;
 use thicket_sim::scenario::{Budget, Priority, Scenario};
-use thicket_sim::simulator::Simulator;
+use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
 use crate::support::*;
 
@@ -71,19 +71,18 @@ fn cut_off_server_keeps_its_time_until_it_has_caught_up() {
 #[test]
 #[should_panic(expected = "exceeds the limit")]
 fn known_issue_time_for_all_servers_passes_failure_that_is_many_lossy_hops_away() {
-    let (mut scenario, mut excess_s) = (build_chain(12, 1200), 0.0_f64);
+    let mut scenario = build_chain(12, 1200);
     scenario.links.iter_mut().for_each(|link| link.loss = 0.3);
-    for death_s in (0..6).map(|index| 6000.0 + 50.0 * f64::from(index)) {
-        scenario.faults.clear();
+    let passes_failure = |&seed: &u64| {
+        let (mut scenario, death_s) = (scenario.clone(), seed as f64);
         scenario.add_node_fault(death_s, None, 11, thicket_sim::scenario::NodeFault::Kill);
-        let mut simulator = start_simulator(&scenario);
-        for elapsed_s in (0..3600).step_by(10).map(f64::from) {
+        let mut simulator = Simulator::new(&scenario, SimulatorOptions { seed, ..build_options() }).unwrap();
+        (0..3600).step_by(10).map(f64::from).any(|elapsed_s| {
             run_until_second(&mut simulator, death_s + elapsed_s);
-            if simulator.get_status(0).unwrap().unreachable_servers.is_empty() {
-                excess_s = excess_s.max(elapsed_s - get_ages_s(&simulator, 0)[1]);
-            }
-        }
-    }
-    // The excess is about 300 s, and depends on which frames are lost.
-    assert_known_excess(excess_s, 0.0, 900.0);
+            let status = simulator.get_status(0).unwrap();
+            status.unreachable_servers.is_empty() && status.all_up_to_date_age_s.is_some_and(|age_s| age_s < elapsed_s)
+        })
+    };
+    // About 8 of the 60 runs do, by up to 10 minutes. The known value is four standard deviations above that.
+    assert_known_excess((3000..6000).step_by(50).filter(passes_failure).count() as f64, 0.0, 19.0);
 }
