@@ -22,6 +22,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [contacts.md](contacts.md) | Short contacts, urgent catch-up, and carrying messages for a camp that is away |
 | [repair.md](repair.md) | Relay death, the first minutes of a rejoin, and frames in flight at a disk loss |
 | [restarts.md](restarts.md) | The order of an origin's logs, what a start costs, and resuming the trees |
+| [relay-restarts.md](relay-restarts.md) | Full links after a power loss, failed attempts at a faster repair, and metered backups |
 | [gaps.md](gaps.md) | When a message counts as lost |
 | [admission.md](admission.md) | How distant congestion becomes `busy` |
 | [hints.md](hints.md) | Presence and typing in spare airtime |

@@ -96,11 +96,10 @@ keep thin links free and place copies next to fading links beforehand.
 
 ## Next
 
-1. Measure the short-fade rule again once a move is cheap above the new parent too, and lower the failover times for deaths.
+1. Measure the short-fade rule again once a move is cheap above the new parent too. Earlier failovers [gained nothing](relay-restarts.md#what-gained-nothing).
 2. Let the parent cost reward a spare link with capacity. The worst clusters hang off one link of 300 or 600 bps that is over 90% busy.
 3. A link that has never faded still causes moves at its first fade, which cost 9 s of p99 in a short run. Keep the outage statistics across restarts.
 4. With scoped logs, a detour must carry the log's full ID, since its nodes may not know the log.
 5. A quarter of the pulled messages arrive after their copy on the tree. A pull cannot be withdrawn.
 6. Find why `flapping-links` does not gain. Pulls and moves may fetch one backlog twice there.
-7. The simulator holds a pulled message to the bound of its tree's path, but in 210 fuzz seeds no pull had a healthy one. That check needs a test with a node that withholds a message.
-8. Capacity was not attempted. Destinations allow a large room's messages to choose their tree.
+7. Capacity was not attempted. Destinations allow a large room's messages to choose their tree.

@@ -52,7 +52,7 @@ would have cost forward secrecy. A stateless reset has no link whose budget coul
 
 The cost model moves one tree in 10 s, distrusts a link after an outage, and knows no price for an allowance. Giving bytes a price would have changed every
 choice on thin links, so a link of a better class is instead chosen outright. With probes 1.5 s apart, the first message follows a fast link's return after 1.1 s, not 56 to 71 s.
-After such a return a metered backup carries 171 bytes in 10 minutes, where it used to keep all traffic. A free link that is *slower* than the metered one still competes by cost.
+After such a return a metered backup carries 171 bytes in 10 minutes, where it used to keep all traffic. A *slower* free link [followed later](relay-restarts.md#a-metered-backup).
 
 ## A swinging rate
 
