@@ -9,6 +9,7 @@ mod attachment;
 mod backlog;
 mod balance;
 mod cost;
+mod dump;
 mod election;
 mod fades;
 mod feasibility;
