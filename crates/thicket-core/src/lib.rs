@@ -2,15 +2,6 @@
 
 #![forbid(unsafe_code)]
 
-/// Reads the value of an experiment from an environment variable.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static V: std::sync::LazyLock<Option<f64>> =
-            std::sync::LazyLock::new(|| std::env::var($name).ok().map(|v| v.parse().unwrap()));
-        V.unwrap_or($default)
-    }};
-}
 mod admission;
 mod audience;
 mod broadcast;

@@ -62,14 +62,6 @@ impl Engine {
         }
         self.forest.set_server_count(self.count_roster_servers().saturating_sub(self.logs.count_retired_servers()));
         self.forest.rebalance_trees(now);
-        if knob!("DUMP", 0.0) > 0.0 {
-            self.forest.dump_stalled(now);
-            for link in self.links.get_active().to_vec() {
-                let c = &self.links[link].counters;
-                let bits = Vec::from_iter(c.sent_bits.iter().map(|x| x.1.to_string())).join(" ");
-                eprintln!("L {} {} {} {} {} {} {} | {}", now.as_micros() / 1000000, self.config.server.0, self.config.links[link.0].peer.0, self.config.links[link.0].bps, c.sent_frames, c.sent_messages, bits, self.forest.dump_link(link));
-            }
-        }
     }
 
     /// Saves the trees in the bit set `trees` for the next start.

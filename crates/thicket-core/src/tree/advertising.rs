@@ -15,7 +15,6 @@ use crate::wire::control::{Load, MAX_MARGINAL_SHARE, Record, Summary, TreeRecord
 
 fn is_summary_outdated(old: Summary, new: Summary) -> bool {
     old.delay.abs_diff(new.delay) >= 3
-        || knob!("UPD", 0.0) > 0.0 && old.uplink.abs_diff(new.uplink) >= 3
         || old.price.abs_diff(new.price) >= 3
         || old.traffic.abs_diff(new.traffic) >= 4
         || old.marginal_share.abs_diff(new.marginal_share) >= 2
@@ -36,7 +35,7 @@ impl Forest {
         let tree = &self.trees[index];
         let Some(estimate) = parent_estimate else { return Summary { depth: tree.depth, ..Summary::default() } };
         let (delay, price) = (DELAY_SCALE.encode(estimate.delay_s), PRICE_SCALE.encode(estimate.price));
-        Summary { depth: tree.depth, delay, price, uplink: DELAY_SCALE.encode(estimate.uplink_s), ..Summary::default() }
+        Summary { depth: tree.depth, delay, price, ..Summary::default() }
     }
 
     fn adapt_summary(&self, mut summary: Summary, index: usize, link: LinkId) -> Summary {

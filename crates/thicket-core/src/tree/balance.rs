@@ -78,7 +78,7 @@ impl Forest {
     }
 
     pub(super) fn estimate_tree_log_count(&self) -> f64 {
-        knob!("LOGS", self.federation.get_founder_count().div_ceil(self.trees.len()).max(MIN_MOVED_LOGS) as f64)
+        self.federation.get_founder_count().div_ceil(self.trees.len()).max(MIN_MOVED_LOGS) as f64
     }
 
     /// Returns how much more a move costs than in a small federation; see [`REFERENCE_TREE_LOG_COUNT`].
@@ -132,7 +132,7 @@ impl Forest {
         let max_cost = current.cost - move_cost * (1.0 + self.trees[index].move_penalty);
         let min_cost = loads.trees[index].weight * DELAY_SCALE.decode(self.get_summary(index, link).delay);
         let estimate = (min_cost < max_cost).then(|| self.estimate_parent(loads, index, link))?;
-        let can_carry = estimate.utilization <= current.utilization.max(if self.trees[index].parent.is_some_and(|p| self.has_outage(index, p)) { knob!("MMU", MAX_MOVE_UTILIZATION) } else { MAX_MOVE_UTILIZATION });
+        let can_carry = estimate.utilization <= current.utilization.max(MAX_MOVE_UTILIZATION);
         (can_carry && estimate.cost < max_cost).then_some(max_cost - estimate.cost)
     }
 

@@ -29,7 +29,6 @@ pub(super) struct ParentEstimate {
     /// The server-seconds of delay in total, and for each further bit a second.
     pub cost: f64,
     pub price: f64,
-    pub uplink_s: f64,
     /// That of the busiest link or modem between the parent and this node.
     pub utilization: f64,
 }
@@ -80,7 +79,7 @@ impl Forest {
             link_factor,
         ));
         resources[0].usable_share = if path.is_dedicated() { DEDICATED_USABLE_SHARE } else { USABLE_SHARE }
-            * (1.0 - knob!("ORF", OUTAGE_RATE_FACTOR) * self.estimate_outage_share(link)).max(MIN_AVAILABILITY);
+            * (1.0 - OUTAGE_RATE_FACTOR * path.outage_share).max(MIN_AVAILABILITY);
         if let Some(modem_bps) = self.links[&link].get_modem_receive_bps() {
             let [mut total, _] = loads.get_modem_usage(&self.links, link);
             if let Some(parent) = parent
@@ -123,13 +122,10 @@ impl Forest {
         let path = &self.links[&link];
         let serialization_s = (resources[0].frame_overhead_bits + MESSAGE_BITS) / resources[0].bps;
         let transit_s =
-            LATENCY_FACTOR * path.latency_s + SERIALIZATION_FACTOR * serialization_s + self.estimate_fade_delay_s(link);
-        let outbound = loads.links.get(&link).map_or(0.0, |d| d.outbound.bps);
-        let up = Resource { link_bps: outbound, other: Usage::default(), bps: path.sustained_bps, ..resources[0] };
-        let uplink_s = DELAY_SCALE.decode(summary.uplink) + transit_s + knob!("UPQ", 0.5) * up.compute_queueing_s(0.0).min(10.0);
+            LATENCY_FACTOR * path.latency_s + SERIALIZATION_FACTOR * serialization_s + path.estimate_outage_delay_s();
         if self.federation.ignores_load {
             let delay_s = DELAY_SCALE.decode(summary.delay) + transit_s;
-            return ParentEstimate { uplink_s, delay_s, cost: demand.weight * delay_s, price: 0.0, utilization: 0.0 };
+            return ParentEstimate { delay_s, cost: demand.weight * delay_s, price: 0.0, utilization: 0.0 };
         }
         let queueing_s: f64 = resources.iter().map(|resource| resource.compute_queueing_s(demand.bps)).sum();
         let delay_s = DELAY_SCALE.decode(summary.delay) + transit_s + queueing_s;
@@ -159,16 +155,14 @@ impl Forest {
         let cost =
             demand.weight * delay_s + external_cost + backlog_cost + price_factor * marginal_bps * upstream_price;
         // The messages of the subtree's own origins take this path upward, and every other server waits for them.
-        let origin_weight = knob!("OW", ORIGIN_WEIGHT_FACTOR) * self.trees[index].origin_weight;
-        let cost = cost + origin_weight * if knob!("UPD", 0.0) > 0.0 { uplink_s } else { DELAY_SCALE.decode(summary.delay) + transit_s };
+        let origin_weight = ORIGIN_WEIGHT_FACTOR * self.trees[index].origin_weight;
+        let cost = cost + origin_weight * (DELAY_SCALE.decode(summary.delay) + transit_s);
         // A parent advertises only the rate of its own direction.
         let avoids_link = path.is_paced && self.links.values().any(|other| !other.is_paced);
         let cost = cost + if avoids_link { self.trees[index].uplink_weight * PACED_UPLINK_DELAY_S } else { 0.0 };
-        let origin_weight = if knob!("ORIGQ", 0.0) > 0.0 && !self.has_outage(index, link) { 0.0 } else { origin_weight };
         let cost = cost + (demand.weight + origin_weight) * self.get_stall_s(index, link);
         let cost = cost + demand.weight * self.get_returning_parent_delay_s(index, link);
         ParentEstimate {
-            uplink_s,
             delay_s,
             utilization: resources.iter().map(|resource| resource.compute_utilization(demand.bps)).fold(0.0, f64::max),
             cost: cost * (1.0 + loads.get_dispersal_penalty(&self.links, link)),

@@ -32,24 +32,6 @@ impl Forest {
             && (others.peek().is_none() || others.any(|(_, other)| other.allows_pulls()))
     }
 
-    fn find_pooled(&self, link: LinkId) -> Option<(f64, f64)> {
-        if knob!("POOL", 0.0) == 0.0 || !self.has_short_fades(link) {
-            return None;
-        }
-        let fading = self.links.values().filter(|profile| profile.outage_share > MIN_FADING_SHARE);
-        let count = fading.clone().count() as f64;
-        let prior = knob!("POOL", 0.0);
-        Some(((fading.clone().map(|p| p.outage_share).sum::<f64>() + prior * 0.1) / (count + prior), (fading.map(|p| p.mean_outage_s).sum::<f64>() + prior * 35.0) / (count + prior)))
-    }
-
-    pub(super) fn estimate_outage_share(&self, link: LinkId) -> f64 {
-        self.find_pooled(link).map_or(self.links[&link].outage_share, |x| x.0)
-    }
-
-    pub(super) fn estimate_fade_delay_s(&self, link: LinkId) -> f64 {
-        self.find_pooled(link).map_or(self.links[&link].estimate_outage_delay_s(), |x| knob!("FD", 0.0) * x.0 * x.1)
-    }
-
     /// Iterates over the neighbours whose path to the root of tree `index` avoids this node, each with the delay of a detour there.
     pub fn list_spare_routes(&self, index: usize) -> impl Iterator<Item = (LinkId, f64)> {
         let candidates = self.list_candidates(index).filter(move |other| Some(other.root) == self.trees[index].root);

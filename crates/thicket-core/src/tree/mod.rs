@@ -9,7 +9,6 @@ mod attachment;
 mod backlog;
 mod balance;
 mod cost;
-mod dump;
 mod election;
 mod fades;
 mod feasibility;

@@ -7,10 +7,6 @@ use crate::time::Instant;
 
 impl Forest {
     pub(super) fn start_move(&mut self, now: Instant, index: usize, link: LinkId) {
-        if knob!("DUMP", 0.0) > 0.0 {
-            let old = self.trees[index].parent.unwrap();
-            eprintln!("M {} {} {index} {} {} vol {:.0} {:.0} {}", now.as_micros() / 1000000, self.server.0, self.neighbors[&old].server.0, self.neighbors[&link].server.0, self.get_stall_s(index, old), self.get_stall_s(index, link), self.trees[index].interest.count_servers());
-        }
         let tree = &mut self.trees[index];
         let Some(old_parent) = tree.parent.replace(link) else { return };
         self.actions.push(Action::PrepareMove { link: old_parent, tree: index });

@@ -13,7 +13,7 @@ impl Forest {
     /// Call it when a new session replaces that on `link`, before [`Self::remove_neighbor`].
     pub fn record_new_session(&mut self, now: Instant, link: LinkId) {
         for index in 0..self.trees.len() {
-            if self.trees[index].parent == Some(link) && knob!("KEEP", 1.0) > 0.0 {
+            if self.trees[index].parent == Some(link) {
                 self.await_former_parent(now, index, link);
             }
         }

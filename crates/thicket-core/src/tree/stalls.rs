@@ -38,10 +38,10 @@ impl Forest {
         let neighbor = &self.neighbors[&link];
         let failover_s = match self.links[&link].is_dedicated() {
             true if neighbor.remaining_silence_s > 0.0 && self.has_short_fades(link) => SHORT_FADE_FAILOVER_S,
-            true => knob!("FO", DEDICATED_FAILOVER_S),
+            true => DEDICATED_FAILOVER_S,
             false => FAILOVER_S,
         };
-        let silence_stall_s = knob!("SSF", SILENCE_STALL_FACTOR) * (neighbor.remaining_silence_s - failover_s);
+        let silence_stall_s = SILENCE_STALL_FACTOR * (neighbor.remaining_silence_s - failover_s);
         decode_stall_s(neighbor.routes[index].stall.level).max(silence_stall_s)
     }
 
@@ -98,7 +98,7 @@ impl Forest {
                     let is_silent = self.neighbors[&parent].silent_since.is_some();
                     self.get_stall_s(index, parent) > 0.0
                         && (self.has_outage(index, parent) || self.estimate_tree_log_count() <= MAX_BULK_MOVE_LOG_COUNT)
-                        && (is_silent || (now >= tree.hold_until || knob!("NOHOLD", 0.0) > 0.0 && self.has_outage(index, parent)) && self.may_move(now, index))
+                        && (is_silent || now >= tree.hold_until && self.may_move(now, index))
                 })
             };
             let stalled: Vec<_> = (0..self.trees.len()).filter(is_stalled).collect();
@@ -118,22 +118,13 @@ impl Forest {
                 if let Some(&(_, target)) = moves.first().filter(|(_, target)| !self.is_feasible(index, *target)) {
                     self.request_feasibility(index, target);
                 }
-                let is_outage = self.trees[index].parent.is_some_and(|parent| self.has_outage(index, parent));
-                if knob!("ALLREQ", 0.0) > 0.0 && is_outage {
-                    let all: LinkList = self.list_candidates(index).filter(|c| Some(c.root) == self.trees[index].root && !self.has_outage(index, c.link) && !self.is_feasible(index, c.link)).map(|c| c.link).collect();
-                    all.into_iter().for_each(|link| self.request_feasibility(index, link));
-                }
-                let feasible = moves.into_iter().find(|&(_, target)| self.is_feasible(index, target) || is_outage && stall_s >= knob!("INF", 1e9) && !self.has_outage(index, target));
+                let feasible = moves.into_iter().find(|&(_, target)| self.is_feasible(index, target));
                 if let Some((gain, target)) = feasible.filter(|(gain, _)| best.is_none_or(|(best, _, _)| *gain > best))
                 {
                     best = Some((gain, index, target));
                 }
             }
             let Some((_, index, target)) = best else { return };
-            if knob!("DUMP", 0.0) > 0.0 {
-                let old = self.trees[index].parent.unwrap();
-                eprintln!("M {} {} {index} {} {} {} {:.0} {:.0} {}", now.as_micros() / 1000000, self.server.0, self.neighbors[&old].server.0, self.neighbors[&target].server.0, if self.neighbors[&old].silent_since.is_some() { "silent" } else if self.has_outage(index, old) { "outage" } else { "queue" }, self.get_stall_s(index, old), self.get_stall_s(index, target), self.trees[index].interest.count_servers());
-            }
             let tree = &mut self.trees[index];
             (tree.parent, tree.hold_until) = (Some(target), now.add_seconds(HOLD_S));
             tree.attachment.record_move(self.traffic.last_message_at);
@@ -157,7 +148,7 @@ impl Forest {
         let min_backbone_bps =
             MIN_BACKBONE_RATE_SHARE * hub_links.map(|profile| profile.sustained_bps).fold(0.0, f64::max);
         // In a general overload a move only shifts a queue, and costs bytes.
-        let queue_factor = knob!("QSF", QUEUE_STALL_FACTOR) * (1.0 - self.delayed_share / MAX_QUEUE_STALL_DELAYED_SHARE).max(0.0);
+        let queue_factor = QUEUE_STALL_FACTOR * (1.0 - self.delayed_share / MAX_QUEUE_STALL_DELAYED_SHARE).max(0.0);
         // The queue of a short fade drains by itself.
         let has_queue = |&link: &LinkId| {
             self.links[&link].is_dedicated() && self.links[&link].drain_s > 0.0 && !self.has_short_fades(link)
@@ -173,7 +164,7 @@ impl Forest {
                 neighbor.advertised_routes.iter_mut().enumerate().filter(|(_, route)| route.root.is_some())
             {
                 let (stall_s, is_outage) = stalls_s[index];
-                let is_withheld = is_outage && stall_s < knob!("HUB", MIN_HUB_STALL_S) && profile.sustained_bps < min_backbone_bps;
+                let is_withheld = is_outage && stall_s < MIN_HUB_STALL_S && profile.sustained_bps < min_backbone_bps;
                 let (stall_s, is_outage) = if is_withheld { (0.0, false) } else { (stall_s, is_outage) };
                 let level = update_level(route.stall.level, stall_s.max(queue_stall_s));
                 let stall = Stall { level, is_outage: is_outage && level > 0 };

@@ -33,7 +33,7 @@ impl Forest {
         // A message that has a frame to itself also causes a probe or an acknowledgement.
         let wire_ratio = 1.0 + 2.0 * profile.empty_frame_bits / MESSAGE_BITS;
         let get_wire_bps = || wire_ratio * self.trees.iter().map(|tree| tree.bps).sum::<f64>();
-        knob!("FREE", 1.0) > 0.0 && profile.allowance_bps.is_some_and(|allowance_bps| get_wire_bps() > SCARCE_ALLOWANCE_SHARE * allowance_bps)
+        profile.allowance_bps.is_some_and(|allowance_bps| get_wire_bps() > SCARCE_ALLOWANCE_SHARE * allowance_bps)
             && !self.links[&link].is_metered()
             && self.count_metered_links(index, link) < self.count_metered_links(index, other)
     }

@@ -57,7 +57,7 @@ impl TrafficEstimate {
             (false, false) => DEDICATED_PRIOR_MESSAGES_PER_S,
         };
         let weights = federation.get_rooms().iter().map(|members| (members.len() as f64).powf(PRIOR_SIZE_EXPONENT));
-        let total_bps = knob!("PRIORN", federation.get_founder_count() as f64) * messages_per_s * MESSAGE_BITS;
+        let total_bps = federation.get_founder_count() as f64 * messages_per_s * MESSAGE_BITS;
         let bps_per_weight = total_bps / weights.clone().sum::<f64>().max(1.0);
         let configured = weights.map(|weight| RoomRate {
             bits: (weight * bps_per_weight) as f32 * PRIOR_WEIGHT_S,

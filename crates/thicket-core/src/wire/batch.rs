@@ -294,7 +294,7 @@ fn encode_tree_record(record: &TreeRecord, writer: &mut BitWriter) {
         }
         TreeRecord::Summary(summary) => {
             writer.write_golomb(summary.depth, DEPTH_ORDER);
-            for code in [summary.delay, summary.price, summary.traffic, summary.uplink] {
+            for code in [summary.delay, summary.price, summary.traffic] {
                 writer.write_bits(code, METRIC_BITS);
             }
             writer.write_bits(summary.marginal_share, MARGINAL_SHARE_BITS);
@@ -319,7 +319,6 @@ fn decode_tree_record(code: u32, reader: &mut BitReader) -> DecodeResult<TreeRec
             delay: reader.read_bits(METRIC_BITS)? as u8,
             price: reader.read_bits(METRIC_BITS)? as u8,
             traffic: reader.read_bits(METRIC_BITS)? as u8,
-            uplink: reader.read_bits(METRIC_BITS)? as u8,
             marginal_share: reader.read_bits(MARGINAL_SHARE_BITS)? as u8,
             metered_count: reader.read_golomb(0)?,
         }),

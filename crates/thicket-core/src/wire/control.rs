@@ -131,7 +131,6 @@ pub struct Summary {
     pub depth: u32,
     pub delay: u8,
     pub price: u8,
-    pub uplink: u8,
     /// The traffic that the sender carries apart from the receiver's subtree.
     pub traffic: u8,
     /// The share of the receiver's own rooms' traffic that is not part of `traffic`, in sevenths.

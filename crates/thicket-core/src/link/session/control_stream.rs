@@ -142,16 +142,7 @@ impl ControlSender {
             (BitWriter::default(), BatchCoder::new(tree_count), self.batched_count);
         let mut is_advisory = true;
         while let Some(record) = self.records.pop_front_if(|_| batch.get_bit_count() < TARGET_BATCH_BITS) {
-            let before = batch.get_bit_count();
             coder.encode(&record, &mut batch);
-            if knob!("CTL", 0.0) > 0.0 {
-                let text = format!("{record:?}");
-                let mut words = text.split(|c: char| !c.is_alphabetic()).filter(|w| !w.is_empty() && *w != "Log" && *w != "Tree");
-                let mut all = CTL.lock().unwrap();
-                let e = all.0.entry((BPS.get().0 > 700, BPS.get().0 <= 300, words.next().unwrap().to_owned())).or_default();
-                e.0 += 1; e.1 += batch.get_bit_count() - before;
-                if BPS.get().1 / 100 > all.1 && BPS.get().1 < 1900 { all.1 = BPS.get().1 / 100; eprintln!("C {} {:?}", all.1, all.0); all.0.clear(); }
-            }
             is_advisory &= record.is_advisory();
             self.batched_count += 1;
         }
@@ -248,6 +239,3 @@ mod tests {
         assert_eq!(sender.records, [ready, peer_open, name, own_open]);
     }
 }
-
-static CTL: std::sync::Mutex<(BTreeMap<(bool, bool, String), (usize, usize)>, u64)> = std::sync::Mutex::new((BTreeMap::new(), 0));
-thread_local! { pub static BPS: std::cell::Cell<(u32, u64)> = const { std::cell::Cell::new((0, 0)) }; }

@@ -78,7 +78,6 @@ impl Session {
 
         let limit_bits = if self.can_send_content(path) { (limit_bytes * 8).saturating_sub(fixed_bits) } else { 0 };
         let target_bits = (path.get_target_frame_bytes() * 8).saturating_sub(fixed_bits).min(limit_bits);
-        super::control_stream::BPS.set((path.get_config().bps as u32, now.as_micros() / 1000000));
         let segments = self.control.write_segments(&mut body, target_bits, tree_count);
         let mut bit_counts = BitCounts::default();
         bit_counts.add_bits(BitClass::TreeControl, body.get_bit_count());

@@ -35,7 +35,7 @@ impl FrameFiller<'_, '_> {
         let is_useful = !skipped.is_empty()
             && is_eligible(view.links, link)
             && view.links[link].path.get_sustained_bps() >= MIN_DESCRIBED_BPS
-            && self.scheduler.live.get_wait_s(view.now) < knob!("DESTW", MAX_WAIT_FOR_DESTINATIONS_S);
+            && self.scheduler.live.get_wait_s(view.now) < MAX_WAIT_FOR_DESTINATIONS_S;
         let described = skipped.start.max(skipped.end.saturating_sub(MAX_DESCRIBED_COUNT))..skipped.end;
         let destinations = is_useful.then(|| self.destinations.describe_sequences(view, log, described));
         destinations

@@ -253,10 +253,6 @@ impl<'a> DelayTracer<'a> {
         let mut delay = Delay::from_us([0, 0, 0, 0, total_us.saturating_sub(path_delay_us), 0]);
         iter_holders().for_each(|holder| delay.add_delay(&holder.hop_delay));
         let sent_s = convert_us_to_seconds(trace.sent_us);
-        if total_us as f64 > thicket_core::knob!("SLOW", 1e9) * 1e6 {
-            let hops = Vec::from_iter(iter_path().map(|h| format!("{},{},{},{},{},{},{}", h.link, h.from, h.delay.0[0], h.delay.0[1], h.delay.0[2], h.delay.0[3], h.delay.0[5])));
-            eprintln!("D {sent_s:.1} {:.1} {} {} {node} {:.1} {}", total_us as f64 / 1e6, id.log.origin.0, id.sequence, total_us.saturating_sub(path_delay_us) as f64 / 1e6, hops.join(" "));
-        }
         let is_affected = |node: usize| find_rejoin_time(&self.node_outages_s[node], sent_s).is_some();
         let is_bystander = !is_affected(node) && !is_affected(id.log.origin.0.into());
         let is_last = trace.shown_count >= count_first_receivers(trace.receiver_count);

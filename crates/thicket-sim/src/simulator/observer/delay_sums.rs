@@ -10,7 +10,7 @@ pub const CAUSE_NAMES: [&str; 6] = ["propagation", "serialization", "queueing", 
 
 /// Milliseconds by cause.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Delay(pub [u32; CAUSE_NAMES.len()]);
+pub struct Delay([u32; CAUSE_NAMES.len()]);
 
 impl Delay {
     pub(super) fn from_us(delays_us: [u64; CAUSE_NAMES.len()]) -> Self {
