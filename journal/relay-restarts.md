@@ -39,6 +39,8 @@ The first three rows also had the dropped change for origins below, except *Larg
 
 ## What gained nothing
 
+The commit "Try variants of tree repair" has these and the counters, selected by environment variables.
+
 | Variant | Result | Without it |
 |---|---|---|
 | *Large* with the thresholds of 300 servers, since moves are cheaper now | 322; 174, with 25,000 moves and as many repairs | 258; 119, with 9,000 and 10,000 |
