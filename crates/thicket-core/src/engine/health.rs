@@ -245,7 +245,7 @@ impl Engine {
                     && !self.links[link].path.has_own_transmitter()
                     && !self.links[link].path.has_allowance_at_either_end()
                 {
-                    self.links[link].session.iter_mut().for_each(|session| session.request_acknowledgement());
+                    self.links[link].session.iter_mut().for_each(|session| session.require_acknowledgement());
                 }
             }
         }

@@ -51,6 +51,8 @@ pub struct Session {
     needs_parity: bool,
     /// Whether the next frame with content requests an acknowledgement.
     needs_request: bool,
+    /// Whether that request is repeated until it is answered.
+    needs_answer: bool,
     /// When the last frame with content started.
     content_at: Instant,
     tail_probe: Option<TailProbe>,
@@ -86,6 +88,7 @@ impl Session {
             repeat_report_at: Instant::NEVER,
             needs_parity: false,
             needs_request: false,
+            needs_answer: false,
             content_at: now,
             tail_probe: None,
             short_frame_count: Some(0),
@@ -96,6 +99,11 @@ impl Session {
 
     pub fn request_acknowledgement(&mut self) {
         self.needs_request = true;
+    }
+
+    /// Like [`Self::request_acknowledgement`], but the loss of that frame is noticed too, at the request's timeout.
+    pub fn require_acknowledgement(&mut self) {
+        self.needs_answer = true;
     }
 
     pub fn is_responsive(&self) -> bool {

@@ -173,7 +173,9 @@ impl Session {
         self.content_at = if has_content { starts_at } else { self.content_at };
         let is_metered_burst = path.has_allowance() && pause_s > path.get_acknowledgement_delay_s() / 2.0;
         let is_after_pause = is_metered_burst || pause_s > CONTENT_PAUSE_S;
+        let needs_answer = has_content && std::mem::take(&mut self.needs_answer);
         let is_request = is_request
+            || needs_answer && !self.liveness.is_waiting()
             || is_time_critical && is_after_pause && !self.liveness.is_waiting()
             || self.should_request_early(path, starts_at, has_content);
         header.requests_acknowledgement = is_request

@@ -12,7 +12,7 @@ use crate::link::congestion::PathEstimate;
 use crate::link::recovery::liveness::Liveness;
 use crate::status::BitClass;
 use crate::time::Instant;
-use crate::wire::control::ModemSharing;
+use crate::wire::control::{Load, ModemSharing, Record};
 use crate::wire::frame::{ARRIVAL_UNIT_S, TimingReport};
 
 fn make_radio_config() -> LinkConfig {
@@ -43,6 +43,26 @@ fn jitter_and_scheduling_lag_cause_no_loss_and_no_parity() {
             assert!(pair.ends.iter().all(|end| end.link.counters.lost_frames == 0 && end.unresponsive_at.is_none()));
             assert_eq!((count_parity_bits(&pair), pair.ends[0].link.path.bps), (0, config.bps));
         }
+    }
+}
+
+#[test]
+fn lost_advisory_record_is_resent_promptly_only_if_its_acknowledgement_is_required() {
+    for is_required in [false, true] {
+        let mut pair = Pair::connect(make_config(1200.0, 2));
+        let session = pair.ends[0].link.session.as_mut().unwrap();
+        let position = session.control.enqueue_record(Record::Load(Load::default()));
+        if is_required {
+            session.require_acknowledgement()
+        } else {
+            session.request_acknowledgement()
+        }
+        pair.loss = 1.0;
+        pair.run_for(3.0);
+        pair.loss = 0.0;
+        pair.run_for(40.0);
+        let acknowledged_count = pair.ends[0].link.session.as_ref().unwrap().control.get_acknowledged_count();
+        assert_eq!(acknowledged_count >= position, is_required);
     }
 }
 
