@@ -67,10 +67,32 @@ That changed the timing of two tests, and showed three older bugs:
 | An origin's search for holders backed off to 17 hours, and nothing tells it that an allowance further on is renewed | The limit is 4 hours |
 | Between the loss of a parent and the next election, a server showed neither that parent's backlog nor the cut | The backlog counts until the parent is listed as unreachable |
 
+That count first took a bit of every `Summary`. Together with other changes, that bit put a test of live latency during a catch-up at 30.7 s against its limit of 30 s. A metered path now has a record type of its own, which restores the
+earlier timing but not a margin: in that test all 16 trees leave a queue's stall together, and ten of them return. The same run failed a recorded fuzz seed with a real bug. The frame with a report of unreachable servers requested an acknowledgement
+but started no timeout, so its loss went unnoticed for 21 minutes. It now starts one.
+
+## Whole runs
+
+One run a cell, with 300 servers, at e70d4daa, which has the other changes of 0.4.0 up to then. The seed is 501 unless three are given, which are 501 to 503. An outside checker found no violation.
+
+| Figure | 0.3.0 | Now | Target |
+|---|---|---|---|
+| `power-loss`: p99; worst server; longest catch-up | 83; 259; 370 | 72; 227; 275 | |
+| `relay-death`, bystanders: worst window; worst server | 96; 303 | 80; 181 | 50 |
+| `long-fades`: p99; worst server | 170; 391 | 143; 309 | 80; 230 |
+| `flapping-links`: p99 | 308, 254, 229 | 326, 266, 230 | 210 |
+| Its worst server | 1,758, 1,466, 1,183 | 1,739, 1,492, 1,269 | |
+| `overload`: p99; worst server | 69; 224 | 68; 183 | |
+| `metered`: p99; worst server | 29.6; 65 | 29.3; 60 | |
+
+The worst servers of `flapping-links` and `overload` had risen to 2,111 and 255 at an earlier commit. No change aimed at them, so that was probably chance, as may be the rise on `long-fades` from 265. `overload` was not run on further seeds.
+The p99 of `flapping-links` stays 0 to 6% above that of 0.3.0, which we accept for the gain on `long-fades`. The two cases that we traced there were camps whose links were all down, or whose steady link was too thin.
+
 ## Next
 
 1. Make a move cheap above the new parent, and only then lower the 58%. In the first 40 s after its return, the traced link spent 250 bps on control records and 115 on headers and ranges, but 86 on text.
 2. Let a `Summary` name the hub through which its path enters the thin links. A stalled node could then tell at once which neighbours share its dead relay, and skip the rank for the others.
 3. Price a link for its backlog after a minute's outage, and not only for its steady delay. Draining takes the outage times `load / (1 - load)`.
 4. A restarted relay could subscribe for its saved children before they graft, as it does after a blackout.
-5. Detours toward the leaves are not built. With scoped logs, a detour ends at a node that does not know the log, so it has to carry the full ID.
+5. Move only as many trees away from a queue as even it out.
+6. Detours toward the leaves are not built. With scoped logs, a detour ends at a node that does not know the log, so it has to carry the full ID.

@@ -175,6 +175,7 @@ impl BatchCoder {
             },
             type_code::CANCEL => LogRecord::Cancel { stream: self.read_stream(reader)? },
             type_code::SUMMARY..=type_code::CONFIRM
+            | type_code::METERED_SUMMARY
             | type_code::ABSENT
             | type_code::MOVED
             | type_code::RAISE
@@ -298,7 +299,7 @@ fn encode_tree_record(record: &TreeRecord, writer: &mut BitWriter) {
                 writer.write_bits(code, METRIC_BITS);
             }
             writer.write_bits(summary.marginal_share, MARGINAL_SHARE_BITS);
-            writer.write_golomb(summary.metered_count, 0);
+            summary.metered_count.checked_sub(1).into_iter().for_each(|count| writer.write_golomb(count, 0));
         }
         TreeRecord::Graft { servers, rooms } => {
             write_servers(servers, writer);
@@ -314,13 +315,13 @@ fn encode_tree_record(record: &TreeRecord, writer: &mut BitWriter) {
 
 fn decode_tree_record(code: u32, reader: &mut BitReader) -> DecodeResult<TreeRecord> {
     Ok(match code {
-        type_code::SUMMARY => TreeRecord::Summary(Summary {
+        type_code::SUMMARY | type_code::METERED_SUMMARY => TreeRecord::Summary(Summary {
             depth: reader.read_golomb(DEPTH_ORDER)?,
             delay: reader.read_bits(METRIC_BITS)? as u8,
             price: reader.read_bits(METRIC_BITS)? as u8,
             traffic: reader.read_bits(METRIC_BITS)? as u8,
             marginal_share: reader.read_bits(MARGINAL_SHARE_BITS)? as u8,
-            metered_count: reader.read_golomb(0)?,
+            metered_count: if code == type_code::SUMMARY { 0 } else { reader.read_golomb(0)?.saturating_add(1) },
         }),
         type_code::GRAFT => TreeRecord::Graft {
             servers: read_servers(reader)?,

@@ -54,6 +54,7 @@ pub const SCOPED_NAME_LIST: u32 = 48;
 pub const CLOSED: u32 = 49;
 pub const WATCH: u32 = 50;
 pub const PULL: u32 = 51;
+pub const METERED_SUMMARY: u32 = 52;
 
 pub fn get_type_code(record: &Record) -> u32 {
     match record {
@@ -65,6 +66,7 @@ pub fn get_type_code(record: &Record) -> u32 {
         Record::Log(LogRecord::Closed { .. }) => CLOSED,
         Record::Log(LogRecord::Successor { .. }) => SUCCESSOR,
         Record::Log(LogRecord::Cancel { .. }) => CANCEL,
+        Record::Tree(_, TreeRecord::Summary(summary)) if summary.metered_count > 0 => METERED_SUMMARY,
         Record::Tree(_, TreeRecord::Summary(_)) => SUMMARY,
         Record::Tree(_, TreeRecord::Graft { .. }) => GRAFT,
         Record::Tree(_, TreeRecord::Root(_)) => ROOT,
