@@ -69,7 +69,7 @@ That changed the timing of two tests, and showed three older bugs:
 
 That count first took a bit of every `Summary`. Together with other changes, that bit put a test of live latency during a catch-up at 30.7 s against its limit of 30 s. A metered path now has a record type of its own, which restores the
 earlier timing but not a margin: in that test all 16 trees leave a queue's stall together, and ten of them return. The same run failed a recorded fuzz seed with a real bug. The frame with a report of unreachable servers requested an acknowledgement
-but started no timeout, so its loss went unnoticed for 21 minutes. It now starts one.
+but started no timeout, so its loss went unnoticed for 21 minutes. It now starts one. The new timing then showed a livelock in the check of a holder: on a slow link, a report raised the token before each verdict returned. A verdict with a later token of the same run now counts.
 
 ## Whole runs
 
