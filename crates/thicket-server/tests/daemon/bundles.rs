@@ -123,5 +123,5 @@ async fn bundle_returns_the_own_messages_of_a_camp_that_has_lost_its_disk() {
     let north = deployment.start_server("north").await;
     carry_bundle(&north, &hq).await;
     carry_bundle(&hq, &north).await;
-    assert_eq!(read_texts(&north), ["before the loss"]);
+    wait_for_texts(&north, &["before the loss"]).await;
 }

@@ -23,7 +23,10 @@ fn create_deployment(federation_text: &str) -> Deployment {
 
 /// Returns a daily form in whose time zone it is about noon, so that no test crosses the end of a period.
 fn build_stock_form() -> Value {
-    let hour = (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 3600 % 24) as i64;
+    // A later version of a form cannot change its `utc_offset`.
+    static START_HOUR: std::sync::LazyLock<i64> =
+        std::sync::LazyLock::new(|| (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 3600 % 24) as i64);
+    let hour = *START_HOUR;
     json!({
         "name": "stock", "title": {"en": "Stock", "fr": "Réserves"}, "period_hours": 24, "utc_offset": format!("{:+}", 12 - hour),
         "fields": [

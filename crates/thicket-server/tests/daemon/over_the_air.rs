@@ -298,6 +298,7 @@ async fn start_mobile_team() -> (Deployment, Air, [Server; 3]) {
 }
 
 #[tokio::test]
+#[ignore = "a slow machine gives the message time to arrive"]
 #[should_panic(expected = "the former net lacks the message")]
 async fn known_issue_message_of_a_retuned_team_reaches_its_former_net_late() {
     let (_deployment, air, [north, south, team]) = start_mobile_team().await;

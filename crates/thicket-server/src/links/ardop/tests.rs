@@ -140,7 +140,9 @@ impl ModemDouble {
     /// Repeats the datagram until it is transmitted, since a loaded machine can make the adapter discard it as outdated.
     async fn start_transmission(&mut self, adapter: &TestAdapter, datagram: &[u8]) -> tokio::sync::oneshot::Sender<()> {
         adapter.wait_for_connection_state(true).await;
+        let start = std::time::Instant::now();
         loop {
+            assert!(start.elapsed() < TEST_TIMEOUT, "the adapter discards every datagram");
             let unsent_count = adapter.get_status().unsent_datagrams;
             adapter.send_datagram(datagram);
             tokio::select! {
