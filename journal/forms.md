@@ -31,6 +31,8 @@ Totals of 90 days take 0.65 s when no cache is filled. The export of records is 
 
 ## Open
 
+- Revisions rest on the clock after a disk loss. A slow one makes a form that is posted again the first version, whose schedule hides all earlier answers. Refusing a new name until the server has caught up would prevent that. Fix this first.
+- A returning collector lacks the states that were set meanwhile. Neither this nor the slow clock has a test yet.
 - A correction that crosses an approval is shown as approved. A state should name the values that its author saw.
 - The list of records reads all of a form's records for each page: 0.4 s at 32,000. Their export takes 18 s.
 - Answers expire with other messages, after 90 days by default. A camp that becomes a collector gets only later answers; origins could resend their current ones.
