@@ -72,7 +72,7 @@ The first version had 106 on seed 501. So durability seems to cost about 8%, but
 | A root's lone message whose second copy crosses 100 bps: the test's limit | 60 s | 180 s | 90 s, and 60 s until it is forwarded |
 | The audit with nets, on real processes | 37 s | 95 s | 99 s |
 
-Early queries are sent only on links. Allowing them on idle nets gave 73 s in one audit. That is on the branch `durability-next`, and has had no other test.
+Early queries are sent only on links. Allowing them on idle nets gave 73 s in one audit. That is commit cc935264, whose change is not applied, and has had no other test.
 
 - **A fixed reserve of four early queries** was spent during a slow burst, and its end then waited. Each early query now triples the idle time that the next one needs.
 - **An idle time of 5 s at every rate** sent too many on a link of 100 bps. It is now the time of 6,000 bits.
@@ -83,7 +83,7 @@ At first a message stayed safe once all its recipients had it. If the only one w
 and two present recipients are simply two holders. Marking the messages of a gone recipient too made the ledger grow with each outage.
 
 That still leaves the other order: the origin closes, and the only recipient loses its disk afterwards. It needs a recipient that is the origin's neighbour, and one of them the root. Answers to forms
-often are such messages, so they need two holders. Requiring that of all messages is the second commit of `durability-next`. It passed 442 of 445 simulator tests: the known issue ended, and two tests
+often are such messages, so they need two holders. Requiring that of all messages is commit 6e5a3757, whose change is not applied. It passed 442 of 445 simulator tests: the known issue ended, and two tests
 rest on a message with one copy. No fuzz seed has run with it, and a copy under a budget may be the obstacle. **It comes first in the next changes.**
 
 ## Checks

@@ -94,7 +94,7 @@ The worst server's p99 on `headquarters` seemed to have risen since 0.3.0. It ha
 ## Memory in open rooms
 
 These are real processes. A server that joins 4,000 open rooms in two minutes reached 220 MB, and then waited for a message for over 100 s, when the run was ended. Each join sends a `Graft` in each tree, and each unacknowledged one keeps a copy of the subtree's rooms.
-If further changes wait while 16 are unacknowledged, and then share one record, it needs 88 MB, of which 74 are there from the start, and the message arrives at once. That is on the branch `scale-grafts`, since the simulation tests have not run on it.
+If further changes wait while 16 are unacknowledged, and then share one record, it needs 88 MB, of which 74 are there from the start, and the message arrives at once. That is commit 33ab1cd0, whose change is not applied, since the simulation tests have not run on it.
 
 ## Open bugs
 

@@ -26,6 +26,10 @@ impl StatusReport {
             (false, false) => "normal",
         };
         let describe_unsent = |counts| match counts {
+            // An undeclared gap would hold the later messages at the other camps.
+            (0, _) if self.node.is_catching_up => {
+                "0 messages, but do not close this camp while it catches up".to_owned()
+            }
             (0, _) => "0 messages, so closing this camp loses none".to_owned(),
             (count, unforwarded_count) => {
                 format!("{unforwarded_count} messages wait for a neighbour, and {count} lack two copies at other camps")

@@ -237,3 +237,14 @@ async fn link_that_is_heard_but_never_connects_raises_a_warning() {
     .await;
     assert_contains(get_report(&hq).await, &["link hq-relay to relay is silent"]);
 }
+
+#[tokio::test]
+async fn status_does_not_advise_closing_a_camp_that_is_catching_up() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let mut report = get_report(&deployment.start_server("hq").await).await;
+    (report.node.unsent_count, report.node.unforwarded_count) = (Some(0), Some(0));
+    for (is_catching_up, expected) in [(true, "do not close this camp"), (false, "closing this camp loses none")] {
+        report.node.is_catching_up = is_catching_up;
+        assert_contains(&report, &[expected]);
+    }
+}
