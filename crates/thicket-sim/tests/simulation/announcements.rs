@@ -1,7 +1,7 @@
 //! Lazy announcements, pulls and detours around links that fade.
 
 use thicket_sim::checker::ViolationKind;
-use thicket_sim::fuzz::{FuzzCase, FuzzMode};
+use thicket_sim::fuzz::{FuzzCase, FuzzMode, GeneratorVersion};
 use thicket_sim::scenario::{Budget, Fade, Priority, Room, Scenario, convert_seconds_to_us};
 use thicket_sim::simulator::{ProtocolTotals, Simulator, SimulatorOptions};
 
@@ -103,7 +103,7 @@ fn nothing_is_announced_without_traffic_or_on_an_allowance() {
 
 #[test]
 fn seeds_with_fades_pass() {
-    assert_seeds_pass(0..24, FuzzMode::Fades);
+    assert_pinned_seeds_pass(0..24, FuzzMode::Fades, GeneratorVersion::LargeRooms);
 }
 
 #[test]

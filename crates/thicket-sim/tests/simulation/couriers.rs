@@ -45,11 +45,13 @@ fn start_trip<'a>(scenario: &'a Scenario, carried_servers: &[u16], root: Option<
     .unwrap()
 }
 
+/// Asserts that node 2 shows the first message within 100 s of the visit.
 /// Returns when node 2 and then node 0 show the second message from the other side.
 fn run_trip(scenario: &Scenario, carried_servers: &[u16], root: Option<u16>) -> [Option<f64>; 2] {
     let mut simulator = start_trip(scenario, carried_servers, root);
     let events = EventLog::attach_to(&mut simulator);
     assert_convergence(simulator);
+    assert_at_most(events.find_shown_time_s(2, "first of 3"), VISIT_S + 100.0);
     [events.find_shown_time_s(2, "second of 3"), events.find_shown_time_s(0, "second of 2")]
 }
 

@@ -73,16 +73,22 @@ fn cut_off_server_keeps_its_time_until_it_has_caught_up() {
 fn known_issue_time_for_all_servers_passes_failure_that_is_many_lossy_hops_away() {
     let mut scenario = build_chain(12, 1200);
     scenario.links.iter_mut().for_each(|link| link.loss = 0.3);
-    let passes_failure = |&seed: &u64| {
+    let measure_excess_s = |seed: u64| {
         let (mut scenario, death_s) = (scenario.clone(), seed as f64);
         scenario.add_node_fault(death_s, None, 11, thicket_sim::scenario::NodeFault::Kill);
         let mut simulator = Simulator::new(&scenario, SimulatorOptions { seed, ..build_options() }).unwrap();
-        (0..3600).step_by(10).map(f64::from).any(|elapsed_s| {
+        let excesses_s = (0..3600).step_by(10).map(f64::from).filter_map(|elapsed_s| {
             run_until_second(&mut simulator, death_s + elapsed_s);
             let status = simulator.get_status(0).unwrap();
-            status.unreachable_servers.is_empty() && status.all_up_to_date_age_s.is_some_and(|age_s| age_s < elapsed_s)
-        })
+            status.all_up_to_date_age_s.filter(|_| status.unreachable_servers.is_empty()).map(|age_s| elapsed_s - age_s)
+        });
+        excesses_s.fold(0.0, f64::max)
     };
-    // About 8 of the 60 runs do, by up to 10 minutes. The known value is four standard deviations above that.
-    assert_known_excess((3000..6000).step_by(50).filter(passes_failure).count() as f64, 0.0, 19.0);
+    let excesses_s = Vec::from_iter((3000..6000).step_by(50).map(measure_excess_s).filter(|&excess_s| excess_s > 0.0));
+    assert!(
+        excesses_s.iter().all(|&excess_s| excess_s <= 900.0),
+        "an excess is above 900 s: excesses_s={excesses_s:?}"
+    );
+    // About 8 of the 60 runs have an excess. The known value is four standard deviations above that.
+    assert_known_excess(excesses_s.len() as f64, 0.0, 19.0);
 }

@@ -4,7 +4,7 @@ use thicket_core::directory::{Access, Change, Description, Role, UserId};
 use thicket_core::{
     Delivery, Draft, Gap, MessageId, MessageKind, Priority, RoomId, SendError, ServerId, TimelineEntry,
 };
-use thicket_sim::fuzz::FuzzMode;
+use thicket_sim::fuzz::{FuzzMode, GeneratorVersion};
 use thicket_sim::scenario::{self, NodeFault, Room};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
@@ -234,12 +234,12 @@ fn fixed_room_fuzz_seeds_pass() {
 
 #[test]
 fn seeds_in_which_an_exit_overtakes_texts_pass() {
-    [394, 824, 934].into_iter().for_each(|seed| assert_seeds_pass(seed..seed + 1, FuzzMode::Rooms));
+    assert_pinned_seeds_pass([394, 824, 934], FuzzMode::Rooms, GeneratorVersion::LargeRooms);
 }
 
 #[test]
 fn seed_that_once_showed_a_withdrawn_text_passes() {
-    assert_seeds_pass(15..16, FuzzMode::Rooms);
+    assert_pinned_seeds_pass([15], FuzzMode::Rooms, GeneratorVersion::LargeRooms);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use thicket_core::directory::{RoomSeed, Roster};
 use thicket_core::{BitClass, Config, Federation, LogId, RoomId, ServerId};
-use thicket_sim::fuzz::{FuzzFailure, FuzzMode, run_to_convergence};
+use thicket_sim::fuzz::{FuzzFailure, FuzzMode, GeneratorVersion, run_to_convergence};
 use thicket_sim::node_config::build_room_seed;
 use thicket_sim::scenario::{NodeFault, Priority, Room, Scenario};
 use thicket_sim::simulator::Simulator;
@@ -181,7 +181,7 @@ fn detects_origin_that_writes_beyond_its_audience_to_a_dead_server() {
 
 #[test]
 fn origin_without_a_follower_among_its_neighbours_has_its_records_stored() {
-    [7, 613].into_iter().for_each(|seed| assert_seeds_pass(seed..seed + 1, FuzzMode::Nets));
+    assert_pinned_seeds_pass([7, 613], FuzzMode::Nets, GeneratorVersion::Scopes);
 }
 
 #[test]

@@ -216,6 +216,11 @@ pub fn assert_seeds_pass(seeds: Range<u64>, mode: FuzzMode) {
     assert_cases_pass(seeds.map(move |seed| CaseId::new(seed, mode)));
 }
 
+/// Like [`assert_seeds_pass`], with a fixed `version` of the generator, so that a new version does not change the scenarios.
+pub fn assert_pinned_seeds_pass(seeds: impl IntoIterator<Item = u64>, mode: FuzzMode, version: GeneratorVersion) {
+    assert_cases_pass(Vec::from_iter(seeds.into_iter().map(|seed| CaseId { seed, mode, version })).into_iter());
+}
+
 /// Returns the case that `seed` had in release 0.3.0, where the seed's range selected the version of the generator.
 pub fn get_recorded_case(seed: u64, mode: FuzzMode) -> CaseId {
     let version = match seed / 100_000_000 {

@@ -3,7 +3,10 @@
 use std::fs;
 use std::path::Path;
 
+use thicket_core::{Config, Federation, Instant, Node};
+use thicket_store::recovery::has_unreported_rollback;
 use thicket_store::rusqlite::types::Value;
+use thicket_store::rusqlite::{Row, params_from_iter};
 use thicket_store::{
     DATABASE_FILE_NAME, FIRST_SCHEMA_VERSION, OpenError, SCHEMA_VERSION, create_backup, restore_backup,
     write_page_checksum,
@@ -119,6 +122,41 @@ fn database_of_first_release_from_after_lost_disk_is_no_later_state_of_its_backu
     assert!(!summary.has_current_accounts);
 }
 
+/// Runs a node of `server` on `storage` until it has stored `message`. The message is supplied through the queue of
+/// restored messages, which the node handles like a neighbour's catch-up.
+fn supply_message_to_node(mut storage: SqliteStorage, server: ServerId, message: &Arc<Message>) -> SqliteStorage {
+    let (_directory, mut supplier) = create_storage();
+    supplier.insert_message(message).unwrap();
+    let columns = "log, sequence, room, kind, is_urgent, user, sent_minute, text_model, bit_count, payload, checksum, \
+        addressing, room_clock";
+    let select_sql = format!("SELECT {columns} FROM messages");
+    let read_values = |row: &Row| (0..13).map(|index| row.get(index)).collect();
+    let values: Vec<Value> = supplier.read(|connection| connection.query_row(&select_sql, [], read_values)).unwrap();
+    let insert_sql = format!("INSERT INTO restored_messages ({columns}) VALUES ({})", ["?"; 13].join(", "));
+    storage.read(|connection| connection.execute(&insert_sql, params_from_iter(&values))).unwrap();
+
+    let config = Config {
+        server,
+        private_key: [1; 32],
+        previous_private_key: None,
+        federation: Arc::new(Federation::new(Vec::new(), 1, 1).unwrap()),
+        roster: Arc::default(),
+        accepts_any_user: false,
+        history_limit: None,
+        carried_servers: Vec::new(),
+        links: Vec::new(),
+        modems: Vec::new(),
+        nets: Vec::new(),
+        text_model: 0,
+    };
+    let now = Instant::default();
+    let mut node = Node::new(config, storage, [2; 32], now, u64::from(message.sent_minute) * 60).unwrap();
+    node.commit(now).unwrap();
+    let mut storage = node.into_storage();
+    assert_eq!(storage.take_restored_message(), Ok(None));
+    storage
+}
+
 #[test]
 fn restore_over_image_of_earlier_release_keeps_no_access() {
     for is_backup_later in [true, false] {
@@ -141,6 +179,9 @@ fn restore_over_image_of_earlier_release_keeps_no_access() {
         let mut storage = SqliteStorage::open(image.path()).unwrap();
         storage.claim_database(&identity).unwrap();
         assert_eq!(storage.load_recovery_state().unwrap().is_beyond_written_end(id), !is_backup_later);
+        assert_eq!(storage.read(has_unreported_rollback), Ok(false));
+        let mut storage = supply_message_to_node(storage, identity.id, &later_message);
+        assert_eq!(storage.read(has_unreported_rollback), Ok(!is_backup_later));
     }
 }
 

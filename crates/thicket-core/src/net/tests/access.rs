@@ -247,10 +247,16 @@ fn station_invites_one_of_inferior_term_although_neither_sends_plans() {
     assert_eq!(datagram.map(|datagram| datagram.len()), Some(GRANT_BYTES));
 }
 
-#[test]
-fn plan_follows_grant_although_rival_coordinator_is_heard_in_every_cycle() {
-    // At this rate a slot holds a grant or a frame, and not both.
-    let (config, mut now) = (build_config(1, &NetConfig { bps: 100.0, ..build_net_config() }), Instant::default());
+#[derive(Debug, PartialEq)]
+enum DatagramKind {
+    Grant,
+    Plan,
+    Other,
+}
+
+/// Returns what station 1 transmits at `bps` in two cycles, in each of which it hears a rival coordinator.
+fn list_datagrams_with_rival_coordinator(bps: f64) -> Vec<DatagramKind> {
+    let (config, mut now) = (build_config(1, &NetConfig { bps, ..build_net_config() }), Instant::default());
     let (mut station, mut rng) = (NetStation::new(now, &config, NetId(0)), ChaCha12Rng::seed_from_u64(1));
     let rival_term = station.keys.start_term([8; 16], (2, STATION_COUNT), (0, 0));
     let term = station.keys.start_term([7; 16], (0, STATION_COUNT), (0, 1));
@@ -261,17 +267,35 @@ fn plan_follows_grant_although_rival_coordinator_is_heard_in_every_cycle() {
     let mut source = ByteSource { direction: Direction::Up, bytes: Vec::new() };
     station.handle_access(now, term, &build_plan_frame(0), false, false);
 
-    let mut lengths = Vec::new();
+    let mut datagrams = Vec::new();
     for _ in 0..2 {
         let rival_frame = build_plan_frame(2);
         station.handle_access(now, rival_term, &rival_frame, true, false);
         let cycle_end = now.add_seconds(schedule.cycle_s);
         while now < cycle_end {
-            lengths.extend(
-                station.poll_transmit(now, rival_frame.path, &mut source, &mut rng).map(|datagram| datagram.len()),
-            );
+            datagrams.extend(station.poll_transmit(now, rival_frame.path, &mut source, &mut rng));
             now = now.add_seconds(0.01);
         }
     }
-    assert_eq!(Vec::from_iter(lengths.iter().map(|&length| length == GRANT_BYTES)), [true, false], "{lengths:?}");
+    let has_plan = |plaintext: Vec<u8>| {
+        NetFrame::decode(&mut crate::BitReader::new(&plaintext.into()), STATION_COUNT).unwrap().plan.is_some()
+    };
+    let classify_datagram = |datagram: Vec<u8>| match station.keys.read_datagram(&datagram, Some(term)) {
+        _ if datagram.len() == GRANT_BYTES => DatagramKind::Grant,
+        Opened::Frame(_, plaintext) if has_plan(plaintext.clone()) => DatagramKind::Plan,
+        _ => DatagramKind::Other,
+    };
+    datagrams.into_iter().map(classify_datagram).collect()
+}
+
+#[test]
+fn plan_follows_grant_although_rival_coordinator_is_heard_in_every_cycle() {
+    // At this rate a slot holds a grant or a frame, and not both.
+    assert_eq!(list_datagrams_with_rival_coordinator(100.0), [DatagramKind::Grant, DatagramKind::Plan]);
+}
+
+#[test]
+fn plan_follows_grant_at_200_bps_although_rival_coordinator_is_heard_in_every_cycle() {
+    let kinds = list_datagrams_with_rival_coordinator(200.0);
+    assert!(kinds.starts_with(&[DatagramKind::Grant, DatagramKind::Plan]), "kinds={kinds:?}");
 }
