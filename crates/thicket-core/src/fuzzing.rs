@@ -59,10 +59,15 @@ pub fn check_wire_round_trips(input: &[u8]) {
         assert_eq!(FrameHeader::decode(&mut BitReader::new(writer.as_payload())), Ok(header));
     }
     let station_count = 2 + input.len() % 31;
-    if let Ok(frame) = NetFrame::decode(&mut BitReader::new(&payload), station_count) {
+    if let Ok(mut frame) = NetFrame::decode(&mut BitReader::new(&payload), station_count) {
+        // The decoder accepts a `window_length` without `repairs`, which the encoder omits.
+        let segments =
+            [frame.segment.as_mut().map(|entry| &mut entry.1), frame.forwarded.as_mut().map(|entry| &mut entry.1)];
+        for segment in segments.into_iter().flatten().filter(|segment| segment.repairs.is_empty()) {
+            segment.window_length = 0;
+        }
         let encoded = frame.encode(station_count);
-        let decoded = NetFrame::decode(&mut BitReader::new(encoded.as_payload()), station_count);
-        assert_eq!(decoded.map(|frame| frame.encode(station_count).into_payload()), Ok(encoded.into_payload()));
+        assert_eq!(NetFrame::decode(&mut BitReader::new(encoded.as_payload()), station_count), Ok(frame));
     }
     if let Ok(item) = NetItem::decode(&mut BitReader::new(&payload), 5) {
         let mut writer = BitWriter::default();

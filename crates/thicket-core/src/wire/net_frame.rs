@@ -261,7 +261,7 @@ impl Acknowledgement {
     fn decode(reader: &mut BitReader) -> DecodeResult<Self> {
         let next = reader.read_bits(32)?;
         let counts = read_option(reader, |reader| Ok((read_symbol_count(reader, 6)?, read_symbol_count(reader, 5)?)))?;
-        let (span, deficit) = counts.unwrap_or_default();
+        let (span, deficit) = counts.filter(|&(span, _)| span > 0).unwrap_or_default();
         Ok(Self { next, span, deficit })
     }
 }
