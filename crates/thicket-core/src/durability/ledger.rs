@@ -342,12 +342,12 @@ impl Ledger {
                         continue;
                     }
                     let recipients = list_recipients(message);
-                    // Two recipients that have it are two holders. Nearly all answers have one collector, whose totals must survive its disk.
+                    // Two recipients that have it are two holders. One suffices only where the roster has no third server.
                     let set = match recipients.first() {
                         None => &mut copies.unaddressed,
                         Some(&server)
                             if recipients.len() == 1
-                                && !(has_two_peers && message.kind == MessageKind::FORM_ANSWER)
+                                && !has_two_peers
                                 && is_present(&self.holders, server, HOLDER_TIMEOUT_S)
                                 && !copies.find_held(server, &sequence).is_empty() =>
                         {

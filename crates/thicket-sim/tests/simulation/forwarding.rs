@@ -689,8 +689,7 @@ fn delivered_message_survives_its_recipient_its_origin_and_any_other_server() {
 }
 
 #[test]
-#[should_panic(expected = "the message is lost")]
-fn known_issue_message_for_one_neighbor_is_lost_if_its_origin_closes_and_that_neighbor_is_wiped_afterwards() {
+fn message_for_one_neighbor_survives_if_its_origin_closes_and_that_neighbor_is_wiped_afterwards() {
     let mut scenario = build_network(1200, (1..5).map(|leaf| (0, leaf)));
     scenario.rooms.push(Room::new("pair".to_owned(), vec![0, 1]));
     scenario.add_room_message(SEND_S, 1, 2, Priority::Normal, "order");
