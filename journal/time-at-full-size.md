@@ -1,12 +1,49 @@
 # Where the time goes at the full size
 
-All figures are from the simulator at 6822d618, in one run of the acceptance generator's `mixed-faults --nodes 2500 --seed 501`. There are 3,709 links, 132 nets and 25 messages/s for an hour.
+All figures are from the simulator, in one run of the acceptance generator's `mixed-faults --nodes 2500 --seed 501`. There are 3,709 links, 132 nets and 25 messages/s for an hour.
 A quarter of the camps and eight hubs are off for 20 minutes, a tenth of the servers then lose power for a minute, and some lose their disks. `thicket sim run` prints these tables.
+
+## With scoped logs and announced cycles, at f4e0e164
+
+Of 89,873 sends, 85,353 were saved, 4,520 failed at servers that were off, and none was refused. All 8,088,038 deliveries happened, and neither checker found a violation.
+The limit now has turns on nets and queues into thin cuts. Scope, the nets' changes and durability all came since the first run, and **their gains were not measured separately** at this size.
+
+| Seconds until shown | All | Limit | Bystanders | Limit | Before | Target |
+|---|---|---|---|---|---|---|
+| Delivery, p50 | 11.2 | 6.6 | 10.3 | 6.3 | 10.7 | |
+| Delivery, p99 | 1,333 | 1,087 | 71 | 17.2 | 165 | 120 |
+| Worst server's p99 | 3,401 | 1,451 | **2,329** | 196 | 7,902 | 600 |
+| Median message: half of its servers; 90%; the last | 10.4; 28.7; 336 | 6.2; 10.4; 17.5 | 9.4; 18.5; 35.0 | 5.8; 8.3; 11.3 | 10.0; 22.1; 48.3 | |
+| Slowest 1% of messages: the same | 430; 1,607; 2,465 | 139; 1,148; 1,358 | 69; 148; 654 | 16.5; 21.1; 99.8 | 163; 818; 1,843 | |
+
+The longest catch-up is **2,345 s**, against a target of 1,800.
+
+| Share of a delivery's time | First 90% of a message's servers | Last 10% | Main cause for the last 10% |
+|---|---|---|---|
+| Mean | 30.7 s | 460.0 s | |
+| Propagation | 25% | 2% | 17% |
+| Sending | 6% | 1% | 0% |
+| Waiting in a queue or for a route | 33% | 40% | 46% |
+| Waiting for a resend | 2% | 1% | 4% |
+| Waiting for the origin's earlier messages | 6% | 12% | 12% |
+| Waiting for a fault to end | 28% | 45% | 22% |
+
+Computing and disk writes take no simulated time. A server's busiest transmitter sends for 13% of the time at the median server, and 73% at the 90th percentile.
+
+| Why the last were last | Where | Area |
+|---|---|---|
+| The five worst bystanders have a p99 of 1,386 to 2,329 s, against limits of 17 to 26 | Four are on nets of 100 to 1,200 bps that are 76 to 92% busy. One is behind a link of 600 bps | Nets: catch-up |
+| The slowest 1% of all deliveries take 1,581 s: outage 823, queueing 657, order 81 | Six of the ten costliest hops are on nets that are about 90% busy | Nets: catch-up |
+| The slowest 1% of bystanders take 181 s: queueing 95, order 50 | Nine of the ten costliest hops are links. The second has 32,000 bps and is 3% busy, so it waits for something other than airtime, which is not traced | Links: capacity |
+
+The run needed 10.2 GB and 6,036 s of CPU time. It shared the machine, so its 29 minutes say nothing.
+
+## The first run, at 6822d618
 
 Every checked promise was kept; the healthy-path bound does not apply with nets. Of 89,873 sends, 85,352 were saved, 4,520 failed at servers that were off, and **one was refused**.
 24 of 8,088,036 deliveries never happened, which the checker attributes to an origin's lost disk. The last delivery came about 6,000 s after the last send.
 
-## How long it took
+### How long it took
 
 The limit is a model with the run's own messages and faults: flooding over every working link with ideal resends, and then a queue at each receiver. It omits queues at other cuts and turns on nets,
 so it is too low on nets. A bystander is a delivery whose origin and receiver were neither in an outage nor catching up.
@@ -21,7 +58,7 @@ so it is too low on nets. A bystander is a delivery whose origin and receiver we
 
 The typical delivery is within twice the limit. The bystanders' p99 is 11 times the limit, and the worst server's 145 times.
 
-## What the time was spent on
+### What the time was spent on
 
 Computing and disk writes take no simulated time. Real servers were not run at this size in this configuration.
 
@@ -38,7 +75,7 @@ Computing and disk writes take no simulated time. Real servers were not run at t
 A server's busiest transmitter sends for 20% of the time at the median server, 77% at the 90th percentile and 99.6% at the busiest. Otherwise servers wait for frames.
 On links, text is 11.6% of the wire bits, message headers 5.9%, frame headers and modem overhead 55.3%, parity 15.4% and control 7.0%.
 
-## Why the last were last
+### Why the last were last
 
 They waited in queues. A fault had affected an end of 59% of the deliveries to the last 10%, but waiting for the fault's end was the main cause of only 18%.
 
@@ -52,7 +89,7 @@ The last row leaves out only the ends that were stopped, partitioned or catching
 
 The scenario overloads some camps even without faults: 384 cuts are over 80% full, and the fullest needs 382 bps and has 156. That count takes a daily budget as a steady rate, so it includes metered terminals that an hour does not exhaust.
 
-## The simulator's own time
+### The simulator's own time
 
 On a quiet 32-core AMD EPYC virtual machine the run took 470 s and 17.6 GB for 10,190 simulated seconds, with 6,639 s of CPU time. The limit on 32 cores is therefore 207 s, and 14 cores were busy on average.
 [parallel-simulator.md](parallel-simulator.md#what-stands-in-the-way) has what stands in the way.
