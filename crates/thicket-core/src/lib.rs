@@ -3,36 +3,26 @@
 #![forbid(unsafe_code)]
 
 mod admission;
-mod audience;
 mod broadcast;
 mod bundle;
-mod config;
-mod config_error;
-pub mod directory;
 mod durability;
 mod engine;
 mod event;
-mod federation;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
 mod health;
 mod hints;
 mod link;
 mod log;
-mod message;
 mod net;
 mod node;
 mod node_bundles;
 mod node_config;
 mod node_forms;
 mod node_rooms;
-mod range_set;
 mod receipts;
 mod replication;
-mod room_set;
 mod status;
-mod storage;
-mod time;
 mod token_bucket;
 mod trace;
 mod tree;
@@ -60,10 +50,13 @@ pub use storage::{
     Relation, Rollback, SendOrder, StateEntry, Storage, StorageError, StoredAcknowledgement, TimelineEntry,
     get_followed_rooms_key, parse_log_state_key,
 };
+use thicket_base::{audience, config, config_error, federation, message, range_set, room_set, storage, time};
+pub use thicket_directory as directory;
 pub use time::Instant;
 pub use tree::plan_layout;
 pub use wire::bits::{BitReader, BitWriter};
 pub use wire::descriptor::Placement;
+pub use wire::lineage::{get_continued_log, names_written_log};
 pub use wire::payload_length::count_payload_length_bits;
 pub use wire::receipt::Receipts;
 pub use wire::relation::prepend_target;

@@ -1,17 +1,16 @@
-//! Checks that the imports between the top-level modules of this crate, and between the files of `directory`, point only downward.
+//! Checks that the imports between the top-level modules of each large crate point only downward.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
 /// From the top. A module may import only those of later layers.
-const LAYERS: &[&[&str]] = &[
+const CORE_LAYERS: &[&[&str]] = &[
     &["lib", "fuzzing"],
     &["node_bundles", "node_config", "node_forms", "node_rooms"],
     &["node"],
     &["engine"],
     &["event"],
-    &["directory"],
     &["admission", "bundle", "durability", "hints", "receipts", "health"],
     &["broadcast"],
     &["replication"],
@@ -19,12 +18,18 @@ const LAYERS: &[&[&str]] = &[
     &["net"],
     &["link"],
     &["wire"],
-    &["status", "storage", "trace"],
+    &["status", "token_bucket", "trace"],
+];
+
+const BASE_LAYERS: &[&[&str]] = &[
+    &["lib"],
+    &["storage", "wire"],
     &["config"],
     &["audience"],
     &["federation"],
-    &["room_set", "token_bucket"],
-    &["config_error", "message", "range_set", "time"],
+    &["room_set"],
+    &["message"],
+    &["config_error", "range_set", "time"],
 ];
 
 /// Returns the code of the file or directory at `path`, without comments and unit tests.
@@ -44,9 +49,23 @@ fn split_identifiers(code: &str) -> impl Iterator<Item = &str> {
     code.split(|character: char| !character.is_alphanumeric() && character != '_').filter(|word| !word.is_empty())
 }
 
+fn get_source_directory(package: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name(package).join("src")
+}
+
 #[test]
-fn modules_import_only_from_lower_layers() {
-    let source_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
+fn core_modules_import_only_from_lower_layers() {
+    check_layers("thicket-core", CORE_LAYERS, ("engine", "replication"));
+}
+
+#[test]
+fn base_modules_import_only_from_lower_layers() {
+    check_layers("thicket-base", BASE_LAYERS, ("storage", "message"));
+}
+
+/// `known_import` is a module and one that it imports, which shows that the code was parsed.
+fn check_layers(package: &str, layers: &[&[&str]], known_import: (&str, &str)) {
+    let source_directory = get_source_directory(package);
     let root_code = read_code(&source_directory.join("lib.rs"));
     let mut exporting_modules = BTreeMap::new();
     for statement in root_code.split("pub use ").skip(1) {
@@ -67,10 +86,11 @@ fn modules_import_only_from_lower_layers() {
             .or_default()
             .extend(modules.filter(|other| *other != module).map(str::to_owned));
     }
-    assert!(imports["engine"].contains("replication"), "the imports were not parsed");
-    let find_layer = |module: &str| LAYERS.iter().position(|layer| layer.contains(&module));
+    assert!(imports[known_import.0].contains(known_import.1), "the imports were not parsed");
+    let find_layer = |module: &str| layers.iter().position(|layer| layer.contains(&module));
     for (module, names) in &imports {
-        let layer = find_layer(module).unwrap_or_else(|| panic!("module {module} is missing from LAYERS"));
+        let layer =
+            find_layer(module).unwrap_or_else(|| panic!("module {module} is missing from the layers of {package}"));
         for name in names {
             assert!(
                 find_layer(name).is_none_or(|other| other > layer),
@@ -80,7 +100,7 @@ fn modules_import_only_from_lower_layers() {
     }
 }
 
-/// The files of `directory`, from the top. Its `mod.rs` declares their shared state, and is in no layer.
+/// The files of `thicket-directory`, from the top. Its `lib.rs` declares their shared state, and is in no layer.
 const DIRECTORY_LAYERS: &[&[&str]] = &[
     // The inputs.
     &["persistence", "timeline", "timers", "held"],
@@ -116,10 +136,10 @@ const DIRECTORY_LAYERS: &[&[&str]] = &[
 /// Those files all extend `Directory` and `Room`, so their calls need no import.
 #[test]
 fn directory_files_import_and_call_only_lower_layers() {
-    let paths = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("src/directory")).unwrap();
+    let paths = fs::read_dir(get_source_directory("thicket-directory")).unwrap();
     let read_file = |path: PathBuf| (path.file_stem().unwrap().to_str().unwrap().to_owned(), read_code(&path));
     let mut files = BTreeMap::from_iter(paths.map(|entry| read_file(entry.unwrap().path())));
-    files.retain(|file, _| !["mod", "tests"].contains(&file.as_str()));
+    files.retain(|file, _| !["lib", "tests"].contains(&file.as_str()));
     let find_layer = |file: &str| DIRECTORY_LAYERS.iter().position(|layer| layer.contains(&file));
     let list_names = |code: &str, prefix: &str| {
         BTreeSet::from_iter(

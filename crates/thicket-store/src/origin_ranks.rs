@@ -11,6 +11,7 @@ use std::ops::{Range, RangeInclusive};
 use rusqlite::{Connection, OptionalExtension, Result, params};
 use thicket_core::{
     Delivery, LogId, Message, MessageId, MessageKind, RANK_CLOCK_SHIFT, RANK_ORIGIN_SHIFT, RoomId, SendOrder, ServerId,
+    get_continued_log, names_written_log,
 };
 
 use crate::history::{OrderKey, raise_rank};
@@ -85,7 +86,7 @@ fn find_header(connection: &Connection, log: LogId) -> Result<Option<Message>> {
 /// whereas lineage records overtake a backlog.
 fn precedes_loss_notice(connection: &Connection, id: MessageId) -> Result<bool> {
     if id.sequence >= MAX_SEQUENCE_BEFORE_NOTICE
-        || find_header(connection, id.log)?.is_none_or(|header| header.get_continued_log().is_some())
+        || find_header(connection, id.log)?.is_none_or(|header| get_continued_log(&header).is_some())
     {
         return Ok(false);
     }
@@ -97,7 +98,7 @@ fn precedes_loss_notice(connection: &Connection, id: MessageId) -> Result<bool> 
     let messages: Vec<_> = statement.query_map(parameters, decode_message)?.collect::<Result<_>>()?;
     let (records, notices): (Vec<_>, Vec<_>) =
         messages.iter().partition(|message| message.kind == MessageKind::Lineage);
-    Ok(records.iter().any(|record| record.names_written_log()) && notices.iter().all(|notice| notice.id > id))
+    Ok(records.iter().any(|record| names_written_log(record)) && notices.iter().all(|notice| notice.id > id))
 }
 
 /// Returns `log`, and the logs before it on its disk, as far as the timeline has put none of their messages in order.
@@ -107,7 +108,7 @@ fn list_unordered_logs(connection: &Connection, log: LogId) -> Result<Vec<LogId>
     )?;
     let (mut logs, mut last_log) = (vec![log], log);
     while let Some(message) = find_header(connection, last_log)?
-        && let Some(log) = message.get_continued_log().filter(|log| !logs.contains(log))
+        && let Some(log) = get_continued_log(&message).filter(|log| !logs.contains(log))
         && !ordered_row.exists(params![encode_log(log), encode_delivery(Delivery::Recovered)])?
     {
         logs.push(log);

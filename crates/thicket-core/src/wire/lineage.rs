@@ -33,18 +33,16 @@ pub struct LineageRecord {
     pub continues_first_entry: bool,
 }
 
-impl Message {
-    /// Returns whether this lineage record names an earlier log that has messages.
-    pub fn names_written_log(&self) -> bool {
-        let has_messages = |entry: &LineageEntry| matches!(entry, LineageEntry::Predecessor { end: 1.., .. });
-        decode_lineage(&self.payload).is_ok_and(|record| record.entries.iter().any(has_messages))
-    }
+/// Returns whether the lineage `record` names an earlier log that has messages.
+pub fn names_written_log(record: &Message) -> bool {
+    let has_messages = |entry: &LineageEntry| matches!(entry, LineageEntry::Predecessor { end: 1.., .. });
+    decode_lineage(&record.payload).is_ok_and(|record| record.entries.iter().any(has_messages))
+}
 
-    /// Returns the log that was written before that of this header, on the same disk.
-    pub fn get_continued_log(&self) -> Option<LogId> {
-        let record = decode_lineage(&self.payload).ok().filter(|record| record.continues_first_entry)?;
-        Some(LogId { incarnation: record.entries.first()?.get_log().0, ..self.id.log })
-    }
+/// Returns the log that was written before that of `header`, on the same disk.
+pub fn get_continued_log(header: &Message) -> Option<LogId> {
+    let record = decode_lineage(&header.payload).ok().filter(|record| record.continues_first_entry)?;
+    Some(LogId { incarnation: record.entries.first()?.get_log().0, ..header.id.log })
 }
 
 /// A log whose header names only the log that it continues, as after most restarts.

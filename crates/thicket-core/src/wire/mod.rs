@@ -1,7 +1,6 @@
 //! The syntax of everything that crosses a link. `docs/protocol/transport.md` is its specification.
 
 pub mod batch;
-pub mod bits;
 pub mod body;
 pub mod congestion;
 pub mod control;
@@ -9,8 +8,6 @@ pub mod descriptor;
 pub mod destination;
 pub mod durability;
 pub mod expiry;
-pub mod field_model;
-pub mod fields;
 #[cfg(test)]
 mod fixtures;
 pub mod frame;
@@ -28,17 +25,17 @@ pub mod net_item;
 pub mod payload_length;
 mod range_coder;
 pub mod receipt;
-pub mod relation;
 pub mod room_clock;
 pub mod room_code;
 pub mod spending;
 pub mod stream_coder;
 pub mod survey;
 mod type_code;
-pub mod user_code;
 pub mod user_table;
 pub mod vouched;
 pub mod window_code;
+
+pub use thicket_base::wire::{bits, field_model, fields, relation, user_code};
 
 /// Sent in the first control record of each session. The handshake, the frame header and the start of that record
 /// are the same in all versions, so that a mismatch can be reported.

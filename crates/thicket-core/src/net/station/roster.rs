@@ -18,16 +18,6 @@ use crate::wire::net_frame::NetFrame;
 /// No server has this index, and no key results from this point.
 const UNKNOWN_STATION: Station = Station { server: ServerId(u16::MAX), public_key: [0; 32], is_retired: false };
 
-impl NetConfig {
-    /// Returns whether this net differs from `previous` only in keys, retirements and further stations.
-    pub(crate) fn continues(&self, previous: &Self) -> bool {
-        let mut pairs = self.stations.iter().zip(&previous.stations);
-        self.stations.len() >= previous.stations.len()
-            && pairs.all(|(station, previous)| station.server == previous.server)
-            && *previous == Self { stations: previous.stations.clone(), ..self.clone() }
-    }
-}
-
 /// Returns net `id` without this station's own retirement, which takes effect when it has reached the others.
 pub(super) fn build_net_config(config: &Config, id: NetId) -> NetConfig {
     let mut net = config.nets[id.0].clone();
