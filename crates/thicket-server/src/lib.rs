@@ -31,5 +31,7 @@ pub use connections::fuzzing::check_link_request;
 #[cfg(fuzzing)]
 pub use links::ardop::fuzzing::check_ardop_streams;
 #[cfg(fuzzing)]
+pub use links::at::fuzzing::check_at_stream;
+#[cfg(fuzzing)]
 pub use links::kiss::fuzzing::{check_ax25_header, check_kiss_stream};
 pub use server::{Server, ServerContext};

@@ -1,8 +1,11 @@
 //! Adapters that carry the node's datagrams to modems.
 
 pub(crate) mod ardop;
+#[allow(dead_code, reason = "the adapters that use it follow")]
+pub(crate) mod at;
 mod device;
 pub(crate) mod kiss;
+pub(crate) mod stream;
 #[cfg(test)]
 mod testing;
 mod udp;

@@ -15,16 +15,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use framing::{FrameDecoder, encode_frame, encode_immediate_access};
-use monitoring::{ReadMonitor, SerialMonitor};
-use route::Endpoint;
+use monitoring::ReadMonitor;
 pub(crate) use route::Route;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
-use tokio_serial::SerialStream;
 use tokio_util::either::Either;
 
-use super::device::{Device, FrameQueue, FrameSink, IO_TIMEOUT, OutgoingFrame, Protocol, connect_tcp};
+use super::device::{Device, FrameQueue, FrameSink, IO_TIMEOUT, OutgoingFrame, Protocol};
+use super::stream::{Endpoint, Stream};
 use super::{AdapterStatus, Adapters, Modem, ReceivedFrame};
 
 /// A serial TNC forgets its settings in a power cut that the host does not notice, so they are repeated this often.
@@ -39,7 +37,7 @@ pub(super) struct KissModem {
 impl KissModem {
     /// Only the modem of a net with carrier sense `needs_immediate_access`. Mercury, which has none, would transmit the commands as data.
     pub fn open(adapters: &mut Adapters, route: Route, needs_immediate_access: bool) -> Self {
-        let device = adapters.open_device(format!("kiss {}", route.endpoint), route.endpoint.clone());
+        let device = adapters.open_device(format!("kiss {}", route.endpoint), Tnc(route.endpoint.clone()));
         let settings = if needs_immediate_access { encode_immediate_access(route.port) } else { Vec::new() };
         Self { device, route, settings }
     }
@@ -60,33 +58,21 @@ impl Modem for KissModem {
     }
 }
 
-impl Protocol for Endpoint {
-    async fn run_connection(&self, outgoing: &mut FrameQueue, incoming: &FrameSink) -> io::Result<Infallible> {
-        let stream = open_stream(self).await?;
-        let (read_monitor, serial_monitor) = (
-            if let Either::Left(stream) = &stream { ReadMonitor::new(stream)? } else { None },
-            if let Self::Serial { path, .. } = self { Some(SerialMonitor::new(path)?) } else { None },
-        );
-        let (reader, writer) = tokio::io::split(stream);
-        outgoing.resume_sending();
-        tokio::select! {
-            result = receive_frames(reader, incoming) => result,
-            result = send_frames(writer, outgoing, read_monitor) => result,
-            Some(error) = async { Some(serial_monitor?.wait_for_change().await) } => Err(error),
-        }
-    }
-}
+#[derive(Debug)]
+struct Tnc(Endpoint);
 
-async fn open_stream(endpoint: &Endpoint) -> io::Result<Either<TcpStream, SerialStream>> {
-    match endpoint {
-        Endpoint::Tcp(address) => connect_tcp(*address).await.map(Either::Left),
-        Endpoint::Serial { path, baud } => {
-            let mut stream = SerialStream::open(&tokio_serial::new(path.to_string_lossy(), *baud))?;
-            // A pseudo-terminal keeps `TIOCEXCL` after a crash. The `flock` that remains keeps a second server out.
-            #[cfg(unix)]
-            stream.set_exclusive(false)?;
-            Ok(Either::Right(stream))
-        }
+impl Protocol for Tnc {
+    async fn run_connection(&self, outgoing: &mut FrameQueue, incoming: &FrameSink) -> io::Result<Infallible> {
+        let exchange_frames = |stream: Stream| async move {
+            let read_monitor = if let Either::Left(stream) = &stream { ReadMonitor::new(stream)? } else { None };
+            let (reader, writer) = tokio::io::split(stream);
+            outgoing.resume_sending();
+            tokio::select! {
+                result = receive_frames(reader, incoming) => result,
+                result = send_frames(writer, outgoing, read_monitor) => result,
+            }
+        };
+        self.0.run_with_stream(exchange_frames).await
     }
 }
 

@@ -1,15 +1,9 @@
-//! Notices what KISS itself does not report: a TNC that has stopped reading, and a serial port that another program has changed.
+//! Notices a TNC that has stopped reading, which KISS itself does not report.
 
-use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use rustix::fs::{Mode, OFlags};
-use rustix::termios::tcgetattr;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep};
 
@@ -21,7 +15,6 @@ const READ_CHECK_BYTES: usize = 1024;
 const READ_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A TNC that leaves bytes unread for this time has stalled.
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
-const SERIAL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Watches the receive queue of a TNC on this machine. The kernel would otherwise buffer minutes of frames for a stalled one.
 pub(super) struct ReadMonitor {
@@ -79,44 +72,4 @@ impl ReadMonitor {
         }
         false
     }
-}
-
-pub(super) struct SerialMonitor {
-    port: File,
-    path: PathBuf,
-    settings: String,
-}
-
-impl SerialMonitor {
-    pub fn new(path: &Path) -> io::Result<Self> {
-        // The stream lends out no descriptor, and `O_NOCTTY` keeps the port from becoming this process's terminal.
-        let flags = OFlags::RDONLY | OFlags::NOCTTY | OFlags::NONBLOCK | OFlags::CLOEXEC;
-        let port = File::from(rustix::fs::open(path, flags, Mode::empty())?);
-        Ok(Self { settings: read_line_settings(&port)?, port, path: path.to_owned() })
-    }
-
-    /// Returns why the port has to be opened again.
-    pub async fn wait_for_change(self) -> io::Error {
-        loop {
-            sleep(SERIAL_CHECK_INTERVAL).await;
-            if let Err(error) = self.check_port() {
-                return error;
-            }
-        }
-    }
-
-    fn check_port(&self) -> io::Result<()> {
-        if std::fs::metadata(&self.path)?.rdev() != self.port.metadata()?.rdev() {
-            return Err(io::Error::other("the name now belongs to another device"));
-        } else if read_line_settings(&self.port)? != self.settings {
-            return Err(io::Error::other("another program has changed the port's speed or mode"));
-        }
-        Ok(())
-    }
-}
-
-fn read_line_settings(port: impl AsFd) -> io::Result<String> {
-    let settings = tcgetattr(port)?;
-    let modes = (settings.input_modes, settings.output_modes, settings.control_modes, settings.local_modes);
-    Ok(format!("{modes:?} {}", settings.output_speed()))
 }

@@ -1,15 +1,12 @@
 //! Which TNC, port and address header belong to a link or net.
 
-use std::fmt;
-use std::net::SocketAddr;
-use std::path::PathBuf;
-
 use anyhow::{Context, Result, bail, ensure};
 
 use thicket_config::{AX25_ADDRESS_BYTES, AX25_HEADER_BYTES};
 
 use super::framing::DataFrame;
 use crate::config::KissConfig;
+use crate::links::stream::Endpoint;
 
 const DEFAULT_BAUD: u32 = 9600;
 // Flags in the last byte of an AX.25 address.
@@ -20,22 +17,6 @@ const AX25_LAST_ADDRESS_BIT: u8 = 0x01;
 const AX25_UI_FIELDS: [u8; 2] = [0x03, 0xf0];
 /// The customary destination of a frame for all stations.
 const AX25_BROADCAST_CALLSIGN: &str = "QST";
-
-/// The connection to a TNC.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Endpoint {
-    Tcp(SocketAddr),
-    Serial { path: PathBuf, baud: u32 },
-}
-
-impl fmt::Display for Endpoint {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Tcp(address) => address.fmt(formatter),
-            Self::Serial { path, .. } => path.display().fmt(formatter),
-        }
-    }
-}
 
 #[derive(Clone, Debug)]
 pub(crate) struct Route {
@@ -49,13 +30,7 @@ pub(crate) struct Route {
 
 impl Route {
     pub fn new(config: &KissConfig) -> Result<Self> {
-        let endpoint = match (config.tcp, &config.serial, config.baud) {
-            (Some(address), None, None) => Endpoint::Tcp(address),
-            (Some(_), None, Some(baud)) => bail!("baud is {baud}, but applies only to serial"),
-            (None, Some(_), Some(0)) => bail!("baud is 0, but must be positive"),
-            (None, Some(path), baud) => Endpoint::Serial { path: path.clone(), baud: baud.unwrap_or(DEFAULT_BAUD) },
-            _ => bail!("exactly one of tcp and serial must be set"),
-        };
+        let endpoint = Endpoint::new(config.tcp, config.serial.as_deref(), config.baud, DEFAULT_BAUD)?;
         ensure!(config.port < 16, "port is {}, but must be 0 to 15", config.port);
         let [outgoing_header, incoming_header] =
             match (config.station, config.peer_station, &config.callsign, &config.peer_callsign) {

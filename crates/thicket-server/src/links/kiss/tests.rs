@@ -4,9 +4,10 @@ use std::path::Path;
 use std::process::Stdio;
 
 use tokio::io::AsyncBufReadExt;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 use tokio_serial::SerialPort;
+use tokio_serial::SerialStream;
 
 use super::framing::DataFrame;
 use super::*;
@@ -84,9 +85,9 @@ async fn serial_port_is_locked_without_the_exclusive_flag() {
     let directory = tempfile::tempdir().unwrap();
     let endpoint = Endpoint::Serial { path: directory.path().join("tty"), baud: 9600 };
     let _master = create_serial_device(&directory.path().join("tty"));
-    let Either::Right(stream) = open_stream(&endpoint).await.unwrap() else { panic!("the endpoint is serial") };
+    let Either::Right(stream) = endpoint.open_stream().await.unwrap() else { panic!("the endpoint is serial") };
     assert!(!stream.exclusive());
-    assert!(open_stream(&endpoint).await.is_err());
+    assert!(endpoint.open_stream().await.is_err());
 }
 
 #[tokio::test]
