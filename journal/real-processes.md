@@ -130,3 +130,10 @@ The example federation with 1,200 bps to Jérémie, seed 201. The table has the 
 | c901d35, at time scales of 10 and 40 | +5%, 0%, +4%, +4% | 17 of 20 within 15%; -24% to +22% | -2%, -1%, +4%, -6% |
 
 An idle hour is now about 550 bytes, or 15 frames, so three frames more or fewer are 20%.
+
+## 2,500 servers under faults
+
+**The question,** written before the run: do 2,500 real servers keep every promise on `mixed-faults` while one machine loses power, and do their latencies agree with the simulator's?
+If they agree, the simulator's figures for later commits stand for real servers too. The run also gives the daemon's memory and CPU time with scoped logs, which start at 1,500 servers and have run only in the simulator.
+
+One machine cannot answer it: 3,000 servers starved on 80 cores. At 8 cores for 200 servers, 13 machines are the fewest. The commands were first tried with 100 servers on two hosts of one machine, and with one host of the 13.
