@@ -2,15 +2,18 @@
 
 pub mod accounts;
 mod api;
-pub mod camps;
+mod clients;
+mod clock;
 pub mod config;
 pub mod connections;
+mod context;
 pub mod driver;
 pub mod files;
 mod http;
 pub mod keys;
 mod links;
 mod matrix;
+mod mutex;
 mod ntfy;
 pub mod operator;
 pub mod problems;
@@ -22,16 +25,19 @@ pub mod roster;
 mod server;
 mod service;
 pub mod spreadsheet;
+pub mod status;
 pub mod testing;
 pub mod text;
 mod web;
 
 #[cfg(fuzzing)]
 pub use connections::fuzzing::check_link_request;
+pub use context::ServerContext;
 #[cfg(fuzzing)]
 pub use links::ardop::fuzzing::check_ardop_streams;
 #[cfg(fuzzing)]
 pub use links::at::fuzzing::check_at_stream;
 #[cfg(fuzzing)]
 pub use links::kiss::fuzzing::{check_ax25_header, check_kiss_stream};
-pub use server::{Server, ServerContext};
+pub use server::Server;
+pub use service::camps;

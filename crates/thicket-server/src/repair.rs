@@ -13,7 +13,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::ServerContext;
-use crate::driver::Clock;
+use crate::clock::Clock;
 
 /// 100 KB a second, which scans 90 days of peak traffic in half a day.
 const SCAN_BATCH_PAGE_COUNT: u32 = 256;
@@ -124,16 +124,4 @@ pub(crate) async fn scan_database(context: ServerContext) -> Result<()> {
         .await?;
         interval = if result == Ok(false) { SCAN_BATCH_INTERVAL } else { SCAN_PASS_INTERVAL };
     }
-}
-
-/// Returns a warning for the present `damage`, and for each earlier repair whose directory remains.
-pub(crate) fn list_warnings(data_directory: &Path, damage: Option<&str>) -> Vec<String> {
-    let present = damage.map(|cause| {
-        format!("the database is damaged: {cause}. Its repair needs free space for a copy; if this lasts, see the log")
-    });
-    let repairs = list_reports(data_directory).into_iter().map(|(directory, report)| {
-        let (directory, report) = (directory.display(), report.trim());
-        format!("a damaged database was repaired: {report}. Check the disk, take a backup, and then delete {directory}")
-    });
-    present.into_iter().chain(repairs).collect()
 }

@@ -68,12 +68,3 @@ fn expire_batch(node: &mut SqliteNode, config: RetentionConfig, first_row: i64) 
 fn convert_days_to_seconds(days: f64) -> u32 {
     (days * SECONDS_PER_DAY).ceil() as u32
 }
-
-/// Returns a warning if `database_bytes` is above the limit.
-pub(crate) fn check_size_limit(config: RetentionConfig, database_bytes: u64) -> Option<String> {
-    let max_bytes = config.max_bytes.filter(|&max_bytes| database_bytes > max_bytes)?;
-    let min_days = config.min_days.unwrap_or(config.days);
-    Some(format!(
-        "the database exceeds retention.max_bytes {max_bytes}; only text older than {min_days} days is being deleted"
-    ))
-}

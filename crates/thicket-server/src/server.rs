@@ -1,42 +1,27 @@
 //! Starts and stops the parts of one server.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use thicket_core::{ServerId, StorageError};
-use thicket_store::{
-    LogFormat, ReaderPool, SqliteStorage, count_read_errors, rewrite_upgraded_database, set_log_format,
-};
+use thicket_core::StorageError;
+use thicket_store::{LogFormat, SqliteStorage, count_read_errors, rewrite_upgraded_database, set_log_format};
 use tokio::net::TcpListener;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::ServerContext;
+use crate::clients::start_client_apis;
+use crate::clock::Clock;
 use crate::config::{LoadedFiles, ResolvedConfig, ServerConfig};
-use crate::driver::{Clock, Driver, NodeHandle};
-use crate::http::start_client_apis;
+use crate::driver::Driver;
 use crate::operator::{log_status_changes, start_operator_listener};
 use crate::repair::{PreparedRepair, REPAIR_INTERVAL, is_damage, scan_database, wait_for_bad_pages, wait_for_repair};
 use crate::retention::enforce_retention;
-use crate::text::TextCodec;
 
 /// How long requests in progress may continue after a shutdown begins.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// What the client APIs and the operator's endpoints share.
-#[derive(Clone)]
-pub struct ServerContext {
-    /// The configuration file, without the later changes of links and nets.
-    pub config: Arc<ServerConfig>,
-    pub server_id: ServerId,
-    pub node: NodeHandle,
-    pub readers: ReaderPool,
-    pub codec: Arc<TextCodec>,
-    /// Cancelled when the server begins to shut down.
-    pub shutdown: CancellationToken,
-}
 
 /// A running server. Dropping it stops it without waiting; [`Self::stop`] waits.
 pub struct Server {

@@ -7,7 +7,7 @@ use tokio::sync::{Mutex, Semaphore};
 
 use super::password::{PasswordWorker, hash_password, is_password_correct};
 use super::rate_limit::LoginLimiter;
-use crate::service::lock_mutex;
+use crate::mutex::lock_mutex;
 
 /// At about 20 ms each, the last login in a full queue waits 5 s.
 const MAX_QUEUED_LOGINS: usize = 256;

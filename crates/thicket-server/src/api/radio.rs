@@ -9,9 +9,10 @@ use utoipa::ToSchema;
 use utoipa_axum::routes;
 
 use super::{Routes, ServiceState};
-use crate::driver::{MAX_RADIO_PAUSE, RadioStatus};
+use crate::driver::MAX_RADIO_PAUSE;
 use crate::http::extract::JsonBody;
 use crate::service::{Error, Result, Session};
+use crate::status::RadioStatus;
 
 pub(super) fn list_routes() -> Routes {
     Routes::new().routes(routes!(pause_radio))

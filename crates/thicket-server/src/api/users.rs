@@ -11,8 +11,8 @@ use utoipa::ToSchema;
 use utoipa_axum::routes;
 
 use super::{Routes, ServiceState};
-use crate::camps::{self, CampList};
 use crate::http::extract::{JsonBody, LoginBody, choose_device_name};
+use crate::service::camps::{self, CampList};
 use crate::service::{PresenceView, Result, Session, StatusView};
 
 pub(super) fn list_routes() -> Routes {

@@ -2,7 +2,6 @@
 //!
 //! Each iteration takes every queued input, commits once, and only then transmits, publishes events and answers.
 
-mod clock;
 mod connections;
 mod group_commit;
 mod handle;
@@ -20,22 +19,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-pub use clock::Clock;
 use group_commit::{GroupCommit, MIN_HUB_LINK_COUNT};
 use handle::Input;
 pub use handle::{CallError, NodeHandle};
 use inputs::{InputReceiver, create_input_channel};
-pub use silence::{MAX_RADIO_PAUSE, RadioStatus};
+pub use silence::MAX_RADIO_PAUSE;
 use thicket_core::{Event, Instant, MessageId, MessageKind, Node, StorageError};
 use thicket_store::SqliteStorage;
 use thicket_store::client::messages::find_unknown_text_model;
 use tokio::sync::{broadcast, mpsc, watch};
 
+use crate::clock::Clock;
 use crate::config::{LinkConfig, LoadedFiles, ResolvedConfig};
 use crate::keys::generate_secret;
 use crate::links::{Adapters, Modem, ReceivedFrame};
-use crate::operator::AlertTracker;
 use crate::roster::Roster;
+use crate::status::AlertTracker;
 use crate::testing::{InjectedFaults, TraceEvent, TraceWriter};
 
 pub type SqliteNode = Node<SqliteStorage>;

@@ -8,7 +8,10 @@ use thicket_store::recovery::{
 };
 use thicket_store::repair::{ChangedRows, report_repair};
 
+use std::path::Path;
+
 use super::{Driver, NodeHandle};
+use thicket_store::repair::list_reports;
 
 const REPUBLISHING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -38,7 +41,7 @@ impl Driver {
 
     pub(super) fn list_recovery_warnings(&self) -> Vec<String> {
         let storage = self.node.get_storage();
-        let mut warnings = crate::repair::list_warnings(&self.files.config.data_directory, storage.find_damage());
+        let mut warnings = list_damage_warnings(&self.files.config.data_directory, storage.find_damage());
         warnings.extend(self.was_rolled_back.then(|| {
             "the disk has gone back to an earlier state, so every token was revoked. Repeat any recent `thicket user disable`, \
              `reset` or `leave`, and restart the server to clear this warning".to_owned()
@@ -79,4 +82,16 @@ impl NodeHandle {
     pub(crate) async fn track_changes(&self) -> Result<ChangedRows> {
         Ok(self.call_driver(|driver, _| driver.node.get_storage_mut().track_changes()).await?.0?)
     }
+}
+
+/// Returns a warning for the present `damage`, and for each earlier repair whose directory remains.
+fn list_damage_warnings(data_directory: &Path, damage: Option<&str>) -> Vec<String> {
+    let present = damage.map(|cause| {
+        format!("the database is damaged: {cause}. Its repair needs free space for a copy; if this lasts, see the log")
+    });
+    let repairs = list_reports(data_directory).into_iter().map(|(directory, report)| {
+        let (directory, report) = (directory.display(), report.trim());
+        format!("a damaged database was repaired: {report}. Check the disk, take a backup, and then delete {directory}")
+    });
+    present.into_iter().chain(repairs).collect()
 }

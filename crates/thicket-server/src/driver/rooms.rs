@@ -6,7 +6,7 @@ use thicket_core::directory::{RoomTable, load_room_table};
 use thicket_core::{Config, Instant, Storage, StorageError};
 
 use super::{NodeHandle, SqliteNode};
-use crate::service::lock_mutex;
+use crate::mutex::lock_mutex;
 
 pub(super) struct PublishedRooms {
     /// The table, and a version that rises with each change.

@@ -2,26 +2,16 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use thicket_core::Instant;
 
 use super::{CallError, Driver, NodeHandle};
 use crate::config::Hours;
 use crate::files::{read_text, write_text};
+use crate::status::RadioStatus;
 
 pub const MAX_RADIO_PAUSE: Duration = Duration::from_secs(3600);
 /// In the data directory. It has the Unix time in seconds at which the pause ends, so that a restart does not end it.
 const PAUSE_FILE_NAME: &str = "radio-pause";
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
-pub struct RadioStatus {
-    /// Whether the server has a net, a KISS link or a half-duplex link. A pause silences those.
-    pub has_radio: bool,
-    /// The rest of the pause, or 0.
-    pub pause_s: u32,
-    /// The links and nets that are in their quiet hours.
-    pub quiet_names: Vec<String>,
-}
 
 impl Driver {
     /// Returns the name and the quiet hours of the modem at `index`, and whether it is a radio.

@@ -6,8 +6,8 @@ use thicket_core::Instant;
 use thicket_store::retention::get_used_bytes;
 
 use super::{CallError, Driver, NodeHandle};
-use crate::operator::StatusReport;
-use crate::retention::check_size_limit;
+use crate::config::RetentionConfig;
+use crate::status::StatusReport;
 
 impl NodeHandle {
     /// Also succeeds while storage fails.
@@ -61,4 +61,13 @@ impl Driver {
         };
         self.alert_tracker.add_alerts(report)
     }
+}
+
+/// Returns a warning if `database_bytes` is above the limit.
+fn check_size_limit(config: RetentionConfig, database_bytes: u64) -> Option<String> {
+    let max_bytes = config.max_bytes.filter(|&max_bytes| database_bytes > max_bytes)?;
+    let min_days = config.min_days.unwrap_or(config.days);
+    Some(format!(
+        "the database exceeds retention.max_bytes {max_bytes}; only text older than {min_days} days is being deleted"
+    ))
 }

@@ -24,7 +24,8 @@ use tokio::time::Sleep;
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 use tower_layer::Layer;
 
-use crate::service::{Session, lock_mutex};
+use crate::mutex::lock_mutex;
+use crate::service::Session;
 
 const MAX_CONNECTION_COUNT: usize = 4096;
 /// The limit for each user, and for all connections that have had no valid token.

@@ -1,28 +1,20 @@
-//! The listener of the client APIs and the web page.
+//! What the HTTP interfaces share: the listener, its limits and the extractors.
 
 pub(crate) mod connections;
 pub(crate) mod extract;
-mod proxy;
+pub(crate) mod proxy;
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use axum::Router;
-use axum::http::{HeaderValue, header};
-use axum::middleware::map_request_with_state;
-use axum::routing::get;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use axum_server::{Handle, Server};
 use connections::LimitingAcceptor;
 use hyper_util::rt::TokioTimer;
 use tokio::net::TcpListener;
-use tower_http::set_header::SetResponseHeaderLayer;
 use tower_http::timeout::RequestBodyDeadlineLayer;
-
-use crate::ServerContext;
-use crate::service::Service;
 
 /// Fits the longest message body with every byte escaped as `\u00XX`.
 const MAX_REQUEST_BYTES: usize = 64 * 1024;
@@ -30,28 +22,6 @@ const MAX_REQUEST_BYTES: usize = 64 * 1024;
 const MAX_HEADER_BYTES: usize = 32 * 1024;
 /// A connection is closed if a request's header or body takes longer, or if its client reads nothing for this long.
 const IO_TIMEOUT: Duration = Duration::from_secs(120);
-
-/// Prepares the client APIs, and returns the future that serves them until `context.shutdown` is cancelled.
-pub(crate) async fn start_client_apis(
-    context: ServerContext,
-    listener: TcpListener,
-) -> Result<impl Future<Output = Result<()>> + Send + 'static> {
-    let tls = context.config.client.load_tls()?;
-    let proxies = Arc::from(context.config.client.trusted_proxies.as_slice());
-    let (service, follow_node) = Service::start(context).await?;
-    let set_header = |name, value| SetResponseHeaderLayer::if_not_present(name, HeaderValue::from_static(value));
-    let application = crate::api::build_router(service.clone())
-        .merge(crate::matrix::build_router(service.clone()))
-        .merge(crate::ntfy::build_router(service))
-        .merge(crate::web::build_router())
-        .route("/health", get(async || "ok\n"))
-        .layer((
-            set_header(header::CACHE_CONTROL, "no-store"),
-            set_header(header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
-            map_request_with_state(proxies, proxy::apply_forwarded_address),
-        ));
-    Ok(serve_router(listener, application, tls.map(RustlsConfig::from_config), follow_node))
-}
 
 /// Serves `router` with the limits on connections and their timeouts, until `stop_signal` completes.
 pub(crate) async fn serve_router(

@@ -23,8 +23,8 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 pub(crate) use udp::{SharedSocket, UdpLink};
 
+use crate::clock::Clock;
 use crate::config::{LinkConfig, NetConfig, ServerConfig, UdpConfig};
-use crate::driver::Clock;
 
 /// The devices wait for the node's thread once this many frames do.
 const MAX_RECEIVED_FRAMES: usize = 64;

@@ -4,8 +4,8 @@ use prometheus::core::{MetricVec, MetricVecBuilder};
 use prometheus::{GaugeVec, IntCounterVec, Opts, Registry, TextEncoder};
 use thicket_core::{LinkState, LinkStatus, NetStatus};
 
-use super::report::{StatusReport, compute_allowed_bps};
 use crate::config::LinkConfig;
+use crate::status::{StatusReport, compute_allowed_bps};
 
 pub(super) const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 

@@ -2,20 +2,16 @@
 //!
 //! It has no authentication. It reveals no message or key, and a roster update is authenticated by its signature.
 
-mod alerts;
 mod bundles;
 mod metrics;
 mod monitor;
 mod rendering;
-mod report;
 mod tables;
 
 use std::fmt::Write;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
-pub use alerts::Alert;
-pub(crate) use alerts::AlertTracker;
 use anyhow::{Context, Result, ensure};
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
@@ -25,17 +21,17 @@ use axum::routing::{get, post, put};
 use axum::{Json, Router, middleware};
 pub use bundles::{BundleProgress, SUMMARY_HEADER};
 pub(crate) use monitor::log_status_changes;
-pub use report::{AdapterStatus, StatusReport};
 use thicket_core::ServerId;
 use tokio::net::TcpListener;
 
 use crate::ServerContext;
-use crate::camps::{CampList, list_camps};
 use crate::config::ServerConfig;
-use crate::driver::{MAX_RADIO_PAUSE, NodeHandle, RadioStatus};
+use crate::driver::{MAX_RADIO_PAUSE, NodeHandle};
 use crate::files::read_text;
 use crate::http::serve_router;
 use crate::roster::{Roster, RosterHistory, Update, parse_update_file};
+use crate::service::camps::{CampList, list_camps};
+use crate::status::{RadioStatus, StatusReport};
 
 /// In the data directory. It holds the bound address, so that the command line finds a port that the system chose.
 const ADDRESS_FILE_NAME: &str = "operator.address";

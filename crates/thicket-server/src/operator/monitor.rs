@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::Result;
 use thicket_core::LinkState;
 
-use super::report::{StatusReport, describe_link_state};
 use crate::driver::NodeHandle;
+use crate::status::{StatusReport, describe_link_state};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 

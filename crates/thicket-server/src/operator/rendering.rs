@@ -4,8 +4,8 @@ use std::fmt;
 
 use maud::{DOCTYPE, PreEscaped, html};
 
-use super::report::StatusReport;
 use super::tables::Table;
+use crate::status::StatusReport;
 
 impl StatusReport {
     /// Returns the operator's page, which reloads itself and has no script.

@@ -2,7 +2,7 @@
 
 use thicket_core::{BitClass, BitCounts, Status};
 
-use super::report::{StatusReport, compute_allowed_bps, describe_link_state};
+use crate::status::{StatusReport, compute_allowed_bps, describe_link_state, format_seconds};
 
 pub(super) struct Table {
     pub title: &'static str,
@@ -283,13 +283,4 @@ fn format_last_heard(seconds: Option<f64>) -> String {
 
 fn format_percent(fraction: f64) -> String {
     format!("{:.1}%", fraction * 100.0)
-}
-
-pub(super) fn format_seconds(seconds: f64) -> String {
-    match seconds {
-        ..120.0 => format!("{seconds:.1} s"),
-        ..7200.0 => format!("{:.0} min", seconds / 60.0),
-        ..172_800.0 => format!("{:.1} h", seconds / 3600.0),
-        _ => format!("{:.1} days", seconds / 86_400.0),
-    }
 }

@@ -7,7 +7,8 @@ use thicket_core::directory::RoomError;
 use thicket_core::{BusyReason, SendError, StorageError};
 use thicket_store::timeline::Cursor;
 
-use crate::driver::{CallError, Clock};
+use crate::clock::Clock;
+use crate::driver::CallError;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 

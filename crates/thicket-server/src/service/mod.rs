@@ -7,6 +7,7 @@ mod acknowledgements;
 mod alerts;
 mod authentication;
 mod backlog;
+pub mod camps;
 mod coding;
 mod database;
 mod delivery;
@@ -43,7 +44,7 @@ mod user_lists;
 mod view_cache;
 mod views;
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use account_data::AccountData;
@@ -92,6 +93,7 @@ pub(crate) use views::*;
 
 use crate::ServerContext;
 use crate::accounts::hash_token;
+use crate::mutex::lock_mutex;
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(600);
 
@@ -239,12 +241,7 @@ impl Service {
             self.context.shutdown.run_until_cancelled(tokio::time::sleep(interval)).await;
             // The values stay in memory after a failure, which the status reports.
             self.devices.save_uses().await.ok();
-            crate::camps::save_heard_times(&self.context).await.ok();
+            crate::service::camps::save_heard_times(&self.context).await.ok();
         }
     }
-}
-
-/// A panic in one request must not fail all later ones.
-pub(crate) fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -425,7 +425,7 @@ pub struct DeliveryView {
 #[schema(as = Status)]
 pub struct StatusView {
     pub server: String,
-    pub radio: crate::driver::RadioStatus,
+    pub radio: crate::status::RadioStatus,
     /// Whether any link to another server is up.
     pub connected: bool,
     /// The servers of the federation that are not retired, this one included.

@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use thicket_server::camps::CampList;
 use thicket_server::config::ServerConfig;
-use thicket_server::operator::{BundleProgress, SUMMARY_HEADER, StatusReport, find_operator_address};
+use thicket_server::operator::{BundleProgress, SUMMARY_HEADER, find_operator_address};
+use thicket_server::status::StatusReport;
 use ureq::http::Response;
 use ureq::{Agent, Body};
 

@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use super::*;
 use crate::config::{ArdopConfig, ModemProfile, NetConfig, ServerConfig};
 use crate::links::testing::*;
-use crate::service::lock_mutex;
+use crate::mutex::lock_mutex;
 
 const FRAME_BYTES: usize = 128;
 

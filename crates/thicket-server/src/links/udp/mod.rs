@@ -15,9 +15,9 @@ use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 
 use super::{AdapterStatus, Modem};
+use crate::clock::Clock;
 use crate::config::{RemoteAddress, UdpConfig};
-use crate::driver::Clock;
-use crate::service::lock_mutex;
+use crate::mutex::lock_mutex;
 
 /// DNS queries may cross a metered link, outside its budget.
 const RESOLUTION_INTERVAL: Duration = Duration::from_secs(60);

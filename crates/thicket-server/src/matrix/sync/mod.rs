@@ -25,7 +25,8 @@ use crate::http::extract::Query;
 use crate::matrix::events::compute_hash;
 use crate::matrix::responses::SyncResponse;
 use crate::matrix::{Client, Routes, ServiceState};
-use crate::service::{Error, FeedPosition, Notice, Result, Service, Session, Updates, lock_mutex};
+use crate::mutex::lock_mutex;
+use crate::service::{Error, FeedPosition, Notice, Result, Service, Session, Updates};
 
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
 const PRESENCE_BATCHING_TIME: Duration = Duration::from_secs(1);

@@ -22,9 +22,10 @@ use crate::matrix::timeline::{
     SyncTimeline, build_reset_timeline, read_covering_timeline, read_incremental_timeline, read_initial_timeline,
     read_rejoined_timeline,
 };
+use crate::mutex::lock_mutex;
 use crate::service::{
     Entry, FeedPosition, MemberView, Notice, OmittedPositions, PresenceView, Result, RoomView, Service, Session,
-    Updates, lock_mutex,
+    Updates,
 };
 
 /// In an open room with more local users, a user appears in a sync only after writing. `/members` lists all.

@@ -20,7 +20,7 @@ use transfer::Transfer;
 
 use super::HttpResult;
 use crate::ServerContext;
-use crate::service::lock_mutex;
+use crate::mutex::lock_mutex;
 
 /// The response header of an export that describes its content.
 pub const SUMMARY_HEADER: &str = "thicket-summary";

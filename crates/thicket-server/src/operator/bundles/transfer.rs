@@ -13,7 +13,7 @@ use tokio::runtime::Handle;
 
 use super::{BundleProgress, Bundles};
 use crate::driver::SqliteNode;
-use crate::service::lock_mutex;
+use crate::mutex::lock_mutex;
 
 const HEADER_POLL_INTERVAL: Duration = Duration::from_millis(200);
 

@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use thicket_core::{LinkState, LinkStatus, NetStatus};
 
-use super::report::StatusReport;
-use super::tables::format_seconds;
+use super::{StatusReport, format_seconds};
 use crate::config::LinkConfig;
 
 /// A link may take this long to connect after a start.
@@ -29,7 +28,7 @@ impl Alert {
         Self { id: id.into(), problem, duration_s: 0.0, action: action.to_owned() }
     }
 
-    pub(super) fn format_heading(&self) -> String {
+    pub(crate) fn format_heading(&self) -> String {
         format!("{} (for {})", self.problem, format_seconds(self.duration_s))
     }
 }

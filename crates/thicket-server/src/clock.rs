@@ -38,7 +38,7 @@ impl Clock {
         self.get_unix_time_ms().saturating_sub(age.as_millis() as u64)
     }
 
-    pub(super) fn set_injected_offset(&self, offset_s: f64) {
+    pub(crate) fn set_injected_offset(&self, offset_s: f64) {
         self.injected_offset_ms.store((offset_s * 1e3) as i64, Ordering::Relaxed);
     }
 }

@@ -1,11 +1,13 @@
 //! The status report, with the core's indexes resolved to names.
 
+mod alerts;
+
+pub use alerts::Alert;
+pub(crate) use alerts::AlertTracker;
 use serde::{Deserialize, Serialize};
 use thicket_core::{LinkId, LinkState, LinkStatus, NetStatus, ServerId, Status};
 
-use super::Alert;
 use crate::config::{BudgetConfig, LinkConfig, ModemConfig};
-use crate::driver::RadioStatus;
 pub use crate::links::AdapterStatus;
 
 /// The body of `GET /status`.
@@ -56,16 +58,16 @@ impl StatusReport {
         self.net_names.iter().zip(&self.node.nets)
     }
 
-    pub(super) fn get_server_name(&self, server: ServerId) -> &str {
+    pub(crate) fn get_server_name(&self, server: ServerId) -> &str {
         self.server_names.get(usize::from(server.0)).map_or("unknown", String::as_str)
     }
 
-    pub(super) fn get_link_name(&self, link: LinkId) -> &str {
+    pub(crate) fn get_link_name(&self, link: LinkId) -> &str {
         self.links.get(link.0).map_or("unknown", |link| &link.name)
     }
 }
 
-pub(super) fn describe_link_state(state: &LinkState) -> String {
+pub(crate) fn describe_link_state(state: &LinkState) -> String {
     match state {
         LinkState::Standby => "standby".to_owned(),
         LinkState::Connecting => "connecting".to_owned(),
@@ -76,6 +78,25 @@ pub(super) fn describe_link_state(state: &LinkState) -> String {
 }
 
 /// Returns the lower of the line rate `bps` and the mean rate that `budget` allows.
-pub(super) fn compute_allowed_bps(bps: u32, budget: Option<BudgetConfig>) -> f64 {
+pub(crate) fn compute_allowed_bps(bps: u32, budget: Option<BudgetConfig>) -> f64 {
     budget.map_or(f64::INFINITY, |budget| budget.bytes as f64 * 8.0 / budget.window_s).min(bps.into())
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct RadioStatus {
+    /// Whether the server has a net, a KISS link or a half-duplex link. A pause silences those.
+    pub has_radio: bool,
+    /// The rest of the pause, or 0.
+    pub pause_s: u32,
+    /// The links and nets that are in their quiet hours.
+    pub quiet_names: Vec<String>,
+}
+
+pub(crate) fn format_seconds(seconds: f64) -> String {
+    match seconds {
+        ..120.0 => format!("{seconds:.1} s"),
+        ..7200.0 => format!("{:.0} min", seconds / 60.0),
+        ..172_800.0 => format!("{:.1} h", seconds / 3600.0),
+        _ => format!("{:.1} days", seconds / 86_400.0),
+    }
 }
