@@ -342,8 +342,8 @@ pub struct Status {
     pub missing_count: u64,
     /// The estimated time until `missing_count` is 0, if it is falling.
     pub catch_up_remaining_s: Option<f64>,
-    /// This node's own messages that neither two reachable servers nor their only, reachable recipient are known to hold. At 0, the end of this
-    /// node and of any other one loses no message. `None` if storage cannot be read.
+    /// This node's own messages that two reachable servers are not known to hold. At 0, the end of this node and of any other one loses no
+    /// message. The declaration of a gap counts too, also while it may still be due. `None` if storage cannot be read.
     pub unsent_count: Option<u64>,
     /// Those of them that no neighbour has stored yet.
     pub unforwarded_count: Option<u64>,

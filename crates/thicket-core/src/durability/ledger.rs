@@ -13,6 +13,7 @@ use crate::message::{LogId, Message, MessageKind, ServerId};
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::storage::{StateKey, StorageError, Store, StoredState};
 use crate::wire::durability::DiskToken;
+use crate::wire::lineage::declares_gap;
 
 /// A server that has acknowledged messages of this one.
 #[derive(Serialize, Deserialize)]
@@ -31,13 +32,11 @@ pub struct Holder {
 pub struct LogCopies {
     /// The messages from here on are not in the other fields.
     end: u32,
-    /// What has not expired, apart from the lineage records. It may include numbers that have not been read yet.
+    /// What has not expired and [is counted](is_counted). It may include numbers that have not been read yet.
     messages: RangeSet,
     /// The header, and the lineage records that have entries. No server can show a message without those before it.
     lineage: RangeSet,
     holdings: BTreeMap<ServerId, RangeSet>,
-    /// For each holder, the messages that it has acknowledged as their only recipient. They need no other holder while it is present.
-    delivered: BTreeMap<ServerId, RangeSet>,
     /// The messages without a recipient. They need one holder, for a disk loss of this server.
     unaddressed: RangeSet,
     /// The value of `end` in the stored state.
@@ -51,25 +50,30 @@ pub struct LogCopies {
     pub examined: RangeSet,
 }
 
+/// Returns whether `message` needs holders of its own. Other servers hold the messages behind a gap until they have its declaration.
+fn is_counted(message: &Message) -> bool {
+    message.kind != MessageKind::Lineage || declares_gap(message)
+}
+
 impl LogCopies {
     fn add_message(&mut self, message: &Message) {
         let sequences = message.id.sequence..message.id.sequence + 1;
         self.end = self.end.max(sequences.end);
-        if message.kind != MessageKind::Lineage {
+        if is_counted(message) {
             self.messages.insert(sequences.clone());
-            self.unsent.insert(sequences);
+            self.unsent.insert(sequences.clone());
         } else {
             self.remove_messages(&sequences.clone().into());
-            if sequences.start == 0 || message.payload.bit_count > 0 {
-                self.lineage.insert(sequences);
-            }
+        }
+        if message.kind == MessageKind::Lineage && (sequences.start == 0 || message.payload.bit_count > 0) {
+            self.lineage.insert(sequences);
         }
     }
 
     fn remove_messages(&mut self, sequences: &RangeSet) {
-        let sets = [&mut self.messages, &mut self.unsent, &mut self.unaddressed];
-        sets.into_iter().chain(self.delivered.values_mut()).for_each(|set| set.subtract(sequences));
-        self.delivered.retain(|_, set| !set.is_empty());
+        [&mut self.messages, &mut self.unsent, &mut self.unaddressed]
+            .into_iter()
+            .for_each(|set| set.subtract(sequences));
     }
 
     /// Adds the header and what is stored within `sequences`. Beyond [`MAX_READ_COUNT`] messages, it adds all numbers unread.
@@ -100,17 +104,19 @@ impl LogCopies {
 
     /// Returns those of `sequences` that any holder has, gone or not.
     pub fn find_acknowledged(&self, sequences: &RangeSet) -> RangeSet {
-        self.find_safe(sequences, |_| true).0
+        self.find_safe(sequences, true, |_| true).0
     }
 
     /// Returns those of `sequences` that the holders which satisfy `is_present` have at least once, and those that are safe with them.
-    fn find_safe(&self, sequences: &RangeSet, is_present: impl Fn(ServerId) -> bool) -> (RangeSet, RangeSet) {
+    fn find_safe(
+        &self,
+        sequences: &RangeSet,
+        has_two_peers: bool,
+        is_present: impl Fn(ServerId) -> bool,
+    ) -> (RangeSet, RangeSet) {
         let present = self.holdings.keys().filter(|&&server| is_present(server));
         let (once, mut safe) = count_twice(&Vec::from_iter(present.map(|&server| self.find_held(server, sequences))));
-        safe.union_with(&once.get_intersection(&self.unaddressed));
-        for (&server, delivered) in self.delivered.iter().filter(|&(&server, _)| is_present(server)) {
-            safe.union_with(&self.find_held(server, &sequences.get_intersection(delivered)));
-        }
+        safe.union_with(&once.get_intersection(if has_two_peers { &self.unaddressed } else { &once }));
         (once, safe)
     }
 }
@@ -120,6 +126,8 @@ pub struct Ledger {
     /// By incarnation. A log has an entry only while it has messages that have not expired.
     pub logs: BTreeMap<u32, LogCopies>,
     pub holders: BTreeMap<ServerId, Holder>,
+    /// Whether the federation has two other servers that are not retired. Otherwise one holder is all that a message can have.
+    has_two_peers: bool,
     /// Whether some entries are on disk only. Their messages are safe for as long as no holder is gone.
     has_dormant_logs: bool,
     unsaved_logs: BTreeSet<u32>,
@@ -132,7 +140,9 @@ impl Ledger {
         if config.is_standalone() {
             return Ok(Self::default());
         }
-        let mut ledger = Self { holders: stored.get_value(StateKey::Holders)?.unwrap_or_default(), ..Self::default() };
+        let server_index_end = config.federation.get_founder_count().max(logs.get_origin_index_end());
+        let (holders, has_two_peers) = (stored.get_value(StateKey::Holders)?, has_two_peers(server_index_end, logs));
+        let mut ledger = Self { holders: holders.unwrap_or_default(), has_two_peers, ..Self::default() };
         ledger.load_logs(stored, logs, store)?;
         Ok(ledger)
     }
@@ -161,6 +171,14 @@ impl Ledger {
         self.update_all_unsent();
         self.remove_empty_logs();
         Ok(())
+    }
+
+    /// `server_index_end` is above the ID of each server of the roster.
+    pub fn update_roster(&mut self, server_index_end: usize, logs: &Logs, store: &mut Store) {
+        if std::mem::replace(&mut self.has_two_peers, has_two_peers(server_index_end, logs)) != self.has_two_peers {
+            self.load_dormant_logs(logs, store);
+            self.update_all_unsent();
+        }
     }
 
     /// Call it when a holder is gone.
@@ -216,7 +234,7 @@ impl Ledger {
         let expired_end = logs[log].state.expired_end;
         let (incarnation, sequence) = (message.id.log.incarnation, message.id.sequence);
         let is_lineage = message.kind == MessageKind::Lineage;
-        if !self.logs.contains_key(&incarnation) && (is_lineage || sequence < expired_end) {
+        if !self.logs.contains_key(&incarnation) && (!is_counted(message) || sequence < expired_end) {
             return;
         }
         let copies = self.logs.entry(incarnation).or_insert_with(|| {
@@ -233,19 +251,23 @@ impl Ledger {
 
     fn update_unsent(&mut self, incarnation: u32) {
         self.unsaved_logs.insert(incarnation);
-        self.logs.get_mut(&incarnation).into_iter().for_each(|copies| update_log(copies, &self.holders));
+        self.logs
+            .get_mut(&incarnation)
+            .into_iter()
+            .for_each(|copies| update_log(copies, &self.holders, self.has_two_peers));
     }
 
     /// Call it when a holder's absence has reached [`HOLDER_TIMEOUT_S`] or has ended.
     pub fn update_all_unsent(&mut self) {
-        self.logs.values_mut().for_each(|copies| update_log(copies, &self.holders));
+        self.logs.values_mut().for_each(|copies| update_log(copies, &self.holders, self.has_two_peers));
     }
 
     /// Returns the examined messages of a log that are not safe even with the holders that have been absent for less than `timeout_s`,
     /// and those of which no such holder has a copy.
     pub fn find_overdue(&self, incarnation: u32, timeout_s: f64) -> (RangeSet, RangeSet) {
         let copies = &self.logs[&incarnation];
-        let (once, safe) = copies.find_safe(&copies.examined, |server| is_present(&self.holders, server, timeout_s));
+        let (once, safe) = copies
+            .find_safe(&copies.examined, self.has_two_peers, |server| is_present(&self.holders, server, timeout_s));
         (copies.examined.get_difference(&safe), copies.examined.get_difference(&safe).get_difference(&once))
     }
 
@@ -265,10 +287,9 @@ impl Ledger {
         self.has_unsaved_holders = true;
         for (&incarnation, copies) in &mut self.logs {
             if let Some(holding) = copies.holdings.remove(&server) {
-                copies.delivered.remove(&server);
                 copies.examined.subtract(&holding);
                 self.unsaved_logs.insert(incarnation);
-                update_log(copies, &self.holders);
+                update_log(copies, &self.holders, self.has_two_peers);
             }
         }
     }
@@ -310,7 +331,6 @@ impl Ledger {
     pub fn examine_messages(
         &mut self,
         origin: ServerId,
-        has_two_peers: bool,
         store: &mut Store,
         list_recipients: &mut dyn FnMut(&Message) -> BTreeSet<ServerId>,
     ) {
@@ -337,44 +357,35 @@ impl Ledger {
                     let sequence = RangeSet::from(message.id.sequence..message.id.sequence + 1);
                     absent.subtract(&sequence);
                     if message.kind == MessageKind::Lineage {
+                        has_changed |= !(is_counted(message) && copies.lineage.is_superset(&sequence));
                         copies.add_message(message);
-                        has_changed = true;
-                        continue;
+                    } else if list_recipients(message).is_empty() {
+                        has_changed |= !copies.unaddressed.is_superset(&sequence);
+                        copies.unaddressed.union_with(&sequence);
                     }
-                    let recipients = list_recipients(message);
-                    // Two recipients that have it are two holders. Nearly all answers have one collector, whose totals must survive its disk.
-                    let set = match recipients.first() {
-                        None => &mut copies.unaddressed,
-                        Some(&server)
-                            if recipients.len() == 1
-                                && !(has_two_peers && message.kind == MessageKind::FORM_ANSWER)
-                                && is_present(&self.holders, server, HOLDER_TIMEOUT_S)
-                                && !copies.find_held(server, &sequence).is_empty() =>
-                        {
-                            copies.delivered.entry(server).or_default()
-                        }
-                        Some(_) => continue,
-                    };
-                    has_changed |= !set.is_superset(&sequence);
-                    set.union_with(&sequence);
                 }
                 has_changed |= !absent.is_empty();
                 copies.remove_messages(&absent);
             }
             if has_changed {
                 self.unsaved_logs.insert(incarnation);
-                update_log(copies, &self.holders);
+                update_log(copies, &self.holders, self.has_two_peers);
             }
         }
     }
+}
+
+fn has_two_peers(server_index_end: usize, logs: &Logs) -> bool {
+    server_index_end > logs.count_retired_servers() + 2
 }
 
 fn is_present(holders: &BTreeMap<ServerId, Holder>, server: ServerId, timeout_s: f64) -> bool {
     holders.get(&server).is_some_and(|holder| holder.absent_s < timeout_s)
 }
 
-fn update_log(copies: &mut LogCopies, holders: &BTreeMap<ServerId, Holder>) {
-    let (_, safe) = copies.find_safe(&copies.messages, |server| is_present(holders, server, HOLDER_TIMEOUT_S));
+fn update_log(copies: &mut LogCopies, holders: &BTreeMap<ServerId, Holder>, has_two_peers: bool) {
+    let (_, safe) =
+        copies.find_safe(&copies.messages, has_two_peers, |server| is_present(holders, server, HOLDER_TIMEOUT_S));
     copies.unsent = copies.messages.get_difference(&safe);
     copies.examined = copies.examined.get_intersection(&copies.unsent);
 }

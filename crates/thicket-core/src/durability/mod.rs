@@ -1,6 +1,6 @@
 //! Learns, from their acknowledgements, which servers have stored this server's messages, and makes the copies that are missing.
 //!
-//! A message is *safe* while two other servers that have acknowledged it, its *holders*, are present, or its only recipient is one.
+//! A message is *safe* while two other servers that have acknowledged it, its *holders*, are present.
 //! Closing the origin then loses nothing, even if one more server is destroyed. Nothing here is inferred from the trees, from coverage or
 //! from silence: a server acknowledges only what it has just read from its disk.
 //!

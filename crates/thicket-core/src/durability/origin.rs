@@ -124,6 +124,7 @@ impl Origin {
         if !is_connected {
             self.settled_at = self.settled_at.max(now.add_seconds(RECONNECTION_DELAY_S));
         }
+        self.ledger.update_roster(view.server_index_end, view.logs, store);
         let retired = self.ledger.holders.keys().filter(|&&server| view.logs.is_server_retired(server));
         Vec::from_iter(retired.copied())
             .into_iter()
@@ -404,7 +405,7 @@ impl Origin {
         list_recipients: &mut dyn FnMut(&Message) -> BTreeSet<ServerId>,
         actions: &mut Vec<Action>,
     ) {
-        self.ledger.examine_messages(view.config.server, view.has_two_peers, store, list_recipients);
+        self.ledger.examine_messages(view.config.server, store, list_recipients);
         self.attempts.remove_safe(&self.ledger);
         if self.ledger.count_unsent() == 0 && self.ledger.holders.values().all(|holder| holder.restart_count == 0) {
             self.exhausted_backoff = None;

@@ -23,8 +23,8 @@ pub struct DurabilityView<'a> {
     pub broadcaster: &'a Broadcaster,
     /// Whether this server is receiving a long backlog.
     pub has_backlog: bool,
-    /// Whether the roster has two other servers that are not retired.
-    pub has_two_peers: bool,
+    /// Above the ID of each server of the roster.
+    pub server_index_end: usize,
     /// In ascending order.
     pub unreachable_servers: Vec<ServerId>,
 }

@@ -111,7 +111,6 @@ impl Engine {
             let servers = members.iter().chain(&addressing.recipients).copied();
             servers.filter(|&server| server != config.server && !logs.is_server_retired(server)).collect()
         };
-        let has_two_peers = server_index_end > logs.count_retired_servers() + 2;
         let unreachable_servers = reachability.list_unreachable_servers();
         let view = DurabilityView {
             now,
@@ -121,7 +120,7 @@ impl Engine {
             forest,
             broadcaster,
             has_backlog,
-            has_two_peers,
+            server_index_end,
             unreachable_servers,
         };
         for action in operation(durability, &view, store, &mut list_recipients) {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use rand::RngExt;
 
 use super::Engine;
+use crate::config::Config;
 use crate::event::Event;
+use crate::log::Logs;
 use crate::message::{Draft, LogId, MessageId, MessageKind, Priority, RoomId, ServerId};
 use crate::storage::{Finding, RecoveryEvent, RecoveryPhase, RecoveryState, Rollback, Store};
 use crate::time::Instant;
@@ -28,6 +30,13 @@ impl Recovery {
         recovery
     }
 
+    /// Returns whether this server may still have to declare a gap, behind which the others hold its later messages. A new disk owes
+    /// nothing until it learns of an earlier one.
+    pub fn may_owe_gap_declaration(&self, config: &Config, logs: &Logs) -> bool {
+        let is_refilling = self.state.phase != RecoveryPhase::Current && logs.list_own_logs().len() > 1;
+        !config.is_standalone() && (is_refilling || lacks_own_messages(logs))
+    }
+
     fn update_state<T>(&mut self, store: &mut Store, update: impl FnOnce(&mut RecoveryState) -> T) -> T {
         store.update_recovery_state(|state| {
             let result = update(state);
@@ -35,6 +44,10 @@ impl Recovery {
             result
         })
     }
+}
+
+fn lacks_own_messages(logs: &Logs) -> bool {
+    !logs.are_earlier_logs_complete() || logs.has_undeclared_gaps()
 }
 
 /// Returns `now` if a restore has queued messages.
@@ -146,16 +159,12 @@ impl Engine {
     }
 
     pub fn has_own_messages(&self) -> bool {
-        !self.lacks_own_messages() && (!self.is_catching_up() || self.start_recovery.has_discovered_logs())
+        !lacks_own_messages(&self.logs) && (!self.is_catching_up() || self.start_recovery.has_discovered_logs())
     }
 
     pub fn is_fetching_own_messages(&self, now: Instant) -> bool {
         let may_learn_of_more = self.logs.is_rolled_back() && !self.start_recovery.has_reports;
-        (may_learn_of_more || self.lacks_own_messages()) && self.is_connected(now)
-    }
-
-    fn lacks_own_messages(&self) -> bool {
-        !self.logs.are_earlier_logs_complete() || self.logs.has_undeclared_gaps()
+        (may_learn_of_more || lacks_own_messages(&self.logs)) && self.is_connected(now)
     }
 
     pub fn has_neighbor_reports(&self) -> bool {

@@ -1,6 +1,7 @@
 //! Collects a node's [`Status`] from the parts of the protocol.
 
 use super::Engine;
+use super::recovery::Recovery;
 use crate::admission::Admission;
 use crate::config::Config;
 use crate::durability::Durability;
@@ -28,7 +29,8 @@ impl Status {
         let counts = state.as_ref().and_then(|(logs, stored)| {
             let unforwarded_count = Admission::load(now, config, logs, store).backlog.count_messages();
             let unsafe_count = Durability::count_stored_unsent(config, stored, logs, store).ok()?;
-            Some((unforwarded_count, unforwarded_count.max(unsafe_count)))
+            let min_count = u64::from(Recovery::load(store).may_owe_gap_declaration(config, logs));
+            Some((unforwarded_count, unforwarded_count.max(unsafe_count).max(min_count)))
         });
         let (unforwarded_count, unsent_count) = counts.filter(|_| store.error.take().is_none()).unzip();
         store.error = None;
@@ -52,6 +54,7 @@ impl Engine {
 
     pub fn get_status(&self, now: Instant) -> Status {
         let (missing_count, lag) = (self.count_missing(now), self.get_lag(now));
+        let min_unsent_count = u64::from(self.recovery.may_owe_gap_declaration(&self.config, &self.logs));
         Status {
             links: (0..self.config.links.len()).map(|index| self.get_link_status(now, LinkId(index))).collect(),
             nets: self.nets.get_status(now, |stream| self.broadcaster.get_queue_delay_s(now, stream)),
@@ -66,7 +69,9 @@ impl Engine {
             all_up_to_date_age_s: self.freshness.get_ages_s(now).map(|[_, age_s]| age_s),
             missing_count,
             catch_up_remaining_s: self.catch_up.estimate_remaining_s(),
-            unsent_count: Some(self.admission.backlog.count_messages().max(self.durability.count_unsent())),
+            unsent_count: Some(
+                self.admission.backlog.count_messages().max(self.durability.count_unsent()).max(min_unsent_count),
+            ),
             unforwarded_count: Some(self.admission.backlog.count_messages()),
             is_shedding: self.hints.is_shedding,
             storage_error: None,

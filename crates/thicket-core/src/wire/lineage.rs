@@ -39,6 +39,12 @@ pub fn names_written_log(record: &Message) -> bool {
     decode_lineage(&record.payload).is_ok_and(|record| record.entries.iter().any(has_messages))
 }
 
+/// Returns whether the lineage `record` has a [`LineageEntry::Gap`].
+pub fn declares_gap(record: &Message) -> bool {
+    let is_gap = |entry: &LineageEntry| matches!(entry, LineageEntry::Gap { .. });
+    decode_lineage(&record.payload).is_ok_and(|record| record.entries.iter().any(is_gap))
+}
+
 /// Returns the log that was written before that of `header`, on the same disk.
 pub fn get_continued_log(header: &Message) -> Option<LogId> {
     let record = decode_lineage(&header.payload).ok().filter(|record| record.continues_first_entry)?;

@@ -444,8 +444,7 @@ pub struct StatusView {
     pub catch_up_remaining_s: Option<f64>,
     /// About how late new messages arrive, if a neighbour reports that they wait for minutes.
     pub behind_s: Option<u32>,
-    /// This server's messages that neither two reachable servers nor their only recipient are known to hold. Null if the database
-    /// cannot be read.
+    /// This server's messages that two reachable servers are not known to hold. Null if the database cannot be read.
     pub unsent_count: Option<u64>,
     /// Those of them that wait for a neighbour.
     pub unforwarded_count: Option<u64>,

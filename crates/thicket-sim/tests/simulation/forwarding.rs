@@ -538,15 +538,16 @@ fn renewal_continues_if_origin_is_rolled_back_at_once_after_failed_probe() {
 }
 
 #[test]
-fn death_of_root_causes_no_copy_of_delivered_message() {
+fn death_of_root_causes_no_copy_of_message_that_two_recipients_have() {
     let mut scenario = build_requested_copy();
+    scenario.rooms[2].nodes.push(3);
     scenario.faults.clear();
     scenario.add_node_fault(SEND_S + 120.0, None, 0, NodeFault::Kill);
     let mut simulator = start_simulator(&scenario);
     let events = EventLog::attach_to(&mut simulator);
     run_until_second(&mut simulator, SEND_S + 3600.0);
     let id = events.find_shown_id(1).unwrap();
-    assert_eq!([2, 3, 4].map(|node| simulator.get_disk(node).contents.has_message(id)), [true, false, false]);
+    assert_eq!([2, 3, 4].map(|node| simulator.get_disk(node).contents.has_message(id)), [true, true, false]);
     assert_eq!(get_unsent_count(&simulator, 1), 0);
 }
 
@@ -689,8 +690,7 @@ fn delivered_message_survives_its_recipient_its_origin_and_any_other_server() {
 }
 
 #[test]
-#[should_panic(expected = "the message is lost")]
-fn known_issue_message_for_one_neighbor_is_lost_if_its_origin_closes_and_that_neighbor_is_wiped_afterwards() {
+fn message_for_one_neighbor_survives_if_its_origin_closes_and_that_neighbor_is_wiped_afterwards() {
     let mut scenario = build_network(1200, (1..5).map(|leaf| (0, leaf)));
     scenario.rooms.push(Room::new("pair".to_owned(), vec![0, 1]));
     scenario.add_room_message(SEND_S, 1, 2, Priority::Normal, "order");
@@ -702,4 +702,31 @@ fn known_issue_message_for_one_neighbor_is_lost_if_its_origin_closes_and_that_ne
     let events = EventLog::attach_to(&mut simulator);
     run_until_second(&mut simulator, SEND_S + 7200.0);
     assert!(events.find_shown_time_s(0, "order").is_some(), "the message is lost");
+}
+
+/// Node 1 returns on an empty disk, and its first message is destroyed. The second waits behind that at node 2, which was off.
+#[test]
+fn origin_counts_an_unsent_message_until_its_gap_declaration_has_two_holders() {
+    let mut scenario = build_network(1200, (1..5).map(|leaf| (0, leaf)));
+    scenario.rooms.push(Room::new("pair".to_owned(), vec![1, 2]));
+    scenario.add_node_fault(START_S, Some(SEND_S + 900.0 - START_S), 2, NodeFault::Kill);
+    scenario.add_room_message(SEND_S, 1, 2, Priority::Normal, "destroyed");
+    scenario.add_message(SEND_S + 1.0, 1, "later");
+    [0, 1].into_iter().for_each(|node| scenario.add_node_fault(SEND_S + 8.0, Some(60.0), node, NodeFault::Wipe));
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    let has_learned_of_loss = || events.find_time_s(1, |event| matches!(event, Event::RolledBack)).is_some();
+    let mut time_s = SEND_S + 70.0;
+    while !has_learned_of_loss() || get_unsent_count(&simulator, 1) > 0 {
+        assert!(time_s < SEND_S + 7200.0, "unsent_count is above 0 at time_s={time_s}");
+        time_s += 1.0;
+        run_until_second(&mut simulator, time_s);
+    }
+    [1, 3].into_iter().for_each(|node| simulator.stop_node(node));
+    run_until_second(&mut simulator, SEND_S + 14_400.0);
+    assert_eq!(events.find_shown_time_s(2, "destroyed"), None);
+    assert!(
+        events.find_shown_time_s(2, "later").is_some(),
+        "the message stays held after a closure at time_s={time_s}"
+    );
 }

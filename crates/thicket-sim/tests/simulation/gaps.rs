@@ -155,14 +155,14 @@ fn time_without_a_neighbor_does_not_count_toward_a_gap() {
     assert_convergence(simulator);
 }
 
-/// Node 0 is wiped at `wipe_s`. Only node 2 has its message "old", and has only link 2 left.
+/// Node 0 is wiped at `wipe_s`, and so is node 3, whose fast link has got the second copy. Only node 2 then has its message "old", and has only link 2 left.
 fn build_single_holder_scenario(wipe_s: f64) -> Scenario {
     let mut scenario = build_network(1200, [(0, 1), (0, 2), (1, 2), (0, 3)]);
-    scenario.links[2].bps = 300;
+    (scenario.links[2].bps, scenario.links[3].bps) = (300, 1300);
     scenario.add_room_message(START_S, 0, EVEN_NODES_ROOM, Priority::Normal, "old");
     scenario.add_message(START_S + 10.0, 0, "successor");
     scenario.add_fault(START_S + 100.0, None, FaultKind::CutLink { link: 1, from: None });
-    scenario.add_node_fault(wipe_s, Some(10.0), 0, NodeFault::Wipe);
+    [0, 3].into_iter().for_each(|node| scenario.add_node_fault(wipe_s, Some(10.0), node, NodeFault::Wipe));
     scenario
 }
 
