@@ -82,9 +82,14 @@ Early queries are sent only on links. Allowing them on idle nets gave 73 s in on
 At first a message stayed safe once all its recipients had it. If the only one was destroyed, the origin closed at a count of 0, and the replacement lacked the message. A recipient now counts only while it is present,
 and two present recipients are simply two holders. Marking the messages of a gone recipient too made the ledger grow with each outage.
 
-That still leaves the other order: the origin closes, and the only recipient loses its disk afterwards. It needs a recipient that is the origin's neighbour, and one of them the root. Answers to forms
-often are such messages, so they need two holders. Requiring that of all messages is commit 6e5a3757, whose change is not applied. It passed 442 of 445 simulator tests: the known issue ended, and two tests
-rest on a message with one copy. No fuzz seed has run with it, and a copy under a budget may be the obstacle. **It comes first in the next changes.**
+That still left the other order: the origin closes, and the only recipient loses its disk afterwards. It needs a recipient that is the origin's neighbour, and one of them the root. Every message with a recipient now needs two holders,
+which removed the ledger's sets of delivered messages. Commit 6e5a3757 had kept those for federations of two, where a third camp that was added later would not have caused a copy. The price is one more copy of a root's messages to or from a single neighbour,
+which can spend an allowance up to its 40%.
+
+## Gaps
+
+A message is of no use to a recipient that holds it behind a number which nobody answers. Only the origin can declare such a gap, and its declaration follows the messages, so no acknowledgement of theirs covers it. The declaration now counts as a message,
+and the count is at least 1 while one may be due. Counting every lineage record was rejected: each idle start would then show an unsent message.
 
 ## Checks
 
