@@ -1,9 +1,10 @@
 //! The payloads of answers and reminders.
 
-use thicket_core::{BitReader, BitWriter, Payload, ServerId};
+use thicket_core::{BitReader, BitWriter, LogId, MessageId, Payload, ServerId};
 
 use crate::definition::{Definition, Field, FieldKind};
 use crate::numbers::{MAX_COUNT, MAX_LATITUDE, MAX_LONGITUDE, Position};
+use crate::order::MAX_PREDECESSOR_COUNT;
 
 pub(crate) const VERSION_BITS: u32 = 20;
 pub(crate) const PERIOD_BITS: u32 = 20;
@@ -11,6 +12,8 @@ pub(crate) const PERIOD_BITS: u32 = 20;
 const RECORD_SUFFIX_BITS: u32 = u32::BITS - PERIOD_BITS;
 pub const KEY_BYTES: usize = 5;
 const COUNT_ORDER: u32 = 2;
+pub(crate) const STATE_NUMBER_BITS: u32 = 24;
+const SEQUENCE_ORDER: u32 = 8;
 
 /// What each answer and reminder starts with, and a store indexes them by. It is the whole payload of a reminder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,9 +62,53 @@ pub enum Body {
     Values { values: Vec<Option<Value>>, text: Payload },
     /// Replaces the values with none.
     Withdrawal,
-    /// Sets the state of a record of `owner` to an index into the version's states. The highest `revision` holds.
     /// `text` is a note, such as a reply, and may be empty.
-    State { owner: ServerId, revision: u32, state: u32, text: Payload },
+    State { change: StateChange, text: Payload },
+}
+
+/// Sets the state of a record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StateChange {
+    /// The record's values that its author saw. The state holds only for those.
+    pub values_id: MessageId,
+    /// What later changes name. It is random, and the copy for a former collector has the same.
+    pub number: u32,
+    /// The numbers of the record's last changes that its author knew of.
+    pub predecessors: Vec<u32>,
+    /// Whether its server was catching up, so that the changes which it lacked are probably older.
+    pub is_catching_up: bool,
+    /// An index into the version's states.
+    pub state: u32,
+}
+
+impl StateChange {
+    fn encode(&self, definition: &Definition, writer: &mut BitWriter) {
+        writer.write_bits(self.values_id.log.origin.0, u16::BITS);
+        writer.write_bits(self.values_id.log.incarnation, u32::BITS);
+        writer.write_golomb(self.values_id.sequence, SEQUENCE_ORDER);
+        writer.write_bits(self.number, STATE_NUMBER_BITS);
+        writer.write_golomb(self.predecessors.len() as u32, 0);
+        self.predecessors.iter().for_each(|&number| writer.write_bits(number, STATE_NUMBER_BITS));
+        writer.write_flag(self.is_catching_up);
+        writer.write_bounded(self.state, definition.states.len() as u32);
+    }
+
+    fn decode(definition: &Definition, reader: &mut BitReader<'_>) -> Option<Self> {
+        let origin = ServerId(reader.read_bits(u16::BITS).ok()? as u16);
+        let log = LogId { origin, incarnation: reader.read_bits(u32::BITS).ok()? };
+        let values_id = MessageId { log, sequence: reader.read_golomb(SEQUENCE_ORDER).ok()? };
+        let number = reader.read_bits(STATE_NUMBER_BITS).ok()?;
+        let predecessor_count = reader.read_golomb(0).ok().filter(|&count| count as usize <= MAX_PREDECESSOR_COUNT)?;
+        Some(Self {
+            values_id,
+            number,
+            predecessors: (0..predecessor_count)
+                .map(|_| reader.read_bits(STATE_NUMBER_BITS).ok())
+                .collect::<Option<_>>()?,
+            is_catching_up: reader.read_flag().ok()?,
+            state: reader.read_bounded(definition.states.len() as u32).ok()?,
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -133,11 +180,9 @@ impl Answer {
                 writer.write_payload(text);
             }
             Body::Withdrawal => writer.write_unary(1),
-            &Body::State { owner, revision, state, ref text } => {
+            Body::State { change, text } => {
                 writer.write_unary(2);
-                writer.write_bits(owner.0, u16::BITS);
-                writer.write_golomb(revision, 0);
-                writer.write_bounded(state, definition.states.len() as u32);
+                change.encode(definition, &mut writer);
                 writer.write_payload(text);
             }
         }
@@ -159,9 +204,7 @@ impl Answer {
             }
             1 => Body::Withdrawal,
             _ => Body::State {
-                owner: ServerId(reader.read_bits(u16::BITS).ok()? as u16),
-                revision: reader.read_golomb(0).ok()?,
-                state: reader.read_bounded(definition.states.len() as u32).ok()?,
+                change: StateChange::decode(definition, reader)?,
                 text: reader.read_payload(reader.get_remaining_bits()).ok()?,
             },
         };

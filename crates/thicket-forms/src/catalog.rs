@@ -7,7 +7,28 @@ use thicket_core::directory::UserId;
 use thicket_core::{Message, MessageId, RoomId, ServerId};
 
 use crate::answer::{Answer, Key, VERSION_BITS};
-use crate::definition::{Definition, Field, FormError, Version, ensure};
+use crate::definition::{Definition, Field, FormError, Isolation, Version, ensure};
+use crate::order::{Arrival, Change, CompareSendOrder, list_heads, sort_changes};
+
+/// A version and its message.
+struct Posting<'a> {
+    message: &'a Message,
+    arrival: Arrival,
+    version: Version,
+}
+
+impl Posting<'_> {
+    fn get_change(&self) -> Change<'_, Isolation> {
+        let Self { message, arrival, version } = self;
+        Change {
+            id: message.id,
+            arrival: *arrival,
+            number: version.number,
+            predecessors: &version.predecessors,
+            rank: version.isolation,
+        }
+    }
+}
 
 /// A version with a definition.
 #[derive(Debug)]
@@ -59,6 +80,7 @@ fn add_column(columns: &mut Vec<Column>, field: &Field) -> usize {
 #[derive(Debug)]
 pub struct Form {
     pub room: RoomId,
+    /// It has a suffix such as `.2` if an older form of the room has the same name and another schedule.
     pub name: String,
     /// Newest first, and never empty. All have the same schedule.
     pub versions: Vec<StoredVersion>,
@@ -69,29 +91,27 @@ pub struct Form {
     /// The authors' earliest clock at any version, and at the closing if the form is closed. Both count from the Unix epoch.
     pub created_minute: u32,
     pub closed_minute: Option<u32>,
-    revision: u32,
+    /// The name in its versions.
+    posted_name: String,
 }
 
 impl Form {
-    /// `versions` is newest first. Returns `None` if none has a definition.
-    fn from_versions(room: RoomId, name: String, mut versions: Vec<(&Message, Version)>) -> Option<Self> {
-        let revision = versions.first()?.1.revision;
-        // A camp that is cut off, or has lost its disk, can create a form of the same name. The older one keeps its answers.
-        let schedule = versions.iter().rev().find_map(|(_, version)| version.definition.as_ref())?.schedule;
-        versions.retain(|(_, version)| version.definition.as_ref().is_none_or(|other| other.schedule == schedule));
-        let (newest_message, newest) = versions.first()?;
+    /// `postings` is oldest first. Returns `None` if none has a definition.
+    fn from_postings(room: RoomId, name: String, postings: Vec<Posting<'_>>) -> Option<Self> {
+        let Posting { message: newest_message, version: newest, .. } = postings.last()?;
         let closed_minute = newest.definition.is_none().then_some(newest_message.sent_minute);
-        let created_minute = versions.iter().map(|(message, _)| message.sent_minute).min()?;
-        let last_change = (newest_message.id, newest_message.user.clone());
+        let created_minute = postings.iter().map(|posting| posting.message.sent_minute).min()?;
+        let (last_change, posted_name) = ((newest_message.id, newest_message.user.clone()), newest.name.clone());
         let mut columns = Vec::new();
-        let build_version = |(message, version): (&Message, Version)| {
+        let build_version = |Posting { message, version, .. }| {
             let definition = version.definition?;
             let column_indexes = definition.fields.iter().map(|field| add_column(&mut columns, field)).collect();
             let author = UserId { server: message.id.log.origin, name: message.user.clone() };
             Some(StoredVersion { id: message.id, author, number: version.number, definition, column_indexes })
         };
-        let versions = versions.into_iter().filter_map(build_version).collect();
-        Some(Self { room, name, versions, columns, last_change, created_minute, closed_minute, revision })
+        let versions = Vec::from_iter(postings.into_iter().rev().filter_map(build_version));
+        let form = Self { room, name, versions, columns, last_change, created_minute, closed_minute, posted_name };
+        (!form.versions.is_empty()).then_some(form)
     }
 
     pub fn get_definition(&self) -> &Definition {
@@ -115,6 +135,8 @@ impl Form {
 #[derive(Debug, Default)]
 pub struct Catalog {
     forms: BTreeMap<(RoomId, String), Arc<Form>>,
+    /// The predecessors for the next version with each room and name.
+    heads: BTreeMap<(RoomId, String), Vec<u32>>,
     /// How many different versions have each number.
     number_counts: HashMap<u32, usize>,
 }
@@ -122,20 +144,39 @@ pub struct Catalog {
 impl Catalog {
     /// `messages` are the shown definitions, in any order. Versions that share a number are left out, since an answer to one
     /// could be read with the other.
-    pub fn new<'a>(messages: impl IntoIterator<Item = &'a Message>) -> Self {
-        let (mut groups, mut number_counts) = (BTreeMap::<_, Vec<(&Message, Version)>>::new(), HashMap::new());
-        for message in messages {
+    pub fn new<'a>(
+        messages: impl IntoIterator<Item = (&'a Message, Arrival)>,
+        compare_send_order: CompareSendOrder<'_>,
+    ) -> Self {
+        let (mut groups, mut catalog) = (BTreeMap::<_, Vec<Posting<'_>>>::new(), Self::default());
+        for (message, arrival) in messages {
             let Some((room, bytes)) = message.get_form_definition() else { continue };
             let Some(version) = Version::decode(bytes) else { continue };
-            *number_counts.entry(version.number).or_default() += 1;
-            groups.entry((room, version.name.clone())).or_default().push((message, version));
+            *catalog.number_counts.entry(version.number).or_default() += 1;
+            groups.entry((room, version.name.clone())).or_default().push(Posting { message, arrival, version });
         }
-        let build_form = |((room, name), mut versions): ((RoomId, String), Vec<(&Message, Version)>)| {
-            versions.retain(|(_, version)| number_counts[&version.number] == 1);
-            versions.sort_by_key(|(_, version)| std::cmp::Reverse((version.revision, version.number)));
-            Some(((room, name.clone()), Arc::new(Form::from_versions(room, name, versions)?)))
-        };
-        Self { forms: groups.into_iter().filter_map(build_form).collect(), number_counts }
+        for ((room, name), mut postings) in groups {
+            postings.retain(|posting| catalog.number_counts[&posting.version.number] == 1);
+            let postings = sort_changes(postings, Posting::get_change, compare_send_order);
+            catalog.heads.insert((room, name.clone()), list_heads(postings.iter().map(Posting::get_change)));
+            catalog.add_forms(room, &name, postings);
+        }
+        catalog
+    }
+
+    /// A camp that is cut off, or has lost its disk, can post an existing name with another schedule. Periods of different
+    /// schedules do not compare, so each schedule is a form of its own. `postings` is oldest first.
+    fn add_forms(&mut self, room: RoomId, posted_name: &str, mut postings: Vec<Posting<'_>>) {
+        let mut form_count = 0;
+        while let Some(schedule) = postings.first().map(|posting| posting.version.schedule) {
+            let name =
+                if form_count == 0 { posted_name.to_owned() } else { format!("{posted_name}.{}", form_count + 1) };
+            let own_postings = postings.extract_if(.., |posting| posting.version.schedule == schedule).collect();
+            if let Some(form) = Form::from_postings(room, name.clone(), own_postings) {
+                self.forms.insert((room, name), Arc::new(form));
+                form_count += 1;
+            }
+        }
     }
 
     /// The result is sorted by room and name.
@@ -153,14 +194,13 @@ impl Catalog {
     }
 
     /// Returns the version that gives the form `name` of `room` the `definition`, or `None` if it has that already. A
-    /// `definition` of `None` closes it. The revision is at least `unix_time_s`, so that it also exceeds those that a restore
-    /// has lost.
+    /// `definition` of `None` closes it.
     pub fn plan_version(
         &self,
         (room, name): (RoomId, &str),
         definition: Option<Definition>,
         random_bits: u32,
-        unix_time_s: u32,
+        isolation: Isolation,
     ) -> Result<Option<Version>, FormError> {
         let form = self.find_form(room, name);
         if form.filter(|form| form.closed_minute.is_none()).map(|form| form.get_definition()) == definition.as_ref() {
@@ -178,7 +218,9 @@ impl Catalog {
         let mut numbers = (0..1 << VERSION_BITS).map(|offset| random_bits.wrapping_add(offset) % (1 << VERSION_BITS));
         let number = numbers.find(|number| !self.number_counts.contains_key(number));
         let number = number.ok_or_else(|| FormError("every version number is in use".to_owned()))?;
-        let revision = form.map_or(0, |form| form.revision.saturating_add(1)).max(unix_time_s);
-        Ok(Some(Version { number, name: name.to_lowercase(), revision, definition }))
+        let version = Version::new(form.map_or(name, |form| &form.posted_name), definition);
+        let predecessors = self.heads.get(&(room, version.name.clone())).cloned().unwrap_or_default();
+        let schedule = form.map_or(version.schedule, |form| form.get_definition().schedule);
+        Ok(Some(Version { number, schedule, predecessors, isolation, ..version }))
     }
 }

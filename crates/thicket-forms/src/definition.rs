@@ -7,6 +7,7 @@ use thicket_core::directory::UserId;
 use thicket_core::{MAX_FORM_ANSWER_RECIPIENTS, MAX_FORM_BYTES, Payload, ServerId};
 
 use crate::answer::VERSION_BITS;
+use crate::order::MAX_PREDECESSOR_COUNT;
 use crate::schedule::Schedule;
 
 const MAX_FIELD_COUNT: usize = 64;
@@ -176,23 +177,47 @@ impl Definition {
     }
 }
 
-/// The content of a [`MessageKind::FORM`](thicket_core::MessageKind::FORM). The room and `name` identify its form.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// How likely a server is to lack earlier versions. Of two concurrent versions, that with the greater value is the later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Isolation {
+    pub is_cut_off: bool,
+    pub is_catching_up: bool,
+    pub unreachable_count: usize,
+}
+
+/// The content of a [`MessageKind::FORM`](thicket_core::MessageKind::FORM). The room, `name` and `schedule` identify its form.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version {
     /// What answers name. Its author knows of no other version, of any form, with this number.
     pub number: u32,
     pub name: String,
-    /// Above that of each version of the form that its author knows of.
-    pub revision: u32,
+    /// That of `definition`, or of the form that it closes.
+    pub schedule: Option<Schedule>,
+    /// The numbers of the last versions with this room and `name` that its author knew of.
+    pub predecessors: Vec<u32>,
+    pub isolation: Isolation,
     /// `None` closes the form.
     pub definition: Option<Definition>,
 }
 
 impl Version {
+    /// Returns the first version of the form `name`, with the number 0.
+    pub(crate) fn new(name: &str, definition: Option<Definition>) -> Self {
+        let schedule = definition.as_ref().and_then(|definition| definition.schedule);
+        Self { name: name.to_lowercase(), schedule, definition, ..Self::default() }
+    }
+
     fn validate(&self) -> Result<(), FormError> {
         ensure!(self.number >> VERSION_BITS == 0, "number {} has over {VERSION_BITS} bits", self.number);
         validate_names("the form", [&self.name])?;
-        self.definition.as_ref().map_or(Ok(()), Definition::validate)
+        let count = self.predecessors.len();
+        ensure!(
+            count <= MAX_PREDECESSOR_COUNT,
+            "predecessors has {count} entries, but the limit is {MAX_PREDECESSOR_COUNT}"
+        );
+        let Some(definition) = &self.definition else { return Ok(()) };
+        ensure!(definition.schedule == self.schedule, "schedule {:?} differs from the definition's", self.schedule);
+        definition.validate()
     }
 
     pub fn encode(&self) -> Result<Payload, FormError> {

@@ -116,7 +116,7 @@ impl FormFile {
     pub fn normalize(self) -> Result<Self, FormError> {
         let author = UserId { server: ServerId(0), name: "author".into() };
         let definition = Some(self.clone().into_definition(&author, |_| Some(author.server))?);
-        let version = Version { number: 0, name: self.name.to_lowercase(), revision: 0, definition };
+        let version = Version::new(&self.name, definition);
         version.encode()?;
         let Definition { title, schedule, fields, states, .. } =
             version.definition.expect("the version has a definition");

@@ -41,7 +41,7 @@ pub fn run_parsers(data: &[u8]) {
         LazyLock::new(|| TEMPLATES.map(|(_, text)| parse_definition(text).expect("a template is valid")));
     let text = String::from_utf8_lossy(data);
     let parsed = parse_definition(&text).ok();
-    let version = Version { number: 1, name: "form".to_owned(), revision: 0, definition: parsed.clone() };
+    let version = Version::new("form", parsed.clone());
     if let Ok(payload) = version.encode() {
         assert_eq!(Version::decode(&payload.bytes), Some(version));
     }

@@ -12,17 +12,21 @@ mod definition;
 mod file;
 pub mod fuzzing;
 mod numbers;
+mod order;
+mod records;
 mod schedule;
 #[cfg(test)]
 mod tests;
 mod totals;
 mod values;
 
-pub use answer::{Answer, Body, KEY_BYTES, Key, Value};
+pub use answer::{Answer, Body, KEY_BYTES, Key, StateChange, Value};
 pub use catalog::{Catalog, Column, Form, StoredVersion};
-pub use definition::{Choice, Definition, Field, FieldKind, FormError, Label, Version};
+pub use definition::{Choice, Definition, Field, FieldKind, FormError, Isolation, Label, Version};
 pub use file::{FormFile, MAX_FILE_BYTES, TEMPLATES};
 pub use numbers::Position;
+pub use order::{Arrival, CompareSendOrder};
+pub use records::{Record, list_records};
 pub use schedule::Schedule;
-pub use totals::{PeriodSummary, Received, Record, Total, list_records, select_current};
+pub use totals::{PeriodSummary, Received, Total, select_current};
 pub use values::{FieldError, MAX_TEXT_BYTES, ValueError, parse_values, split_texts};

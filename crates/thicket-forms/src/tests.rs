@@ -9,6 +9,7 @@ use crate::*;
 
 const ROOM: RoomId = RoomId::from_configured_index(0);
 const PERIOD: u32 = 20_831;
+const CONNECTED: Isolation = Isolation { is_cut_off: false, is_catching_up: false, unreachable_count: 0 };
 const STOCK: &str = r#"
     name = "stock"
     period_hours = 24
@@ -32,20 +33,48 @@ fn build_message(origin: u16, incarnation: u32, sequence: u32, kind: MessageKind
     }
 }
 
-fn build_definition_message(version: &Version) -> Message {
+/// `id` is an origin, an incarnation and a sequence number.
+fn build_definition_message(id: (u16, u32, u32), version: &Version) -> Message {
     let bytes = postcard::to_stdvec(&ROOM).unwrap().into_iter().chain(version.encode().unwrap().bytes);
-    build_message(0, 1, version.revision + 1, MessageKind::FORM, Vec::from_iter(bytes).into())
+    build_message(id.0, id.1, id.2, MessageKind::FORM, Vec::from_iter(bytes).into())
+}
+
+/// An origin's incarnations ascend in its send order, whatever the order of `messages`.
+fn read_catalog(messages: &[Message]) -> Catalog {
+    let arrivals = (0..).map(|position| Arrival { position, delivery: Delivery::Recovered });
+    Catalog::new(messages.iter().zip(arrivals), &mut |id, other| id.cmp(&other))
+}
+
+/// Returns the version `number` of the form `stock`, from a server that has only `known_messages`.
+fn post_version(
+    known_messages: &[Message],
+    id: (u16, u32, u32),
+    file: &str,
+    number: u32,
+    isolation: Isolation,
+) -> Message {
+    let version =
+        read_catalog(known_messages).plan_version((ROOM, "stock"), parse_definition(file).ok(), number, isolation);
+    build_definition_message(id, &version.unwrap().unwrap())
 }
 
 /// Posts each of `files` as the next version of the form `stock`.
 fn build_catalog(files: &[&str]) -> Catalog {
     let mut messages = Vec::new();
-    for file in files {
-        let version =
-            Catalog::new(&messages).plan_version((ROOM, "stock"), Some(parse_definition(file).unwrap()), 7, 0);
-        messages.push(build_definition_message(&version.unwrap().unwrap()));
+    for (file, sequence) in files.iter().zip(1..) {
+        messages.push(post_version(&messages, (0, 1, sequence), file, 7, CONNECTED));
     }
-    Catalog::new(&messages)
+    read_catalog(&messages)
+}
+
+/// Returns each rotation of `items` and of its reverse.
+fn list_arrival_orders<T: Clone>(items: &[T]) -> Vec<Vec<T>> {
+    let rotations = (0..items.len()).map(|count| [&items[count..], &items[..count]].concat());
+    rotations.flat_map(|rotation| [rotation.iter().rev().cloned().collect(), rotation]).collect()
+}
+
+fn list_version_numbers(catalog: &Catalog, name: &str) -> Vec<u32> {
+    catalog.find_form(ROOM, name).unwrap().versions.iter().map(|version| version.number).collect()
 }
 
 fn build_values(version: &StoredVersion, input: &[(&str, &str)]) -> Body {
@@ -68,7 +97,8 @@ impl<'a> Timeline<'a> {
     fn add_answer(&mut self, id: (u16, u32, u32), delivery: Delivery, version: &StoredVersion, body: Body) {
         let payload = Answer { version: version.number, slot: PERIOD, body }.encode(&version.definition);
         let message = build_message(id.0, id.1, id.2, MessageKind::FORM_ANSWER, payload);
-        self.answers.push(Received::decode(self.form, &message, self.answers.len() as u64, delivery).unwrap());
+        let arrival = Arrival { position: self.answers.len() as u64, delivery };
+        self.answers.push(Received::decode(self.form, &message, arrival).unwrap());
     }
 
     fn add_water(&mut self, id: (u16, u32, u32), delivery: Delivery, water: &str) {
@@ -78,7 +108,7 @@ impl<'a> Timeline<'a> {
 
     /// An origin's incarnations ascend in its send order.
     fn summarize_period(&self) -> PeriodSummary {
-        PeriodSummary::new(self.form, &select_current(&self.answers, |id, other| id.cmp(&other)))
+        PeriodSummary::new(self.form, &select_current(&self.answers, &mut |id, other| id.cmp(&other)))
     }
 }
 
@@ -158,24 +188,57 @@ fn changed_form_keeps_the_meaning_of_earlier_answers() {
 #[test]
 fn next_version_is_planned_only_for_a_change_that_keeps_the_schedule() {
     let (catalog, key) = (build_catalog(&[STOCK]), (ROOM, "stock"));
-    assert_eq!(catalog.plan_version(key, parse_definition(STOCK).ok(), 7, 0), Ok(None));
-    let closing = catalog.plan_version(key, None, 7, 0).unwrap().unwrap();
-    assert_eq!((closing.number, closing.revision), (8, 1));
-    let error = catalog.plan_version(key, parse_definition(&STOCK.replace("24", "12")).ok(), 7, 0).unwrap_err();
+    assert_eq!(catalog.plan_version(key, parse_definition(STOCK).ok(), 7, CONNECTED), Ok(None));
+    let closing = catalog.plan_version(key, None, 7, CONNECTED).unwrap().unwrap();
+    assert_eq!((closing.number, closing.predecessors), (8, vec![7]));
+    let error = catalog.plan_version(key, parse_definition(&STOCK.replace("24", "12")).ok(), 7, CONNECTED).unwrap_err();
     assert!(error.0.contains("cannot change"), "{error}");
 }
 
 #[test]
 fn version_saved_after_a_disk_loss_wins_unless_its_schedule_differs() {
-    let weekly = STOCK.replace("24", "168");
-    let files = [STOCK, STOCK, &STOCK.replace("litres", "tonnes"), &weekly];
-    let messages = [1, 2, 3, 4].map(|number| {
-        let definition = parse_definition(files[number as usize - 1]).ok();
-        let version = Catalog::default().plan_version((ROOM, "stock"), definition, 9 - number, 100 * number);
-        build_definition_message(&version.unwrap().unwrap())
+    let files = [STOCK, STOCK, &STOCK.replace("litres", "tonnes"), &STOCK.replace("24", "168")];
+    let messages =
+        [1, 2, 3, 4].map(|disk| post_version(&[], (0, disk, 1), files[disk as usize - 1], 9 - disk, CONNECTED));
+    for mut messages in list_arrival_orders(&messages) {
+        let catalog = read_catalog(&messages);
+        assert_eq!(["stock", "stock.2"].map(|name| list_version_numbers(&catalog, name)), [vec![6, 7, 8], vec![5]]);
+        let closing = catalog.plan_version((ROOM, "stock.2"), None, 1, CONNECTED).unwrap().unwrap();
+        messages.push(build_definition_message((0, 4, 2), &closing));
+        assert!(read_catalog(&messages).list_forms().map(|form| form.closed_minute.is_some()).eq([false, true]));
+    }
+}
+
+#[test]
+fn version_of_a_server_that_lacks_those_of_others_is_the_later() {
+    let [tonnes, gallons, barrels] = ["tonnes", "gallons", "barrels"].map(|unit| STOCK.replace("litres", unit));
+    for isolation in [
+        Isolation { is_cut_off: true, ..CONNECTED },
+        Isolation { is_catching_up: true, ..CONNECTED },
+        Isolation { unreachable_count: 1, ..CONNECTED },
+    ] {
+        let mut messages = vec![post_version(&[], (2, 1, 1), STOCK, 1, CONNECTED)];
+        messages.push(post_version(&messages, (3, 1, 1), &tonnes, 2, CONNECTED));
+        messages.push(post_version(&messages[..1], (1, 1, 1), &gallons, 3, isolation));
+        messages.push(post_version(&[], (0, 1, 1), &STOCK.replace("24", "12"), 4, isolation));
+        messages.push(post_version(&messages, (2, 1, 2), &barrels, 5, CONNECTED));
+        for catalog in list_arrival_orders(&messages).iter().map(|messages| read_catalog(messages)) {
+            assert_eq!(
+                ["stock", "stock.2"].map(|name| list_version_numbers(&catalog, name)),
+                [vec![5, 3, 2, 1], vec![4]]
+            );
+        }
+    }
+}
+
+#[test]
+fn versions_that_name_each_other_are_all_kept() {
+    let messages = [(1, 2), (2, 1), (3, 3)].map(|(number, predecessor)| {
+        let version =
+            Version { number, predecessors: vec![predecessor], ..Version::new("stock", parse_definition(STOCK).ok()) };
+        build_definition_message((number as u16, 1, 1), &version)
     });
-    let catalog = Catalog::new(&messages);
-    assert!(catalog.find_form(ROOM, "stock").unwrap().versions.iter().map(|version| version.number).eq([6, 7, 8]));
+    assert_eq!(list_version_numbers(&read_catalog(&messages), "stock"), [3, 2, 1]);
 }
 
 #[test]
@@ -189,32 +252,66 @@ fn translating_a_label_keeps_its_column() {
 
 #[test]
 fn versions_that_share_a_number_read_no_answer() {
-    let build_version = |name: &str| Version {
-        number: 5,
-        name: name.to_owned(),
-        revision: 0,
-        definition: parse_definition(STOCK).ok(),
-    };
-    let catalog = Catalog::new(&["stock", "other"].map(|name| build_definition_message(&build_version(name))));
+    let build_version = |name| Version { number: 5, ..Version::new(name, parse_definition(STOCK).ok()) };
+    let catalog =
+        read_catalog(&["stock", "other"].map(|name| build_definition_message((0, 1, 1), &build_version(name))));
     assert!(catalog.find_form_by_version(5).is_none());
+}
+
+/// Returns a timeline with a supply request from each of `origins`.
+fn build_requests<'a>(catalog: &'a Catalog, origins: &[u16]) -> Timeline<'a> {
+    let mut timeline = Timeline::new(catalog);
+    let version = &timeline.form.versions[0];
+    for &origin in origins {
+        let values = build_values(version, &[("item", "tents"), ("quantity", "4"), ("needed", "Hoy")]);
+        timeline.add_answer((origin, 1, 1), Delivery::InOrder, version, values);
+    }
+    timeline
+}
+
+/// Returns a change of the request of server 1.
+fn build_state(state: u32, number: u32, predecessors: &[u32], is_catching_up: bool) -> Body {
+    let values_id = MessageId { log: LogId { origin: ServerId(1), incarnation: 1 }, sequence: 1 };
+    let change = StateChange { values_id, number, predecessors: predecessors.to_vec(), is_catching_up, state };
+    Body::State { change, text: Payload::default() }
 }
 
 #[test]
 fn only_collectors_and_its_own_camp_set_the_state_of_a_record() {
     let catalog = build_catalog(&[TEMPLATES[1].1]);
-    let mut timeline = Timeline::new(&catalog);
-    let version = &timeline.form.versions[0];
-    for origin in [1, 2] {
-        let values = build_values(version, &[("item", "tents"), ("quantity", "4"), ("needed", "Hoy")]);
-        timeline.add_answer((origin, 1, 1), Delivery::InOrder, version, values);
+    let mut timeline = build_requests(&catalog, &[1, 2]);
+    for (origin, number, state) in [(1, 2, 3), (0, 1, 2), (2, 3, 4)] {
+        let body = build_state(state, number, &[number - 1], false);
+        timeline.add_answer((origin, 1, 2), Delivery::InOrder, &timeline.form.versions[0], body);
     }
-    for (origin, revision, state) in [(1, 1, 3), (0, 0, 2), (2, 9, 4)] {
-        let body = Body::State { owner: ServerId(1), revision, state, text: Payload::default() };
-        timeline.add_answer((origin, 1, 2), Delivery::InOrder, version, body);
-    }
-    let records = list_records(timeline.form, select_current(&timeline.answers, |_, _| Ordering::Equal));
+    let records = list_records(timeline.form, &timeline.answers, &mut |_, _| Ordering::Equal);
     assert!(records.iter().map(|record| &record.get_state(timeline.form).unwrap().name).eq(["requested", "received"]));
-    assert_eq!((records[1].changes.len(), records[1].get_next_revision()), (2, 2));
+    let next = records[1].plan_change(0, 1, false);
+    assert_eq!((records[1].changes.len(), next.number, next.predecessors), (2, 3, vec![2]));
+}
+
+#[test]
+fn states_have_one_order_whatever_their_order_of_arrival() {
+    let catalog = build_catalog(&[TEMPLATES[1].1]);
+    let dispatch = [((0, 1, 1), build_state(1, 1, &[], false)), ((0, 1, 2), build_state(2, 2, &[1], false))];
+    let after_restore = ((0, 2, 1), build_state(1, 3, &[], false));
+    for (later_changes, expected) in [
+        (vec![((1, 1, 2), build_state(0, 3, &[2], false))], "requested"),
+        (vec![((1, 1, 2), build_state(0, 3, &[], false))], "dispatched"),
+        (vec![((1, 1, 2), build_state(3, 3, &[], false))], "received"),
+        (vec![((1, 2, 1), build_state(0, 3, &[], true))], "requested"),
+        (vec![after_restore.clone()], "approved"),
+        (vec![after_restore, ((1, 1, 2), build_state(0, 4, &[3], false))], "requested"),
+    ] {
+        for changes in list_arrival_orders(&[&dispatch[..], &later_changes].concat()) {
+            let mut timeline = build_requests(&catalog, &[1]);
+            for (id, body) in changes {
+                timeline.add_answer(id, Delivery::Recovered, &timeline.form.versions[0], body);
+            }
+            let records = list_records(timeline.form, &timeline.answers, &mut |id, other| id.cmp(&other));
+            assert_eq!(records[0].get_state(timeline.form).unwrap().name, expected, "{later_changes:?}");
+        }
+    }
 }
 
 #[test]

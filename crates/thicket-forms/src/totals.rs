@@ -1,14 +1,14 @@
 //! Decides which answers are current, and adds them up.
 
-use std::cmp::Ordering;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use thicket_core::{Delivery, Message, MessageId, Payload, ServerId};
+use thicket_core::{Message, MessageId, Payload, ServerId};
 
-use crate::answer::{Answer, Body, Value};
+use crate::answer::{Answer, Body, StateChange, Value};
 use crate::catalog::Form;
 use crate::definition::Choice;
+use crate::order::{Arrival, CompareSendOrder, compare_sends};
 
 /// An answer that a server has.
 #[derive(Clone, Debug)]
@@ -20,26 +20,16 @@ pub struct Received {
     /// Its index in [`Form::versions`].
     pub version_index: usize,
     pub answer: Answer,
-    position: u64,
-    delivery: Delivery,
+    pub arrival: Arrival,
 }
 
 impl Received {
-    /// `position` is that of the plaintext `message` in the timeline. Returns `None` unless it is a valid answer to `form`.
-    pub fn decode(form: &Form, message: &Message, position: u64, delivery: Delivery) -> Option<Self> {
+    /// Returns `None` unless the plaintext `message` is a valid answer to `form`.
+    pub fn decode(form: &Form, message: &Message, arrival: Arrival) -> Option<Self> {
         // Any server can make up an answer that is not encrypted.
         let (version_index, answer) = form.decode_answer(message).filter(|_| message.addressing.is_encrypted())?;
         let &Message { id, sent_minute, text_model, .. } = message;
-        Some(Self {
-            id,
-            user: message.user.clone(),
-            sent_minute,
-            text_model,
-            version_index,
-            answer,
-            position,
-            delivery,
-        })
+        Some(Self { id, user: message.user.clone(), sent_minute, text_model, version_index, answer, arrival })
     }
 
     pub fn get_origin(&self) -> ServerId {
@@ -71,43 +61,38 @@ impl Received {
         Some(text).filter(|text| text.bit_count > 0)
     }
 
+    pub fn get_state_change(&self) -> Option<&StateChange> {
+        if let Body::State { change, .. } = &self.answer.body { Some(change) } else { None }
+    }
+
     /// Returns the state that it sets, or for values the first state. `None` if the form has no states.
     pub fn get_state<'a>(&self, form: &'a Form) -> Option<&'a Choice> {
-        let index = if let Body::State { state, .. } = self.answer.body { state } else { 0 };
+        let index = self.get_state_change().map_or(0, |change| change.state);
         let own_state = form.versions[self.version_index].definition.states.get(index as usize);
         own_state.or(form.get_definition().states.first())
     }
 
-    /// Answers with the same result replace each other. Nothing replaces a change of state.
-    fn get_replacement_key(&self) -> (u32, ServerId, Option<u64>) {
-        (self.answer.slot, self.get_origin(), matches!(self.answer.body, Body::State { .. }).then_some(self.position))
+    /// Answers with the same result replace each other. A change of state replaces only its copy for former collectors.
+    fn get_replacement_key(&self) -> (u32, ServerId, Option<u32>) {
+        (self.answer.slot, self.get_origin(), self.get_state_change().map(|change| change.number))
     }
 
     /// `previous` is from the same origin, and precedes this answer in the timeline.
-    fn replaces(&self, previous: &Self, compare_send_order: impl FnOnce(MessageId, MessageId) -> Ordering) -> bool {
-        if self.id.log == previous.id.log {
-            self.id.sequence > previous.id.sequence
-        } else if [self.delivery, previous.delivery] == [Delivery::InOrder; 2] {
-            true
-        } else {
-            // The clock decides only until the origin of a lost disk has learned of its earlier logs.
-            compare_send_order(self.id, previous.id).then(self.sent_minute.cmp(&previous.sent_minute)).is_ge()
-        }
+    fn replaces(&self, previous: &Self, compare_send_order: CompareSendOrder<'_>) -> bool {
+        // The clock decides only until the origin of a lost disk has learned of its earlier logs.
+        compare_sends((self.id, self.arrival), (previous.id, previous.arrival), compare_send_order)
+            .then(self.sent_minute.cmp(&previous.sent_minute))
+            .is_ge()
     }
 }
 
 /// Returns those of `answers` that their origins have not replaced, without withdrawals, sorted by slot and origin.
-/// `compare_send_order` is [`Node::compare_send_order`](thicket_core::Node::compare_send_order), and is rarely called.
-pub fn select_current(
-    answers: &[Received],
-    mut compare_send_order: impl FnMut(MessageId, MessageId) -> Ordering,
-) -> Vec<Received> {
+pub fn select_current(answers: &[Received], compare_send_order: CompareSendOrder<'_>) -> Vec<Received> {
     let mut answers = Vec::from_iter(answers);
-    answers.sort_by_cached_key(|received| (received.get_replacement_key(), received.position));
+    answers.sort_by_cached_key(|received| (received.get_replacement_key(), received.arrival.position));
     let select_last = |rivals: &[&Received]| {
-        let last = rivals
-            .iter()
-            .reduce(|last, next| if next.replaces(last, &mut compare_send_order) { next } else { last })?;
+        let last =
+            rivals.iter().reduce(|last, next| if next.replaces(last, compare_send_order) { next } else { last })?;
         (last.answer.body != Body::Withdrawal).then(|| Received::clone(last))
     };
     answers
@@ -155,51 +140,4 @@ impl PeriodSummary {
     pub fn list_missing_servers(&self, expected_servers: &BTreeSet<ServerId>) -> Vec<ServerId> {
         expected_servers.iter().copied().filter(|server| self.answered_servers.binary_search(server).is_err()).collect()
     }
-}
-
-/// The current answer for one record of a form without periods.
-#[derive(Clone, Debug)]
-pub struct Record {
-    pub values: Received,
-    /// The changes of its state. The last one holds.
-    pub changes: Vec<Received>,
-}
-
-impl Record {
-    /// Returns `None` if the form has no states.
-    pub fn get_state<'a>(&self, form: &'a Form) -> Option<&'a Choice> {
-        self.changes.last().unwrap_or(&self.values).get_state(form)
-    }
-
-    /// Returns the revision with which a new state replaces the present one.
-    pub fn get_next_revision(&self) -> u32 {
-        match self.changes.last().map(|change| &change.answer.body) {
-            Some(&Body::State { revision, .. }) => revision.saturating_add(1),
-            _ => 0,
-        }
-    }
-}
-
-/// Returns the records in `current`, which is from [`select_current`], with the last to arrive first. Only a record's camp and the
-/// collectors set its state.
-pub fn list_records(form: &Form, current: Vec<Received>) -> Vec<Record> {
-    let (mut changes, mut answers) = (HashMap::<_, BTreeMap<_, _>>::new(), Vec::new());
-    for received in current {
-        let Body::State { owner, revision, .. } = received.answer.body else {
-            answers.push(received);
-            continue;
-        };
-        let (origin, collectors) =
-            (received.get_origin(), &form.versions[received.version_index].definition.collectors);
-        if origin == owner || collectors.iter().any(|user| user.server == origin) {
-            let order = (revision, origin, received.sent_minute, received.id);
-            changes.entry((received.answer.slot, owner)).or_default().insert(order, received);
-        }
-    }
-    answers.sort_by_key(|received| std::cmp::Reverse(received.position));
-    let build_record = |values: Received| {
-        let changes = changes.remove(&(values.answer.slot, values.get_origin())).unwrap_or_default();
-        Record { values, changes: changes.into_values().collect() }
-    };
-    answers.into_iter().map(build_record).collect()
 }

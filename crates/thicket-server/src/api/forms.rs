@@ -345,6 +345,8 @@ struct NewState {
     /// Such as a reply, or the reason for a refusal.
     #[serde(default)]
     note: String,
+    /// The record's `message_id` that the user has seen. The request is refused if the record has been corrected since.
+    message_id: Option<String>,
 }
 
 /// Set the state of a record
@@ -353,9 +355,11 @@ struct NewState {
 async fn set_record_state(
     context: AnswerContext,
     Path(path): Path<RecordPath>,
-    JsonBody(NewState { state, note }): JsonBody<NewState>,
+    JsonBody(NewState { state, note, message_id }): JsonBody<NewState>,
 ) -> SavedResult {
-    context.save_answer(AnswerTarget::Record(path.record), AnswerRequest::State { state, note }).await
+    context
+        .save_answer(AnswerTarget::Record(path.record), AnswerRequest::State { state, note, values_id: message_id })
+        .await
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -101,6 +101,25 @@ async fn urgent_message_is_previewed_ahead_of_the_long_texts_before_it_in_its_ro
 }
 
 #[tokio::test]
+async fn urgent_message_follows_its_preview_and_the_long_texts_before_it() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let mut stream = Client::add_user(&server, "jean").open_stream("", "").await;
+    show_long_texts(&server, RoomId::from_configured_index(0), 2).await;
+    show_message(&server, &build_message(&server, 3, Urgent, "evacuate")).await;
+    let mut events = Vec::new();
+    for _ in 0..4 {
+        let event = stream.read_matching_event(|name| name == "message" || name == "preview");
+        events.push(tokio::time::timeout(TIMEOUT, event).await.expect("the stream has no event").unwrap().1);
+    }
+    let message = events.pop().unwrap();
+    assert_eq!((&message["body"], &message["previewed"]), (&json!("evacuate"), &json!(true)));
+    let preview = events.iter().find(|event| event["body"] == "evacuate").expect("the stream has no preview");
+    assert_eq!(preview["message_id"], message["message_id"]);
+    assert_eq!(events.iter().filter(|event| event["body"] == build_long_text()).count(), 2);
+}
+
+#[tokio::test]
 async fn login_may_have_the_longest_password_and_not_much_more() {
     let deployment = Deployment::new(SINGLE_CAMP);
     let server = deployment.start_server("hq").await;

@@ -237,53 +237,170 @@ async fn collector_whose_camp_has_left_the_room_is_sent_no_answer() {
     assert_eq!(amina.send_request(request, json!({"values": {"water": 1}})).await.1["reason"], "no_collector");
 }
 
-#[tokio::test]
-async fn state_set_after_a_restore_wins_over_the_states_that_return() {
-    let deployment = create_deployment(&build_chain(""));
-    let ([hq, relay, _field], [amina, _, jean]) = start_camps(&deployment).await;
-    post_supply_request_form(&amina).await;
-    wait_for_form(&jean, REQUESTS).await;
-    let values = json!({"values": {"item": "tents", "quantity": 40, "needed": "today"}});
-    let reply = jean.call_api(&format!("POST {REQUESTS}/records"), values).await;
-    let record = format!("{REQUESTS}/records/{}", get_string(&reply, "record"));
-    amina.wait_for_reply(&record, |record| record["state"] == "requested").await;
-    let (data_directory, backup_path) = (deployment.load_config("hq").data_directory, deployment.get_path("backup.db"));
-    create_backup(&data_directory, &backup_path).unwrap();
-    for state in ["approved", "dispatched"] {
-        amina.call_api(&format!("POST {record}/states"), json!({"state": state})).await;
-    }
-    jean.wait_for_reply(&record, |record| record["state"] == "dispatched").await;
-    for server in [hq, relay] {
-        server.stop().await.unwrap();
-    }
+fn build_request_body(quantity: u32) -> Value {
+    json!({"values": {"item": "tents", "quantity": quantity, "needed": "today"}})
+}
 
-    restore_backup(&backup_path, &data_directory, &deployment.load_identity("hq"), UnsentPolicy::Discard).unwrap();
-    let hq = deployment.start_server("hq").await;
-    inject_faults(&hq, InjectedFaults { clock_offset_s: 60.0, ..Default::default() }).await;
-    let amina = Client::new(&hq, &amina.token);
-    amina.call_api(&format!("POST {record}/states"), json!({"state": "refused"})).await;
-    let _relay = deployment.start_server("relay").await;
-    let reply = jean.wait_for_reply(&record, |record| record["changes"].as_array().unwrap().len() == 3).await;
-    assert_eq!(reply["state"], "refused");
+/// Returns the path of a new supply request of `author`, once `collector` has it.
+async fn add_request(author: &Client, collector: &Client) -> String {
+    wait_for_form(author, REQUESTS).await;
+    let reply = author.call_api(&format!("POST {REQUESTS}/records"), build_request_body(10)).await;
+    let record = format!("{REQUESTS}/records/{}", get_string(&reply, "record"));
+    collector.wait_for_reply(&record, |record| record["state"] == "requested").await;
+    record
+}
+
+async fn set_state(client: &Client, record: &str, state: &str) {
+    client.call_api(&format!("POST {record}/states"), json!({"state": state, "note": state})).await;
+}
+
+async fn wait_for_changes(client: &Client, record: &str, change_count: usize) -> Value {
+    client.wait_for_reply(record, |record| record["changes"].as_array().map(Vec::len) == Some(change_count)).await
 }
 
 #[tokio::test]
-#[should_panic(expected = "the approval covers values that its author never saw")]
-async fn known_issue_approval_covers_a_correction_that_crossed_it() {
+async fn state_and_version_after_a_restore_win_over_those_that_return_whatever_the_clock_says() {
+    for clock_offset_s in [60.0, -86_400.0] {
+        let deployment = create_deployment(&build_chain(""));
+        let ([hq, relay, _field], [amina, _, jean]) = start_camps(&deployment).await;
+        let post_fields = async |client: &Client, name: &str| {
+            post_form(client, json!({"name": "stock", "fields": [{"name": name, "type": "count"}]})).await
+        };
+        post_fields(&amina, "first").await;
+        post_supply_request_form(&amina).await;
+        let record = add_request(&jean, &amina).await;
+        let (data_directory, backup_path) =
+            (deployment.load_config("hq").data_directory, deployment.get_path("backup.db"));
+        create_backup(&data_directory, &backup_path).unwrap();
+        post_fields(&amina, "second").await;
+        post_fields(&amina, "third").await;
+        set_state(&amina, &record, "approved").await;
+        set_state(&amina, &record, "dispatched").await;
+        wait_for_changes(&jean, &record, 2).await;
+        set_state(&jean, &record, "received").await;
+        wait_for_changes(&amina, &record, 3).await;
+        for server in [hq, relay] {
+            server.stop().await.unwrap();
+        }
+
+        restore_backup(&backup_path, &data_directory, &deployment.load_identity("hq"), UnsentPolicy::Discard).unwrap();
+        let hq = deployment.start_server("hq").await;
+        inject_faults(&hq, InjectedFaults { clock_offset_s, ..Default::default() }).await;
+        let amina = Client::new(&hq, &amina.token);
+        post_fields(&amina, "fourth").await;
+        set_state(&amina, &record, "approved").await;
+        let _relay = deployment.start_server("relay").await;
+        for client in [&jean, &amina] {
+            let reply = wait_for_changes(client, &record, 4).await;
+            assert_eq!(list_strings(&reply["changes"], "/state"), ["approved", "dispatched", "received", "approved"]);
+            assert_eq!(reply["state"], "approved");
+            let form = client.wait_for_reply(STOCK, |form| form["columns"][3].is_object()).await;
+            assert_eq!(list_strings(&form["columns"], "/name"), ["fourth", "third", "second", "first"]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn name_that_is_posted_again_with_another_period_and_a_slow_clock_hides_no_answer() {
+    for is_disk_lost in [true, false] {
+        let federation_text = build_chain("")
+            .replace("name = 'operations'", "name = 'operations', administrators = ['amina@hq', 'kofi@relay']");
+        let deployment = Deployment::new(&federation_text);
+        let ([hq, relay, field], [amina, kofi, jean]) = start_camps(&deployment).await;
+        let mut form = build_stock_form();
+        form["collectors"] = json!(["amina@hq", "kofi@relay"]);
+        let mut running_servers = vec![relay, hq];
+        if !is_disk_lost {
+            running_servers.pop().unwrap().stop().await.unwrap();
+        }
+        kofi.wait_for_reply("/v1/status", |status| status["connected"] == true).await;
+        post_form(if is_disk_lost { &amina } else { &kofi }, form.clone()).await;
+        wait_for_form(&jean, STOCK).await;
+        answer_water(&jean, 5).await;
+        wait_for_total(&kofi, 5, &["hq", "relay"]).await;
+        for server in running_servers {
+            server.stop().await.unwrap();
+        }
+
+        if is_disk_lost {
+            std::fs::remove_dir_all(deployment.load_config("hq").data_directory).unwrap();
+        }
+        let hq = deployment.start_server("hq").await;
+        inject_faults(&hq, InjectedFaults { clock_offset_s: -86_400.0, ..Default::default() }).await;
+        let amina = if is_disk_lost { Client::add_user(&hq, "amina") } else { Client::new(&hq, &amina.token) };
+        form["period_hours"] = json!(168);
+        let week = get_string(&post_form(&amina, form).await, "current_period");
+        answer_water(&amina, 70).await;
+        let relay = deployment.start_server("relay").await;
+        let kofi = Client::new(&relay, &kofi.token);
+        let (weekly_path, day) =
+            (format!("{STOCK}.2/periods/{week}"), get_string(&jean.fetch_json(STOCK).await, "current_period"));
+        for client in [&kofi, &amina] {
+            for (path, water) in [(&weekly_path, 70), (&format!("{STOCK}/periods/{day}"), 5)] {
+                client.wait_for_reply(path, |reply| reply["summary"]["totals"]["water"]["sum"] == water).await;
+            }
+        }
+        amina.call_api(&format!("DELETE {STOCK}.2"), json!({})).await;
+        jean.wait_for_reply(&format!("{STOCK}.2"), |form| form["closed"] == true).await;
+        answer_water(&jean, 6).await;
+        wait_for_total(&kofi, 6, &["hq", "relay"]).await;
+        field.stop().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn returning_collector_has_the_states_that_were_set_meanwhile_without_their_notes() {
+    let deployment = create_deployment(&build_chain(""));
+    let (_servers, [amina, kofi, jean]) = start_camps(&deployment).await;
+    let set_collectors = async |collectors: &[&str]| {
+        let mut form = amina.fetch_json("/v1/forms/templates").await["templates"][1].clone();
+        form["collectors"] = json!(collectors);
+        post_form(&amina, form).await;
+        for client in [&kofi, &jean] {
+            client.wait_for_reply(REQUESTS, |form| form["collectors"] == json!(collectors)).await;
+        }
+    };
+    set_collectors(&["amina@hq", "kofi@relay"]).await;
+    let record = add_request(&jean, &amina).await;
+    set_collectors(&["amina@hq"]).await;
+    set_state(&amina, &record, "dispatched").await;
+    wait_for_changes(&jean, &record, 1).await;
+    set_state(&jean, &record, "received").await;
+
+    set_collectors(&["amina@hq", "kofi@relay"]).await;
+    for (client, notes) in
+        [(&kofi, ["", ""]), (&amina, ["dispatched", "received"]), (&jean, ["dispatched", "received"])]
+    {
+        let reply = wait_for_changes(client, &record, 2).await;
+        assert_eq!((&reply["state"], list_strings(&reply["changes"], "/note")), (&json!("received"), notes.to_vec()));
+    }
+    set_state(&kofi, &record, "approved").await;
+    assert_eq!(wait_for_changes(&jean, &record, 3).await["state"], "approved");
+}
+
+#[tokio::test]
+async fn approval_does_not_cover_a_correction_that_crossed_it() {
     let deployment = create_deployment(&build_chain(""));
     let ([_hq, relay, _field], [amina, _, jean]) = start_camps(&deployment).await;
     post_supply_request_form(&amina).await;
-    wait_for_form(&jean, REQUESTS).await;
-    let build_body = |quantity: u32| json!({"values": {"item": "tents", "quantity": quantity, "needed": "today"}});
-    let reply = jean.call_api(&format!("POST {REQUESTS}/records"), build_body(10)).await;
-    let record = format!("{REQUESTS}/records/{}", get_string(&reply, "record"));
-    amina.wait_for_reply(&record, |record| record["state"] == "requested").await;
+    let record = add_request(&jean, &amina).await;
+    let build_approval = |reply: &Value| json!({"state": "approved", "message_id": reply["message_id"]});
+    let (request, first_approval) = (format!("POST {record}/states"), build_approval(&amina.fetch_json(&record).await));
     relay.stop().await.unwrap();
-    amina.call_api(&format!("POST {record}/states"), json!({"state": "approved"})).await;
-    jean.call_api(&format!("PUT {record}"), build_body(1000)).await;
+    amina.call_api(&request, first_approval.clone()).await;
+    jean.call_api(&format!("PUT {record}"), build_request_body(1000)).await;
     let _relay = deployment.start_server("relay").await;
     let reply = amina.wait_for_reply(&record, |record| record["values"]["quantity"] == 1000).await;
-    assert_ne!(reply["state"], "approved", "the approval covers values that its author never saw");
+    for reply in [&reply, &wait_for_changes(&jean, &record, 1).await] {
+        assert_eq!(reply["state"], "requested", "the approval covers values that its author never saw");
+        assert_eq!(reply["changes"][0]["for_earlier_values"], true);
+    }
+
+    let (status, error) = amina.send_request(&request, first_approval).await;
+    assert_eq!((status, &error["reason"]), (409, &json!("record_changed")));
+    amina.call_api(&request, build_approval(&reply)).await;
+    let reply = wait_for_changes(&jean, &record, 2).await;
+    assert_eq!((&reply["state"], &reply["changes"][1]["for_earlier_values"]), (&json!("approved"), &json!(false)));
 }
 
 #[tokio::test]

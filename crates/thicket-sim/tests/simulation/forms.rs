@@ -13,7 +13,8 @@ use thicket_core::{
     TimelineEntry,
 };
 use thicket_forms::{
-    Answer, Body, Catalog, Form, FormFile, Key, PeriodSummary, Received, TEMPLATES, Value, select_current,
+    Answer, Arrival, Body, Catalog, Form, FormFile, Isolation, Key, PeriodSummary, Received, TEMPLATES, Value,
+    select_current,
 };
 use thicket_sim::node_config::build_room_seed;
 use thicket_sim::scenario::{NodeFault, Scenario};
@@ -95,7 +96,12 @@ impl Clients {
 
     fn find_form(&self, simulator: &Simulator, node: usize) -> Option<Arc<Form>> {
         let definitions = self.list_shown(simulator, node, MessageKind::FORM);
-        Catalog::new(definitions.iter().map(|(message, _)| &**message)).find_form(self.room, FORM_NAME).cloned()
+        let definitions = definitions
+            .iter()
+            .zip(0..)
+            .map(|(&(ref message, delivery), position)| (&**message, Arrival { position, delivery }));
+        // No origin of these tests posts twice.
+        Catalog::new(definitions, &mut |_, _| unreachable!()).find_form(self.room, FORM_NAME).cloned()
     }
 
     /// Returns `None` while `node` is stopped.
@@ -107,14 +113,19 @@ impl Clients {
         recipients: &BTreeSet<ServerId>,
     ) -> Option<Result<MessageId, SendError>> {
         let draft = Draft { room: self.room, kind, priority: Priority::Normal, user: USER.into(), payload };
-        simulator.call_node(node, |core, now| core.send_form_message(now, draft, recipients)).unwrap()
+        simulator.call_node(node, |core, now| Ok(core.send_form_message(now, draft, recipients, None)?.0)).unwrap()
     }
 
     fn post_form(&self, simulator: &mut Simulator, node: usize, collectors: &[usize]) -> Result<MessageId, SendError> {
         let mut definition =
             FormFile::parse_toml(TEMPLATES[0].1).unwrap().into_definition(&get_user(node), |_| None).unwrap();
         definition.collectors = collectors.iter().copied().map(get_user).collect();
-        let version = Catalog::default().plan_version((self.room, FORM_NAME), Some(definition), node as u32, 0);
+        let version = Catalog::default().plan_version(
+            (self.room, FORM_NAME),
+            Some(definition),
+            node as u32,
+            Isolation::default(),
+        );
         let payload = version.unwrap().unwrap().encode().unwrap();
         self.send_message(simulator, node, (MessageKind::FORM, payload), &BTreeSet::new()).unwrap()
     }
@@ -147,10 +158,11 @@ impl Clients {
     fn summarize_period(&self, simulator: &mut Simulator, node: usize, period: u32) -> PeriodSummary {
         let form = self.find_form(simulator, node).unwrap();
         let shown = self.list_shown(simulator, node, MessageKind::FORM_ANSWER).into_iter().zip(0..);
-        let answers =
-            shown.map(|((message, delivery), position)| Received::decode(&form, &message, position, delivery).unwrap());
+        let answers = shown.map(|((message, delivery), position)| {
+            Received::decode(&form, &message, Arrival { position, delivery }).unwrap()
+        });
         let answers = Vec::from_iter(answers.filter(|received| received.answer.slot == period));
-        let current = select_current(&answers, |id, other| {
+        let current = select_current(&answers, &mut |id, other| {
             simulator.call_node(node, |core, now| core.compare_send_order(now, id, other)).unwrap().unwrap()
         });
         PeriodSummary::new(&form, &current)

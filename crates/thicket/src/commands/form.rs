@@ -88,6 +88,9 @@ pub enum Command {
         /// Such as a reply, or the reason for a refusal
         #[arg(long, default_value = "")]
         note: String,
+        /// Refuse if the record has been corrected since `show --json` printed this ID for it
+        #[arg(long, value_name = "ID")]
+        message_id: Option<String>,
     },
     /// Print the current answers as CSV, with a column for each field
     Export {
@@ -271,9 +274,10 @@ impl Command {
                 let reply = form.send_json(Method::POST, &["periods", &period, "reminders"], None)?;
                 Ok(print_line!("Camps reminded: {}", reply["camp_count"])?)
             }
-            Self::State { form, record, state, note } => form
-                .send_json(Method::POST, &["records", &record, "states"], Some(json!({"state": state, "note": note})))
-                .map(drop),
+            Self::State { form, record, state, note, message_id } => {
+                let body = json!({"state": state, "note": note, "message_id": message_id});
+                form.send_json(Method::POST, &["records", &record, "states"], Some(body)).map(drop)
+            }
             Self::Export { form, since, until, semicolons } => {
                 let parameters =
                     [("since", since), ("until", until), ("delimiter", semicolons.then(|| "semicolon".to_owned()))];

@@ -123,8 +123,9 @@ pub fn format_records(form: &Value, reply: &Value) -> String {
     let format_record = |record: &Value| {
         let changes = list_elements(&record["changes"]).map(|change| {
             format!(
-                "  > {} by {} {}",
+                "  > {}{} by {} {}",
                 format_field(change, "state"),
+                if change["for_earlier_values"] == true { " (for earlier values)" } else { "" },
                 format_author(change),
                 format_field(change, "note")
             )

@@ -20,8 +20,10 @@ use lru::LruCache;
 pub use records::RecordQuery;
 pub use sending::{AnswerRequest, AnswerTarget};
 use thicket_core::{Message, MessageId, MessageKind, Priority, RoomId, ServerId};
-use thicket_forms::{Catalog, Form, FormError, Key, PeriodSummary, Received, Schedule, select_current};
-use thicket_store::client::forms::{self, ALL_PREFIXES, Fingerprint, PayloadPrefix};
+use thicket_forms::{
+    Arrival, Catalog, CompareSendOrder, Form, FormError, Key, PeriodSummary, Received, Schedule, select_current,
+};
+use thicket_store::client::forms::{self, ALL_PREFIXES, Fingerprint, FormRow, PayloadPrefix};
 use thicket_store::rusqlite::{self, Connection};
 pub use views::*;
 
@@ -39,6 +41,14 @@ type SummaryKey = (u32, u32);
 /// It has the fingerprints of the period's answers to each version.
 type CachedSummary = (Vec<Fingerprint>, Arc<PeriodSummary>);
 
+#[derive(Clone, Default)]
+struct CachedCatalog {
+    /// It is built without lineage records.
+    catalog: Arc<Catalog>,
+    /// Its rows, if lineage records may change it.
+    unordered_rows: Option<Arc<Vec<FormRow>>>,
+}
+
 pub struct Forms {
     context: ServerContext,
     database: Arc<Database>,
@@ -47,9 +57,9 @@ pub struct Forms {
     status: Arc<ServerStatus>,
     sender: Arc<Sender>,
     coder: Arc<Coder>,
-    catalog: Mutex<(Fingerprint, Arc<Catalog>)>,
+    catalog: Mutex<(Fingerprint, CachedCatalog)>,
     summaries: Mutex<LruCache<SummaryKey, CachedSummary>>,
-    /// Held from reading what a send depends on, such as a revision, until it is saved.
+    /// Held from reading what a send depends on, such as its predecessors, until it is saved.
     sending_lock: tokio::sync::Mutex<()>,
 }
 
@@ -98,6 +108,14 @@ fn list_prefixes(form: &Form, periods: RangeInclusive<u32>) -> impl Iterator<Ite
     })
 }
 
+fn get_arrival(row: &FormRow) -> Arrival {
+    Arrival { position: row.position, delivery: row.delivery }
+}
+
+fn build_catalog(rows: &[FormRow], compare_send_order: CompareSendOrder<'_>) -> Arc<Catalog> {
+    Arc::new(Catalog::new(rows.iter().map(|row| (&row.message, get_arrival(row))), compare_send_order))
+}
+
 /// Returns the answers to `form` whose [`Key::period`] is in `periods`, replaced ones too.
 fn read_answers(
     connection: &Connection,
@@ -108,7 +126,7 @@ fn read_answers(
     let mut answers = Vec::new();
     for prefixes in list_prefixes(form, periods) {
         let rows = forms::list_messages(connection, MessageKind::FORM_ANSWER, prefixes, origin)?.into_iter();
-        answers.extend(rows.filter_map(|row| Received::decode(form, &row.message, row.position, row.delivery)));
+        answers.extend(rows.filter_map(|row| Received::decode(form, &row.message, get_arrival(&row))));
     }
     Ok(answers)
 }
@@ -144,18 +162,25 @@ impl Forms {
         Self { context, database, rooms, authenticator, status, sender, coder, catalog, summaries, sending_lock }
     }
 
-    fn read_catalog(&self, connection: &Connection) -> rusqlite::Result<Arc<Catalog>> {
+    fn read_catalog(&self, connection: &Connection) -> rusqlite::Result<CachedCatalog> {
         let fingerprint = forms::compute_fingerprint(connection, MessageKind::FORM, ALL_PREFIXES)?;
         let mut cached = lock_mutex(&self.catalog);
         if cached.0 != fingerprint {
             let rows = forms::list_messages(connection, MessageKind::FORM, ALL_PREFIXES, None)?;
-            *cached = (fingerprint, Arc::new(Catalog::new(rows.iter().map(|row| &row.message))));
+            let mut needs_lineage = false;
+            let catalog = build_catalog(&rows, &mut |_, _| {
+                needs_lineage = true;
+                Ordering::Equal
+            });
+            *cached = (fingerprint, CachedCatalog { catalog, unordered_rows: needs_lineage.then(|| Arc::new(rows)) });
         }
         Ok(cached.1.clone())
     }
 
     async fn load_catalog(self: &Arc<Self>) -> Result<Arc<Catalog>> {
-        self.database.run_lookup(self, Self::read_catalog).await
+        let CachedCatalog { catalog, unordered_rows } = self.database.run_lookup(self, Self::read_catalog).await?;
+        let Some(rows) = unordered_rows else { return Ok(catalog) };
+        Ok(self.run_with_send_order(move |compare| build_catalog(&rows, compare)).await?.0)
     }
 
     /// At a collecting camp, the named collectors and the room's administrators read all answers, as does a service token alone.
@@ -191,10 +216,6 @@ impl Forms {
         (self.context.node.get_clock().get_unix_time_ms() / MS_PER_MINUTE) as u32
     }
 
-    fn get_unix_time_s(&self) -> u32 {
-        (self.context.node.get_clock().get_unix_time_ms() / 1000) as u32
-    }
-
     fn is_retired(&self, server: ServerId) -> bool {
         self.context.node.get_roster().get_server(server).is_some_and(|entry| entry.retired)
     }
@@ -211,30 +232,38 @@ impl Forms {
         form.list_expected_servers(&self.list_room_servers(form.room))
     }
 
-    /// Runs [`select_current`]. Also returns whether the result is final for these `answers`, which it is not if it depends on
-    /// lineage records.
-    async fn resolve_replacements(&self, answers: Vec<Received>) -> Result<(Vec<Received>, bool)> {
-        let (answers, mut orderings) = (Arc::new(answers), HashMap::<(MessageId, MessageId), Ordering>::new());
+    /// Runs `compute` on a blocking thread, and again until the node has answered all its comparisons. Also returns whether the
+    /// result is final, which it is not if it depends on lineage records.
+    async fn run_with_send_order<T: Send + 'static>(
+        &self,
+        compute: impl Fn(CompareSendOrder<'_>) -> T + Send + Sync + 'static,
+    ) -> Result<(T, bool)> {
+        let (compute, mut orderings) = (Arc::new(compute), HashMap::<(MessageId, MessageId), Ordering>::new());
         loop {
-            let (answers, known_orderings) = (answers.clone(), orderings.clone());
-            let select = move || {
-                let mut unknown_pairs = Vec::new();
-                let current = select_current(&answers, |id, other| {
+            let (compute, known_orderings) = (compute.clone(), orderings.clone());
+            let run_once = move || {
+                let mut unknown_pairs = BTreeSet::new();
+                let result = compute(&mut |id, other| {
                     let ordering = known_orderings.get(&(id, other)).copied();
                     unknown_pairs.extend(ordering.is_none().then_some((id, other)));
                     ordering.unwrap_or(Ordering::Equal)
                 });
-                (current, unknown_pairs)
+                (result, unknown_pairs)
             };
-            let (current, unknown_pairs) = tokio::task::spawn_blocking(select).await?;
+            let (result, unknown_pairs) = tokio::task::spawn_blocking(run_once).await?;
             if unknown_pairs.is_empty() {
-                return Ok((current, orderings.is_empty()));
+                return Ok((result, orderings.is_empty()));
             }
             for (id, other) in unknown_pairs {
                 let ordering = self.context.node.call(move |node, now| node.compare_send_order(now, id, other)).await?;
                 orderings.insert((id, other), ordering);
             }
         }
+    }
+
+    /// Runs [`select_current`]. Also returns whether the result is final for these `answers`.
+    async fn resolve_replacements(&self, answers: Vec<Received>) -> Result<(Vec<Received>, bool)> {
+        self.run_with_send_order(move |compare| select_current(&answers, compare)).await
     }
 
     /// Takes the arguments of [`read_answers`], and returns the current ones.
@@ -254,7 +283,7 @@ impl Forms {
         Ok(answers.first().map(|received| received.id))
     }
 
-    /// Returns the servers that can read this camp's answer `id`, this one too, or none without an answer.
+    /// Returns the servers that can read the answer `id`, its origin too, or none without an answer.
     async fn list_recipients(&self, id: Option<MessageId>) -> Result<BTreeSet<ServerId>> {
         let Some(id) = id else { return Ok(BTreeSet::new()) };
         let message = self.database.read(move |connection| forms::find_message(connection, id)).await?;
@@ -287,7 +316,7 @@ impl Forms {
         id: MessageId,
     ) -> rusqlite::Result<Option<(Arc<Form>, u32)>> {
         let key = forms::find_message(connection, id)?.and_then(|message| Key::decode(&message.payload.bytes));
-        let catalog = self.read_catalog(connection)?;
+        let catalog = self.read_catalog(connection)?.catalog;
         Ok(key.and_then(|key| Some((catalog.find_form_by_version(key.version)?.clone(), key.period))))
     }
 

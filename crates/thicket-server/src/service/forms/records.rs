@@ -8,7 +8,7 @@ use thicket_core::ServerId;
 use thicket_forms::{Choice, Key, Received, Record, list_records};
 
 use super::views::get_text;
-use super::{ALL_PERIODS, FormAccess, Forms, RecordView, RecordsView, StateChangeView};
+use super::{ALL_PERIODS, FormAccess, Forms, RecordView, RecordsView, StateChangeView, read_answers};
 use crate::service::entries::convert_minute_to_ms;
 use crate::service::{Error, Result};
 
@@ -55,8 +55,10 @@ impl Forms {
         key_range: RangeInclusive<u32>,
     ) -> Result<Vec<Record>> {
         access.check_records()?;
-        let (current, form) = (self.load_current_answers(&access.form, key_range, None).await?, access.form.clone());
-        let mut records = tokio::task::spawn_blocking(move || list_records(&form, current)).await?;
+        let (form, own_form) = (access.form.clone(), access.form.clone());
+        let answers =
+            self.database.read(move |connection| read_answers(connection, &own_form, key_range, None)).await?;
+        let (mut records, _) = self.run_with_send_order(move |compare| list_records(&form, &answers, compare)).await?;
         records.retain(|record| access.get_readable_origin().is_none_or(|origin| record.values.get_origin() == origin));
         Ok(records)
     }
@@ -76,10 +78,11 @@ impl Forms {
         let answers = Vec::from_iter(records.iter().flat_map(|record| record.changes.iter().chain([&record.values])));
         let texts = self.decode_texts(answers.iter().copied()).await;
         let formatter = self.create_formatter(form, answers.into_iter(), &texts).await?;
-        let build_change = |change: &Received| {
+        let build_change = |record: &Record, change: &Received| {
             Some(StateChangeView {
                 state: change.get_state(form)?.name.clone(),
                 note: get_text(&texts, change).to_owned(),
+                for_earlier_values: !record.is_for_present_values(change),
                 camp: roster.get_server_name(change.get_origin()),
                 user: change.user.to_string(),
                 sent_at_ms: convert_minute_to_ms(change.sent_minute),
@@ -89,7 +92,7 @@ impl Forms {
             record: RecordId::from_values(&record.values).to_string(),
             answer: formatter.format_answer(&record.values),
             state: record.get_state(form).map(|state| state.name.clone()),
-            changes: record.changes.iter().filter_map(build_change).collect(),
+            changes: record.changes.iter().filter_map(|change| build_change(record, change)).collect(),
         };
         let views = records.iter().map(build_view).collect();
         self.authenticator.confirm_access(&access.session, form.room).await?;

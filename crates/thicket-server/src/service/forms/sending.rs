@@ -8,8 +8,8 @@ use sha2::{Digest, Sha256};
 use thicket_core::directory::{RoomError, UserId};
 use thicket_core::{Draft, MessageId, MessageKind, Payload, Priority, RoomId, SendError, ServerId};
 use thicket_forms::{
-    Answer, Body, Choice, Definition, FieldError, Form, FormFile, Key, MAX_TEXT_BYTES, Record, StoredVersion,
-    ValueError, parse_values,
+    Answer, Body, Choice, Definition, FieldError, Form, FormFile, Isolation, Key, MAX_TEXT_BYTES, Record,
+    StoredVersion, ValueError, parse_values,
 };
 use thicket_store::client::forms::{find_message, store_own_plaintext};
 use thicket_store::client::messages::{SentMessage, insert_sent_message};
@@ -45,17 +45,32 @@ pub enum AnswerRequest {
         values: BTreeMap<String, String>,
     },
     Withdrawal,
+    /// `values_id` is the message of the values that the user has seen, or else the present one.
     State {
         state: String,
         note: String,
+        values_id: Option<String>,
     },
 }
+
+/// A request whose values and texts are coded.
+enum Entry {
+    Answer(Body),
+    State { state: u32, note: Payload, values_id: Option<String> },
+}
+
+/// A payload and the servers that get it.
+type Addressed = (Payload, BTreeSet<ServerId>);
 
 /// An idempotency key and the hash of its request.
 type RequestKey = (Option<String>, i64);
 
 fn compute_hash(text: impl AsRef<[u8]>) -> i64 {
     i64::from_be_bytes(*Sha256::digest(text).first_chunk().expect("a digest has 32 bytes"))
+}
+
+fn generate_random_bits() -> u32 {
+    compute_hash(generate_secret()) as u32
 }
 
 impl From<FieldError> for Error {
@@ -79,7 +94,7 @@ fn check_open(form: &Form) -> Result<()> {
         .map_or(Ok(()), |_| Err(Error::Conflict(format!("form {:?} is closed", form.name)).with_reason("closed_form")))
 }
 
-/// An approval of the present values of `record` must not cover a correction.
+/// A correction returns `record` to the first state, which must not happen without its author knowing.
 fn check_first_state(form: &Form, record: &Record) -> Result<()> {
     match (record.get_state(form), form.get_definition().states.first()) {
         (Some(Choice { name, .. }), Some(Choice { name: first_name, .. })) if name != first_name => {
@@ -109,22 +124,28 @@ fn format_announcement(form: &Form, language: &str) -> String {
 }
 
 impl Forms {
+    /// `notice` is for former collectors.
     async fn save_message(
         &self,
         session: &Session,
-        (room, kind, payload): (RoomId, MessageKind, Payload),
-        recipients: BTreeSet<ServerId>,
+        (room, kind): (RoomId, MessageKind),
+        (payload, recipients): Addressed,
+        notice: Option<Addressed>,
         (idempotency_key, request_hash): RequestKey,
     ) -> Result<MessageId> {
         let draft = Draft { room, kind, priority: Priority::Normal, user: session.get_user()?.clone(), payload };
+        let notice = notice.map(|(payload, recipients)| (Draft { payload, ..draft.clone() }, recipients));
         let operation = move |node: &mut SqliteNode, now| -> Result<MessageId, SendError> {
-            let id = node.send_form_message(now, draft.clone(), &recipients)?;
-            if kind == MessageKind::FORM_ANSWER {
-                node.get_storage_mut().write(|connection| store_own_plaintext(connection, id, &draft))?;
+            let (id, notice_id) = node.send_form_message(now, draft.clone(), &recipients, notice.clone())?;
+            let notice = notice_id.zip(notice).map(|(id, (draft, _))| (id, draft, None));
+            for (id, draft, idempotency_key) in notice.into_iter().chain([(id, draft, idempotency_key)]) {
+                if kind == MessageKind::FORM_ANSWER {
+                    node.get_storage_mut().write(|connection| store_own_plaintext(connection, id, &draft))?;
+                }
+                let (user, key_scope) = (draft.user.to_string(), KEY_SCOPE.to_owned());
+                let sent = SentMessage { id, user, key_scope, idempotency_key, request_hash, is_forwarded: false };
+                node.get_storage_mut().write(|connection| insert_sent_message(connection, &sent))?;
             }
-            let (user, key_scope) = (draft.user.to_string(), KEY_SCOPE.to_owned());
-            let sent = SentMessage { id, user, key_scope, idempotency_key, request_hash, is_forwarded: false };
-            node.get_storage_mut().write(|connection| insert_sent_message(connection, &sent))?;
             Ok(id)
         };
         let result = self.context.node.call(operation).await?;
@@ -168,11 +189,23 @@ impl Forms {
             return Err(RoomError::NotAdministrator(session.get_user()?.clone()).into());
         }
         let guard = self.sending_lock.lock().await;
-        let random_bits = compute_hash(generate_secret()) as u32;
+        // The status is read first, since it must not claim more than the catalog has.
+        let status = self.status.fetch_status().await?;
+        let isolation = Isolation {
+            is_cut_off: !status.connected,
+            is_catching_up: status.catching_up,
+            unreachable_count: status.unreachable_servers.len(),
+        };
         let catalog = self.load_catalog().await?;
-        if let Some(version) = catalog.plan_version((room, name), definition, random_bits, self.get_unix_time_s())? {
-            self.save_message(session, (room, MessageKind::FORM, version.encode()?), BTreeSet::new(), (None, 0))
-                .await?;
+        if let Some(version) = catalog.plan_version((room, name), definition, generate_random_bits(), isolation)? {
+            self.save_message(
+                session,
+                (room, MessageKind::FORM),
+                (version.encode()?, BTreeSet::new()),
+                None,
+                (None, 0),
+            )
+            .await?;
         }
         drop(guard);
         // If the announcement is refused as busy, the retry finds the version saved and sends only the announcement.
@@ -202,12 +235,12 @@ impl Forms {
         self.coder.encode_text(permit, text).await
     }
 
-    /// Returns the version and the body for `request`. That of a state lacks its record.
-    async fn build_body<'a>(
+    /// Also returns the version that the entry is for.
+    async fn build_entry<'a>(
         &self,
         access: &'a FormAccess,
         request: AnswerRequest,
-    ) -> Result<(&'a StoredVersion, Body)> {
+    ) -> Result<(&'a StoredVersion, Entry)> {
         let (FormAccess { form, session, .. }, newest) = (access, &access.form.versions[0]);
         match request {
             AnswerRequest::Values { version, values } => {
@@ -218,17 +251,17 @@ impl Forms {
                     Error::NotFound(format!("form {:?} has no version {number}", form.name)).with_reason("unknown_form")
                 })?;
                 let (values, text) = parse_values(&version.definition.fields, &values)?;
-                Ok((version, Body::Values { values, text: self.encode_text(session, text).await? }))
+                Ok((version, Entry::Answer(Body::Values { values, text: self.encode_text(session, text).await? })))
             }
-            AnswerRequest::Withdrawal => Ok((newest, Body::Withdrawal)),
-            AnswerRequest::State { state, note } => {
+            AnswerRequest::Withdrawal => Ok((newest, Entry::Answer(Body::Withdrawal))),
+            AnswerRequest::State { state, note, values_id } => {
                 let index = Choice::find_index(&newest.definition.states, &state)
                     .map_err(|cause| FieldError::new("state", &state, cause))?;
                 if note.len() > MAX_TEXT_BYTES {
                     return Err(FieldError::new("note", &note, ValueError::LongText).into());
                 }
-                let text = self.encode_text(session, note.trim().to_owned()).await?;
-                Ok((newest, Body::State { owner: session.server, revision: 0, state: index, text }))
+                let note = self.encode_text(session, note.trim().to_owned()).await?;
+                Ok((newest, Entry::State { state: index, note, values_id }))
             }
         }
     }
@@ -242,8 +275,7 @@ impl Forms {
         body: &Body,
     ) -> Result<(u32, Option<MessageId>)> {
         let (owner, user) = (access.session.server, access.session.get_user()?);
-        let mut number =
-            key.map_or_else(|| compute_hash(generate_secret()), |key| compute_hash(format!("{user} {key}"))) as u32;
+        let mut number = key.map_or_else(generate_random_bits, |key| compute_hash(format!("{user} {key}")) as u32);
         loop {
             let (form, key_range) = (access.form.clone(), RecordId { owner, number }.get_key_range());
             let mut answers =
@@ -272,7 +304,7 @@ impl Forms {
         if let Some(saved) = self.find_saved_answer(access, key.as_deref(), request_hash).await? {
             return Ok(saved);
         }
-        let (version, mut body) = self.build_body(access, request).await?;
+        let (version, entry) = self.build_entry(access, request).await?;
         let _guard = self.sending_lock.lock().await;
         if let Some(saved) = self.find_saved_answer(access, key.as_deref(), request_hash).await? {
             return Ok(saved);
@@ -284,50 +316,62 @@ impl Forms {
                 format!("no collector of form {:?} is in its room; an administrator must name one", form.name);
             return Err(Error::Conflict(message).with_reason("no_collector"));
         }
-        let (slot, replaced_id) = match target {
-            AnswerTarget::Period(text) => {
+        // `values_id` is the message of the values that this one replaces, or sets the state of.
+        let (slot, body, values_id) = match (target, entry) {
+            (AnswerTarget::Period(text), Entry::Answer(body)) => {
                 let period = self.parse_answerable_period(access, &text)?;
                 let replaced_id = self.find_own_answer(form, period).await?;
                 if body == Body::Withdrawal && replaced_id.is_none() {
                     let message = format!("this camp has no answer for period {text:?}");
                     return Err(Error::NotFound(message).with_reason("unknown_record"));
                 }
-                (period, replaced_id)
+                (period, body, replaced_id)
             }
-            AnswerTarget::Record(text) => {
+            (AnswerTarget::Record(text), Entry::Answer(body)) => {
                 let record = self.load_record(access, &text).await?;
-                owner = record.values.get_origin();
-                if let Body::State { owner: state_owner, revision, .. } = &mut body {
-                    // The time exceeds the revisions that a restore has lost.
-                    (*state_owner, *revision) = (owner, record.get_next_revision().max(self.get_unix_time_s()));
-                    recipients.extend(room_servers.get(&owner));
-                } else if owner != session.server {
+                if record.values.get_origin() != session.server {
                     let message = format!("only the camp of record {text:?} may correct or withdraw it");
                     return Err(Error::Forbidden(message).with_reason("not_author"));
                 } else if body != Body::Withdrawal {
                     check_first_state(form, &record)?;
                 }
-                (record.values.answer.slot, (!matches!(body, Body::State { .. })).then_some(record.values.id))
+                (record.values.answer.slot, body, Some(record.values.id))
             }
-            AnswerTarget::NewRecord => {
+            (AnswerTarget::Record(text), Entry::State { state, note, values_id }) => {
+                let is_catching_up = self.status.fetch_status().await?.catching_up;
+                let record = self.load_record(access, &text).await?;
+                let present_id = record.values.id;
+                if let Some(id) = values_id.filter(|id| *id != present_id.to_string()) {
+                    let message =
+                        format!("message_id is {id:?}, but the present values of record {text:?} are {present_id}");
+                    return Err(Error::Conflict(message).with_reason("record_changed"));
+                }
+                owner = present_id.log.origin;
+                recipients.extend(room_servers.get(&owner));
+                let change = record.plan_change(state, generate_random_bits(), is_catching_up);
+                (record.values.answer.slot, Body::State { change, text: note }, Some(present_id))
+            }
+            (AnswerTarget::NewRecord, Entry::Answer(body)) => {
                 access.check_records()?;
                 match self.choose_record_number(access, key.as_deref(), &body).await? {
                     (number, Some(id)) => return Ok((id, RecordId { owner, number }.to_string())),
-                    (number, None) => (number, None),
+                    (number, None) => (number, body, None),
                 }
             }
+            (target, Entry::State { .. }) => return Err(Error::Invalid(format!("target {target:?} has no state"))),
         };
-        // A former collector must not get the new values, nor count the replaced ones if it collects again.
-        let mut former_collectors = &self.list_recipients(replaced_id).await? - &recipients;
+        // A former collector gets no new values and no note. What it has must still be true if it collects again.
+        let mut former_collectors = &self.list_recipients(values_id).await? - &recipients;
         former_collectors.retain(|&server| server != session.server && !self.is_retired(server));
-        if !former_collectors.is_empty() {
-            let payload = Answer { version: version.number, slot, body: Body::Withdrawal }.encode(&version.definition);
-            self.save_message(session, (form.room, MessageKind::FORM_ANSWER, payload), former_collectors, (None, 0))
-                .await?;
-        }
-        let payload = Answer { version: version.number, slot, body }.encode(&version.definition);
+        let encode_body = |body| Answer { version: version.number, slot, body }.encode(&version.definition);
+        let notice_body = match &body {
+            Body::State { change, .. } => Body::State { change: change.clone(), text: Payload::default() },
+            Body::Values { .. } | Body::Withdrawal => Body::Withdrawal,
+        };
+        let notice = (!former_collectors.is_empty()).then(|| (encode_body(notice_body), former_collectors));
+        let message = (encode_body(body), recipients);
         let id = self
-            .save_message(session, (form.room, MessageKind::FORM_ANSWER, payload), recipients, (key, request_hash))
+            .save_message(session, (form.room, MessageKind::FORM_ANSWER), message, notice, (key, request_hash))
             .await?;
         Ok((id, format_slot(form, owner, slot)))
     }
@@ -356,7 +400,7 @@ impl Forms {
                     "a restore has lost the message of idempotency key {key:?}; retry when the server has caught up"
                 ))
             })?;
-        let owner = if let Body::State { owner, .. } = body { owner } else { id.log.origin };
+        let owner = if let Body::State { change, .. } = body { change.values_id } else { id }.log.origin;
         Ok(Some((id, format_slot(&access.form, owner, slot))))
     }
 
@@ -378,8 +422,8 @@ impl Forms {
                 .with_reason("recent_reminder"));
         } else if !missing.is_empty() {
             let payload = Key { version: form.versions[0].number, period }.encode().to_vec().into();
-            let message = (form.room, MessageKind::FORM_REMINDER, payload);
-            self.save_message(session, message, missing.iter().copied().collect(), (None, 0)).await?;
+            let message = (payload, missing.iter().copied().collect());
+            self.save_message(session, (form.room, MessageKind::FORM_REMINDER), message, None, (None, 0)).await?;
         }
         Ok(missing.len())
     }

@@ -133,6 +133,8 @@ pub struct PeriodView {
 pub struct StateChangeView {
     pub state: String,
     pub note: String,
+    /// Whether the record has been corrected since its author saw it, so that the state does not hold.
+    pub for_earlier_values: bool,
     pub camp: String,
     pub user: String,
     pub sent_at_ms: u64,
@@ -147,7 +149,7 @@ pub struct RecordView {
     pub answer: AnswerView,
     /// Null if the form has no states.
     pub state: Option<String>,
-    /// The last one holds.
+    /// Oldest first. The last one for the present values holds.
     pub changes: Vec<StateChangeView>,
 }
 

@@ -279,7 +279,7 @@ interface FormPeriod {
 interface FormRecord extends FormAnswer {
   record: string;
   state: string | null;
-  changes: { state: string; note: string; camp: string; user: string; sent_at_ms: number }[];
+  changes: { state: string; note: string; for_earlier_values: boolean; camp: string; user: string; sent_at_ms: number }[];
 }
 
 interface FormRecords {
