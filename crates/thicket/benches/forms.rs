@@ -22,6 +22,7 @@ use thicket_server::roster::{Roster, RosterServer};
 const FEDERATION: &str = "rooms = [{ name = 'reports', administrators = ['amina@hq'] }]
                           camps = [{ name = 'hq', listen = '127.0.0.1:0' }]";
 const PASSWORD: &str = "benchmark";
+const STORING_TIMEOUT: Duration = Duration::from_secs(1800);
 const DISTINCT_TEXT_COUNT: u32 = 97;
 
 #[derive(Parser)]
@@ -157,6 +158,18 @@ async fn main() -> Result<()> {
     let server = Server::start(config).await?;
     let url = format!("http://{}", server.get_client_address());
 
+    // The history was written without events, so the start finds all its texts undecoded.
+    let (start_time, sql) = (Instant::now(), "SELECT count(*) FROM decoded_bodies");
+    let count_texts =
+        || server.get_context().readers.read(|connection| connection.query_row(sql, [], |row| row.get::<_, u32>(0)));
+    let request_count =
+        (0..arguments.day_count).flat_map(|day| (1..arguments.camp_count).map(move |camp| day + u32::from(camp)));
+    let request_count = request_count.filter(|sum| sum.is_multiple_of(arguments.request_interval_days)).count();
+    while (count_texts()? as usize) < request_count {
+        ensure!(start_time.elapsed() < STORING_TIMEOUT, "the texts are not stored after {STORING_TIMEOUT:?}");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    println!("The texts of {request_count} requests are stored after {:.1?}.", start_time.elapsed());
     println!("request                            first_ms  median_ms      bytes");
     let paths = [
         "daily-count",
@@ -184,13 +197,16 @@ async fn main() -> Result<()> {
         } else if path == "daily-count/export" {
             let actual: u64 = body.lines().filter_map(|line| line.split('"').nth(7)?.parse::<u64>().ok()).sum();
             ensure!(actual == sums.iter().sum::<u64>(), "the export's sum {actual} differs from the true one");
+        } else if path == "supply-request/export" {
+            let actual = body.matches("The bridge is down, so use the east road").count();
+            ensure!(actual == request_count, "the export has {actual} of {request_count} texts");
         }
         let first_ms = times_ms[0];
         times_ms.sort_by(f64::total_cmp);
         println!("{path:32} {first_ms:10.1} {:10.1} {:10}", times_ms[times_ms.len() / 2], body.len());
     }
     if arguments.serve_s > 0 {
-        println!("The page is at {url}, for the user amina with the password {PASSWORD}.");
+        println!("The page is at {url}, for the user amina with the password {PASSWORD} and the token {token}.");
         tokio::time::sleep(Duration::from_secs(arguments.serve_s)).await;
     }
     server.stop().await

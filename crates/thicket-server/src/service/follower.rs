@@ -139,6 +139,7 @@ impl Follower {
         self.service.hints.expire_hints();
         if std::mem::take(&mut self.have_forms_changed) {
             self.service.feed.publish_notice(Notice::Forms);
+            self.service.forms.report_change();
         }
         let is_catching_up = self.service.status.fetch_status().await?.catching_up;
         self.service.sender.update_retry_period().await?;

@@ -229,6 +229,7 @@ impl Service {
                 service.save_periodically(),
                 indexer,
                 service.context.shutdown.run_until_cancelled(backlog::decode_backlogs(&service)),
+                service.context.shutdown.run_until_cancelled(Box::pin(service.forms.store_texts())),
                 service.user_lists.run_until_shutdown()
             );
         }))

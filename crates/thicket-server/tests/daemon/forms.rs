@@ -404,6 +404,22 @@ async fn approval_does_not_cover_a_correction_that_crossed_it() {
 }
 
 #[tokio::test]
+async fn texts_of_answers_are_stored_on_arrival_and_are_not_searched() {
+    let deployment = create_deployment(&build_chain(""));
+    let ([hq, _relay, _field], [amina, _, jean]) = start_camps(&deployment).await;
+    post_supply_request_form(&amina).await;
+    let record = add_request(&jean, &amina).await;
+    set_state(&jean, &record, "received").await;
+    let sql = "SELECT count(*) FROM decoded_bodies WHERE body IN ('tents', 'received')";
+    let count_texts =
+        || hq.get_context().readers.read(|connection| connection.query_row(sql, [], |row| row.get::<_, u32>(0)));
+    wait_until("the stored texts", async || count_texts().unwrap() == 2).await;
+    assert_contains(&fetch_export(&amina, &format!("{REQUESTS}/export")).await[1], &[",received,received,tents,10,"]);
+    let reply = amina.fetch_json("/v1/search?query=tents").await;
+    assert_eq!((&reply["messages"], &reply["unsearched_count"]), (&json!([]), &json!(0)));
+}
+
+#[tokio::test]
 async fn sender_sees_its_form_and_its_answer_while_they_are_held() {
     let mut deployment = create_deployment(&build_chain(""));
     deployment.time_scale = 1.0;

@@ -34,11 +34,38 @@ pub fn list_messages(
     prefixes: RangeInclusive<PayloadPrefix>,
     origin: Option<ServerId>,
 ) -> Result<Vec<FormRow>> {
+    select_messages(connection, kind, prefixes, origin, None)
+}
+
+/// Returns the shown answers with one of `prefixes` that follow the timeline position `after` and have no decoded text.
+pub fn list_undecoded_answers(
+    connection: &Connection,
+    prefixes: RangeInclusive<PayloadPrefix>,
+    after: u64,
+) -> Result<Vec<FormRow>> {
+    select_messages(connection, MessageKind::FORM_ANSWER, prefixes, None, Some(after as i64))
+}
+
+/// Does nothing unless the answer `id` is still at `position`. The text is deleted with that row of the timeline.
+pub fn insert_decoded_text(connection: &Connection, id: MessageId, position: u64, text: &str) -> Result<()> {
+    let sql = "INSERT OR IGNORE INTO decoded_bodies
+               SELECT timeline_position, ? FROM messages WHERE log = ? AND sequence = ? AND timeline_position = ?";
+    connection.prepare_cached(sql)?.execute(params![text, encode_log(id.log), id.sequence, position as i64]).map(drop)
+}
+
+fn select_messages(
+    connection: &Connection,
+    kind: MessageKind,
+    prefixes: RangeInclusive<PayloadPrefix>,
+    origin: Option<ServerId>,
+    undecoded_after: Option<i64>,
+) -> Result<Vec<FormRow>> {
     let mut statement = connection.prepare_cached(&format!(
         "SELECT {MESSAGE_COLUMNS}, ifnull(timeline_position, {FIRST_HELD_POSITION} + id),
              ifnull((SELECT delivery FROM timeline WHERE position = timeline_position), 0)
          FROM messages INDEXED BY form_messages WHERE {CONDITION} AND log BETWEEN ?4 AND ?5 AND (timeline_position NOT NULL
-             OR EXISTS (SELECT 1 FROM sent_messages WHERE log = messages.log AND sequence = messages.sequence))"
+             OR EXISTS (SELECT 1 FROM sent_messages WHERE log = messages.log AND sequence = messages.sequence))
+             AND (?6 IS NULL OR timeline_position > ?6 AND NOT EXISTS (SELECT 1 FROM decoded_bodies WHERE position = timeline_position))"
     ))?;
     let [first_log, last_log] = [(0, 0), (u16::MAX, u32::MAX)]
         .map(|(index, incarnation)| encode_log(LogId { origin: origin.unwrap_or(ServerId(index)), incarnation }));
@@ -50,7 +77,7 @@ pub fn list_messages(
             delivery: decode_delivery(row, MESSAGE_COLUMN_COUNT + 1)?,
         })
     };
-    let parameters = params![encode_kind(kind), prefixes.start(), prefixes.end(), first_log, last_log];
+    let parameters = params![encode_kind(kind), prefixes.start(), prefixes.end(), first_log, last_log, undecoded_after];
     statement.query_map(parameters, decode_row)?.collect()
 }
 

@@ -10,7 +10,7 @@ use thicket_forms::{FieldKind, Form, PeriodSummary, Received, Record, Schedule, 
 use super::periods::CONCURRENT_PERIOD_COUNT;
 use super::records::RecordId;
 use super::views::{Texts, get_text, list_cells};
-use super::{ALL_PERIODS, FormAccess, Forms};
+use super::{FormAccess, Forms};
 use crate::service::entries::convert_minute_to_ms;
 use crate::service::export::format_time;
 use crate::service::{Error, Result};
@@ -110,7 +110,7 @@ impl Export {
             .forms
             .load_current_answers(&self.access.form, period..=period, self.access.get_readable_origin())
             .await?;
-        let texts = self.forms.decode_texts(current.iter()).await;
+        let texts = self.forms.load_texts(current.iter()).await?;
         let build_rows = move |export: &Self| {
             let (Self { forms, access, .. }, period) = (export, schedule.format_period(period));
             let roster = forms.context.node.get_roster();
@@ -136,7 +136,7 @@ impl Export {
 
     async fn write_records(self: Arc<Self>, records: Vec<Record>) -> Result<String> {
         let answers = Vec::from_iter(records.iter().flat_map(|record| record.changes.iter().chain([&record.values])));
-        let texts = self.forms.decode_texts(answers.into_iter()).await;
+        let texts = self.forms.load_texts(answers.into_iter()).await?;
         let build_rows = move |export: &Self| {
             let roster = export.forms.context.node.get_roster();
             let build_row = |record: &Record| {
@@ -195,8 +195,10 @@ impl Forms {
             notes.extend(camps.iter().map(|camp| {
                 export.build_short_row(["", &escape_text(camp), "incomplete: this camp cannot be reached"])
             }));
-            let records = self.load_records(&export.access, ALL_PERIODS).await?;
-            let batches = stream::iter(records.into_iter().rev()).chunks(RECORD_BATCH_COUNT);
+            let (records, access) = (self.load_records(&export.access).await?, export.access.clone());
+            let record_count = records.len();
+            let find_record = move |index: usize| access.may_read(&records[index]).then(|| records[index].clone());
+            let batches = stream::iter((0..record_count).rev().filter_map(find_record)).chunks(RECORD_BATCH_COUNT);
             batches.map(move |batch| export.clone().write_records(batch)).buffered(CONCURRENT_PERIOD_COUNT).boxed()
         };
         let chunks =

@@ -1,12 +1,13 @@
 //! Forms. `docs/manual/forms.md` describes them, and the crate `thicket-forms` has their logic.
 //!
-//! Everything is derived from the stored messages when it is read. Only the catalog and the totals of periods are cached, each
-//! with a fingerprint of its messages.
+//! Everything is derived from the stored messages when it is read. The catalog, the totals of periods and the lists of records
+//! are cached, each with a fingerprint of its messages. Decoded texts are stored.
 
 mod export;
 mod periods;
 mod records;
 mod sending;
+mod texts;
 mod views;
 
 use std::cmp::Ordering;
@@ -19,9 +20,9 @@ pub use export::ExportRequest;
 use lru::LruCache;
 pub use records::RecordQuery;
 pub use sending::{AnswerRequest, AnswerTarget};
-use thicket_core::{Message, MessageId, MessageKind, Priority, RoomId, ServerId};
+use thicket_core::{Message, MessageId, MessageKind, RoomId, ServerId};
 use thicket_forms::{
-    Arrival, Catalog, CompareSendOrder, Form, FormError, Key, PeriodSummary, Received, Schedule, select_current,
+    Arrival, Catalog, CompareSendOrder, Form, FormError, Key, PeriodSummary, Received, Record, Schedule, select_current,
 };
 use thicket_store::client::forms::{self, ALL_PREFIXES, Fingerprint, FormRow, PayloadPrefix};
 use thicket_store::rusqlite::{self, Connection};
@@ -32,14 +33,13 @@ use super::{Authenticator, Coder, Database, Error, Result, Rooms, Sender, Server
 use crate::ServerContext;
 
 const CACHED_SUMMARY_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
+const CACHED_RECORD_LIST_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 const ALL_PERIODS: RangeInclusive<u32> = 0..=Key::MAX_PERIOD;
 /// A reminder is shown for this long, unless its period is answered.
 const REMINDER_LIFETIME_MINUTES: u32 = 7 * 24 * 60;
 
-/// The newest version of a form, and a period.
-type SummaryKey = (u32, u32);
-/// It has the fingerprints of the period's answers to each version.
-type CachedSummary = (Vec<Fingerprint>, Arc<PeriodSummary>);
+/// By the numbers of a form's versions and a range of [`Key::period`]: the fingerprints of those answers, and a result of them.
+type AnswerCache<T> = Mutex<LruCache<(Vec<u32>, RangeInclusive<u32>), (Vec<Fingerprint>, Arc<T>)>>;
 
 #[derive(Clone, Default)]
 struct CachedCatalog {
@@ -58,9 +58,12 @@ pub struct Forms {
     sender: Arc<Sender>,
     coder: Arc<Coder>,
     catalog: Mutex<(Fingerprint, CachedCatalog)>,
-    summaries: Mutex<LruCache<SummaryKey, CachedSummary>>,
+    summaries: Arc<AnswerCache<PeriodSummary>>,
+    record_lists: Arc<AnswerCache<Vec<Record>>>,
     /// Held from reading what a send depends on, such as its predecessors, until it is saved.
     sending_lock: tokio::sync::Mutex<()>,
+    /// Notified after a form or an answer has arrived.
+    change_signal: tokio::sync::Notify,
 }
 
 /// A form that a client may use.
@@ -76,6 +79,10 @@ impl FormAccess {
     /// Returns the only server whose answers the client may read, unless it may read all.
     fn get_readable_origin(&self) -> Option<ServerId> {
         (!self.is_collector).then_some(self.session.server)
+    }
+
+    fn may_read(&self, record: &Record) -> bool {
+        self.get_readable_origin().is_none_or(|origin| record.values.get_origin() == origin)
     }
 
     fn check_collector(&self) -> Result<()> {
@@ -157,9 +164,23 @@ impl Forms {
         sender: Arc<Sender>,
         coder: Arc<Coder>,
     ) -> Self {
-        let (catalog, sending_lock) = Default::default();
-        let summaries = Mutex::new(LruCache::new(CACHED_SUMMARY_COUNT));
-        Self { context, database, rooms, authenticator, status, sender, coder, catalog, summaries, sending_lock }
+        let (catalog, sending_lock, change_signal) = Default::default();
+        let summaries = Arc::new(Mutex::new(LruCache::new(CACHED_SUMMARY_COUNT)));
+        let record_lists = Arc::new(Mutex::new(LruCache::new(CACHED_RECORD_LIST_COUNT)));
+        Self {
+            context,
+            database,
+            rooms,
+            authenticator,
+            status,
+            sender,
+            coder,
+            catalog,
+            summaries,
+            record_lists,
+            sending_lock,
+            change_signal,
+        }
     }
 
     fn read_catalog(&self, connection: &Connection) -> rusqlite::Result<CachedCatalog> {
@@ -261,9 +282,35 @@ impl Forms {
         }
     }
 
-    /// Runs [`select_current`]. Also returns whether the result is final for these `answers`.
-    async fn resolve_replacements(&self, answers: Vec<Received>) -> Result<(Vec<Received>, bool)> {
-        self.run_with_send_order(move |compare| select_current(&answers, compare)).await
+    /// Returns the result of `compute` for the answers to `form` in `periods`, from `cache` unless they have changed.
+    async fn compute_cached<T: Send + Sync + 'static>(
+        &self,
+        cache: &Arc<AnswerCache<T>>,
+        form: &Arc<Form>,
+        periods: RangeInclusive<u32>,
+        compute: fn(&Form, &[Received], CompareSendOrder<'_>) -> T,
+    ) -> Result<Arc<T>> {
+        let key = (Vec::from_iter(form.versions.iter().map(|version| version.number)), periods.clone());
+        let (form, own_form, own_key) = (form.clone(), form.clone(), key.clone());
+        let query = move |cache: &AnswerCache<T>, connection: &Connection| {
+            let fingerprints = list_prefixes(&own_form, periods.clone())
+                .map(|prefixes| forms::compute_fingerprint(connection, MessageKind::FORM_ANSWER, prefixes))
+                .collect::<rusqlite::Result<Vec<_>>>()?;
+            let cached = lock_mutex(cache).get(&own_key).filter(|cached| cached.0 == fingerprints).cloned();
+            let answers =
+                if cached.is_none() { read_answers(connection, &own_form, periods, None)? } else { Vec::new() };
+            Ok((fingerprints, cached, answers))
+        };
+        let (fingerprints, cached, answers) = self.database.read_with(cache, query).await?;
+        if let Some((_, result)) = cached {
+            return Ok(result);
+        }
+        let (result, is_final) =
+            self.run_with_send_order(move |compare| Arc::new(compute(&form, &answers, compare))).await?;
+        if is_final {
+            lock_mutex(cache).put(key, (fingerprints, result.clone()));
+        }
+        Ok(result)
     }
 
     /// Takes the arguments of [`read_answers`], and returns the current ones.
@@ -275,7 +322,10 @@ impl Forms {
     ) -> Result<Vec<Received>> {
         let form = form.clone();
         let answers = self.database.read(move |connection| read_answers(connection, &form, periods, origin)).await?;
-        Ok(if answers.is_empty() { answers } else { self.resolve_replacements(answers).await?.0 })
+        if answers.is_empty() {
+            return Ok(answers);
+        }
+        Ok(self.run_with_send_order(move |compare| select_current(&answers, compare)).await?.0)
     }
 
     async fn find_own_answer(&self, form: &Arc<Form>, period: u32) -> Result<Option<MessageId>> {
@@ -327,34 +377,6 @@ impl Forms {
         let is_open = self.list_open_reminders(&form).await?.contains(&(period, id));
         let schedule = form.get_definition().schedule.filter(|_| is_open);
         Ok(schedule.map(|schedule| (form, schedule.format_period(period))))
-    }
-
-    /// Returns the text of each of `answers` that has one.
-    async fn decode_texts<'a>(&self, answers: impl Iterator<Item = &'a Received>) -> Texts {
-        let build_message = |received: &Received| {
-            Some(Arc::new(Message {
-                id: received.id,
-                room: RoomId::UNDISCLOSED,
-                kind: MessageKind::Text,
-                priority: Priority::Normal,
-                user: received.user.clone(),
-                sent_minute: received.sent_minute,
-                // Text without a clock has the model of the first release.
-                room_clock: 1,
-                text_model: received.text_model,
-                payload: received.get_text()?.clone(),
-                addressing: Default::default(),
-            }))
-        };
-        let (messages, mut texts) = (Vec::from_iter(answers.filter_map(build_message)), Texts::new());
-        for (message, body) in messages.iter().zip(self.coder.decode_short_texts(messages.clone()).await) {
-            let body = match body {
-                Some(body) => body,
-                None => self.coder.decode_text(message.clone()).await,
-            };
-            texts.insert(message.id, body);
-        }
-        texts
     }
 
     /// Returns whether answers may be on their way to this server, and the names of the servers that it cannot reach.

@@ -4,15 +4,14 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use thicket_core::MessageKind;
-use thicket_forms::{Form, Key, PeriodSummary, Schedule};
-use thicket_store::client::forms::{compute_fingerprint, find_answered_range};
+use thicket_forms::{Form, Key, PeriodSummary, Schedule, select_current};
+use thicket_store::client::forms::find_answered_range;
 use thicket_store::rusqlite::{self, Connection};
 
 use super::views::build_totals_view;
-use super::{FormAccess, Forms, MissingCampView, PeriodView, SeriesView, list_prefixes, read_answers, read_reminders};
+use super::{FormAccess, Forms, MissingCampView, PeriodView, SeriesView, list_prefixes, read_reminders};
 use crate::service::entries::convert_minute_to_ms;
-use crate::service::{Error, Result, lock_mutex};
+use crate::service::{Error, Result};
 
 /// The periods that one request reads at a time. It leaves reading threads to other clients.
 pub(super) const CONCURRENT_PERIOD_COUNT: usize = 3;
@@ -66,26 +65,10 @@ impl Forms {
     }
 
     pub(super) async fn load_summary(self: &Arc<Self>, form: &Arc<Form>, period: u32) -> Result<Arc<PeriodSummary>> {
-        let (key, own_form) = ((form.versions[0].number, period), form.clone());
-        let query = move |forms: &Self, connection: &Connection| {
-            let fingerprints = list_prefixes(&own_form, period..=period)
-                .map(|prefixes| compute_fingerprint(connection, MessageKind::FORM_ANSWER, prefixes))
-                .collect::<rusqlite::Result<Vec<_>>>()?;
-            let cached = lock_mutex(&forms.summaries).get(&key).filter(|cached| cached.0 == fingerprints).cloned();
-            let answers =
-                if cached.is_none() { read_answers(connection, &own_form, period..=period, None)? } else { Vec::new() };
-            Ok((fingerprints, cached.map(|(_, summary)| summary), answers))
-        };
-        let (fingerprints, cached, answers) = self.database.read_with(self, query).await?;
-        if let Some(summary) = cached {
-            return Ok(summary);
-        }
-        let (current, is_final) = self.resolve_replacements(answers).await?;
-        let summary = Arc::new(PeriodSummary::new(form, &current));
-        if is_final {
-            lock_mutex(&self.summaries).put(key, (fingerprints, summary.clone()));
-        }
-        Ok(summary)
+        self.compute_cached(&self.summaries, form, period..=period, |form, answers, compare| {
+            PeriodSummary::new(form, &select_current(answers, compare))
+        })
+        .await
     }
 
     /// Returns the totals of the last `limit` periods up to `until`.
@@ -119,7 +102,7 @@ impl Forms {
         let (period, (catching_up, unreachable)) =
             (self.parse_period(schedule, period)?, self.fetch_connectivity().await?);
         let current = self.load_current_answers(form, period..=period, access.get_readable_origin()).await?;
-        let (own_form, texts) = (form.clone(), self.decode_texts(current.iter()).await);
+        let (own_form, texts) = (form.clone(), self.load_texts(current.iter()).await?);
         let reminders =
             self.database.read(move |connection| read_reminders(connection, &own_form, period..=period)).await?;
         let formatter = self.create_formatter(form, current.iter(), &texts).await?;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use thicket_core::ServerId;
 use thicket_forms::{Choice, Key, Received, Record, list_records};
@@ -48,19 +49,10 @@ pub struct RecordQuery {
 }
 
 impl Forms {
-    /// Returns the records in `key_range` that the client may read.
-    pub(super) async fn load_records(
-        &self,
-        access: &FormAccess,
-        key_range: RangeInclusive<u32>,
-    ) -> Result<Vec<Record>> {
+    /// Returns all records of the form, also those that the client may not read.
+    pub(super) async fn load_records(&self, access: &FormAccess) -> Result<Arc<Vec<Record>>> {
         access.check_records()?;
-        let (form, own_form) = (access.form.clone(), access.form.clone());
-        let answers =
-            self.database.read(move |connection| read_answers(connection, &own_form, key_range, None)).await?;
-        let (mut records, _) = self.run_with_send_order(move |compare| list_records(&form, &answers, compare)).await?;
-        records.retain(|record| access.get_readable_origin().is_none_or(|origin| record.values.get_origin() == origin));
-        Ok(records)
+        self.compute_cached(&self.record_lists, &access.form, ALL_PERIODS, list_records).await
     }
 
     pub(super) async fn load_record(&self, access: &FormAccess, text: &str) -> Result<Record> {
@@ -69,14 +61,19 @@ impl Forms {
             Error::NotFound(message).with_reason("unknown_record")
         };
         let id = RecordId::parse(text).ok_or_else(describe_error)?;
-        let mut records = self.load_records(access, id.get_key_range()).await?.into_iter();
-        records.find(|record| RecordId::from_values(&record.values) == id).ok_or_else(describe_error)
+        access.check_records()?;
+        let (form, own_form) = (access.form.clone(), access.form.clone());
+        let answers =
+            self.database.read(move |connection| read_answers(connection, &own_form, id.get_key_range(), None)).await?;
+        let (records, _) = self.run_with_send_order(move |compare| list_records(&form, &answers, compare)).await?;
+        let is_requested = |record: &Record| RecordId::from_values(&record.values) == id && access.may_read(record);
+        records.into_iter().find(is_requested).ok_or_else(describe_error)
     }
 
     pub(super) async fn build_record_views(&self, access: &FormAccess, records: &[&Record]) -> Result<Vec<RecordView>> {
         let (form, roster) = (&*access.form, self.context.node.get_roster());
         let answers = Vec::from_iter(records.iter().flat_map(|record| record.changes.iter().chain([&record.values])));
-        let texts = self.decode_texts(answers.iter().copied()).await;
+        let texts = self.load_texts(answers.iter().copied()).await?;
         let formatter = self.create_formatter(form, answers.into_iter(), &texts).await?;
         let build_change = |record: &Record, change: &Received| {
             Some(StateChangeView {
@@ -106,7 +103,8 @@ impl Forms {
 
     pub async fn describe_records(&self, access: &FormAccess, query: RecordQuery) -> Result<RecordsView> {
         let (form, (catching_up, unreachable)) = (&access.form, self.fetch_connectivity().await?);
-        let (records, mut state_counts) = (self.load_records(access, ALL_PERIODS).await?, BTreeMap::new());
+        let (records, mut state_counts) = (self.load_records(access).await?, BTreeMap::new());
+        let records = Vec::from_iter(records.iter().filter(|record| access.may_read(record)));
         let states = records.iter().filter_map(|record| record.get_state(form));
         states.for_each(|state| *state_counts.entry(&*state.name).or_default() += 1);
         if let Some(state) = query.state.as_deref().filter(|state| !state_counts.contains_key(state)) {
@@ -117,7 +115,7 @@ impl Forms {
         let is_selected = |record: &&Record| {
             query.state.as_ref().is_none_or(|name| record.get_state(form).is_some_and(|state| state.name == *name))
         };
-        let selected = Vec::from_iter(records.iter().filter(is_selected));
+        let selected = Vec::from_iter(records.into_iter().filter(is_selected));
         let page = Vec::from_iter(selected.iter().copied().skip(query.offset).take(query.limit));
         let mut unreachable_camps = self.rooms.list_room_servers(form.room);
         unreachable_camps.retain(|camp| access.is_collector && unreachable.contains(camp));
