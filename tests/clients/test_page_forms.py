@@ -147,6 +147,26 @@ async def test_request_whose_reply_is_lost_and_that_is_then_edited_is_one_record
     assert [change["note"] for change in record["changes"]] == ["None in stock"]
 
 
+async def test_state_is_refused_if_the_record_was_corrected_while_it_was_chosen(coordinator, open_page):
+    post_template(coordinator, "supply-request")
+    values = {"item": "tents", "quantity": 10, "needed": "today"}
+    record = coordinator.call_api(f"{REQUESTS_PATH}/records", {"values": values})["record"]
+    path = f"{REQUESTS_PATH}/records/{record}"
+    coordinator.call_api(f"{path}/states", {"state": "requested", "note": "How many?"})
+    page = await open_forms(open_page, coordinator)
+    await page.locator("#forms-dialog .buttons button:not(.primary)").click()
+    await click_button(page, "Change state")
+    await page.locator("[name=state]").select_option(label="Approved")
+    coordinator.call_api(path, {"values": {**values, "quantity": 1000}}, "PUT")
+    await page.locator("#state-dialog .primary").click()
+    await expect(page.locator("#state-dialog .error")).to_contain_text("has been corrected")
+    assert coordinator.call_api(path)["state"] == "requested"
+
+    page = await open_forms(open_page, coordinator)
+    await page.locator("#forms-dialog .buttons button:not(.primary)").click()
+    await expect(page.locator("#records .changes .badge")).to_have_text("Before the correction")
+
+
 async def test_totals_say_when_they_are_outdated_and_ignore_a_late_reply(coordinator, open_page):
     post_template(coordinator, "daily-count")
     coordinator.call_api(f"{COUNT_PATH}/periods/current", {"values": {"people": 300}}, "PUT")

@@ -245,6 +245,7 @@ interface Form extends FormDefinition {
 }
 
 interface FormAnswer {
+  message_id: string;
   camp: string;
   user: string;
   sent_at_ms: number;
@@ -279,7 +280,14 @@ interface FormPeriod {
 interface FormRecord extends FormAnswer {
   record: string;
   state: string | null;
-  changes: { state: string; note: string; for_earlier_values: boolean; camp: string; user: string; sent_at_ms: number }[];
+  changes: {
+    state: string;
+    note: string;
+    for_earlier_values: boolean;
+    camp: string;
+    user: string;
+    sent_at_ms: number;
+  }[];
 }
 
 interface FormRecords {

@@ -48,7 +48,8 @@ function renderForm(dialog, form) {
     /** @type {() => void} */ handleClick,
   ) => (isShown ? html`<button @click=${handleClick}>${getText(label)}</button>` : nothing);
   return html`<li class="record" data-name=${form.name}>
-    <strong>${renderLabel(form.title)}</strong> ${renderStatus(form)}
+    <strong>${renderLabel(form.title)}</strong>
+    ${form.name.includes(".") ? html`<small><bdi>${form.name}</bdi></small>` : nothing} ${renderStatus(form)}
     <div class="buttons">
       <button class="primary" ?hidden=${form.closed} @click=${() => openAnswerDialog(form, form.current_period)}>
         ${getText(form.answered ? "relation.correct" : "form.fill_in")}

@@ -34,7 +34,12 @@ function openStateDialog(form, record, handleDone) {
   const sendState = async (/** @type {Record<string, string>} */ body) => {
     if (requests.at(-1) !== JSON.stringify(body)) requests.push(JSON.stringify(body));
     const headers = { "Idempotency-Key": `${keyPrefix} ${requests.length}` };
-    await callApi("POST", `${getFormPath(form)}/records/${record.record}/states`, { ...body, message_id: record.message_id }, headers);
+    await callApi(
+      "POST",
+      `${getFormPath(form)}/records/${record.record}/states`,
+      { ...body, message_id: record.message_id },
+      headers,
+    );
     if (dialog.isOpen) handleDone();
   };
   const options = form.states.map(
@@ -76,7 +81,16 @@ export function openRecordsDialog(openedForm, selection = { state: "", offset: 0
    * @param {FormRecord} record
    */
   function renderRecord(form, record) {
-    const renderChange = (/** @type {FormRecord["changes"][0]} */ { state, note, for_earlier_values: isForEarlierValues, user, camp, sent_at_ms: sentAtMs }) =>
+    const renderChange = (
+      /** @type {FormRecord["changes"][0]} */ {
+        state,
+        note,
+        for_earlier_values: isForEarlierValues,
+        user,
+        camp,
+        sent_at_ms: sentAtMs,
+      },
+    ) =>
       html`<li>
         <strong><bdi>${describeChoice(form.states, state)}</bdi></strong>
         ${isForEarlierValues ? html`<span class="badge">${getText("form.for_earlier_values")}</span>` : nothing}
