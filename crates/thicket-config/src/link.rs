@@ -163,6 +163,7 @@ impl LinkConfig {
             turnaround: self.half_duplex.map(|half_duplex| Duration::from_millis(half_duplex.turnaround_ms.into())),
             budget: self.budget.map(Budget::from),
             modem: modems.iter().position(|modem| Some(&modem.name) == self.modem.as_ref()),
+            on_demand: None,
         }
     }
 }

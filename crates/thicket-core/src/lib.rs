@@ -19,6 +19,7 @@ mod node;
 mod node_bundles;
 mod node_config;
 mod node_forms;
+mod node_on_demand;
 mod node_rooms;
 mod receipts;
 mod replication;
@@ -33,13 +34,13 @@ pub use audience::Audience;
 pub use bundle::{BundleError, BundleExport, BundleKeys, BundlePart, BundleReader, ExportSummary, MAX_BUNDLE_BYTES};
 pub use config::{
     BUILTIN_TEXT_MODEL, Budget, Config, Key, LinkConfig, MAX_NET_STATIONS, MIN_MTU_BYTES, ModemConfig, NetConfig,
-    Station, get_min_net_mtu_bytes,
+    OnDemand, Station, get_min_net_mtu_bytes,
 };
 pub use config_error::ConfigError;
 pub use engine::{BundleImport, HeldOrigin, NetTransmit, Transmit};
 pub use event::{Event, SendError};
 pub use federation::{DEFAULT_TREE_COUNT, Federation, Layout, MAX_REDUNDANCY, MAX_TREE_COUNT};
-pub use link::{compute_shared_secret, derive_public_key};
+pub use link::{Demand, compute_shared_secret, derive_public_key};
 pub use log::{ReplacedLogs, StateRepair, StateSnapshot, StoredLog};
 pub use message::*;
 pub use node::Node;

@@ -298,7 +298,11 @@ impl<S: Storage + 'static> Node<S> {
         self.poll_engine(now, Engine::poll_net_transmit)
     }
 
-    fn poll_engine<T>(&mut self, now: Instant, poll: fn(&mut Engine, Instant, &mut Store) -> Option<T>) -> Option<T> {
+    pub(crate) fn poll_engine<T>(
+        &mut self,
+        now: Instant,
+        poll: impl FnOnce(&mut Engine, Instant, &mut Store) -> Option<T>,
+    ) -> Option<T> {
         if self.has_uncommitted_input {
             self.commit(now).ok()?;
         }

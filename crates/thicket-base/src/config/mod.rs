@@ -55,6 +55,14 @@ pub struct ModemConfig {
     pub budget: Option<Budget>,
 }
 
+/// Marks a link whose device repairs losses and keeps the order, and whose driver decides when to transmit.
+/// See [`Node::get_demand`](crate::Node::get_demand).
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct OnDemand {
+    /// The longest time without a datagram of the peer before a keep-alive is due, or an unanswered handshake is repeated.
+    pub idle_timeout: Duration,
+}
+
 /// The nominal properties of a link. Each applies to both directions.
 #[derive(Clone, Debug, PartialEq)]
 pub struct LinkConfig {
@@ -79,6 +87,7 @@ pub struct LinkConfig {
     pub keep_alive: Option<Duration>,
     /// An index in [`Config::modems`].
     pub modem: Option<usize>,
+    pub on_demand: Option<OnDemand>,
 }
 
 impl LinkConfig {

@@ -140,7 +140,9 @@ impl Engine {
         let has_traffic = self.has_traffic(now);
         for link in self.links.get_active().to_vec() {
             self.links[link].set_traffic_time(self.forest.get_traffic_time().filter(|_| self.forest.is_parent(link)));
-            if has_traffic {
+            if self.links[link].is_on_demand() {
+                self.report_silence(now, link);
+            } else if has_traffic {
                 self.links[link].expedite_dial(now);
             }
         }

@@ -29,6 +29,7 @@ mod freshness;
 mod health;
 mod maintenance;
 mod nets;
+mod on_demand;
 mod receipts;
 mod receiving;
 mod recovery;
@@ -288,21 +289,36 @@ impl Engine {
     pub fn poll_transmit(&mut self, now: Instant, store: &mut Store) -> Option<Transmit> {
         loop {
             let (_, link) = self.find_next_sender(now).filter(|(send_at, _)| *send_at <= now)?;
-            if self.links[link].has_failed(now) {
-                self.end_session(now, link);
-                self.timers.schedule(Timer::SelectPeers, now);
-            } else if let Some(transmit) = self.build_datagram(now, store, link) {
-                self.links.record_offer(now, link, &transmit.datagram);
-                if self.links.save_spending(link, store) {
-                    store.run_operation(|storage| storage.commit());
-                }
-                let (byte_count, messages, state) = (transmit.datagram.len(), &transmit.messages, &self.links[link]);
-                let description = format_args!("sent bytes={byte_count} messages={} {state}", messages.len());
-                trace_link_event(now, &self.config, link, description);
-                self.report_silence(now, link);
+            if !self.end_failed_session(now, link)
+                && let Some(transmit) = self.build_transmit(now, store, link)
+            {
                 return Some(transmit);
             }
         }
+    }
+
+    /// Returns whether the session of `link` had failed.
+    fn end_failed_session(&mut self, now: Instant, link: LinkId) -> bool {
+        let has_failed = self.links[link].has_failed(now);
+        if has_failed {
+            self.end_session(now, link);
+            self.timers.schedule(Timer::SelectPeers, now);
+        }
+        has_failed
+    }
+
+    /// Builds the next datagram of `link`, and charges it to the link.
+    fn build_transmit(&mut self, now: Instant, store: &mut Store, link: LinkId) -> Option<Transmit> {
+        let transmit = self.build_datagram(now, store, link)?;
+        self.links.record_offer(now, link, &transmit.datagram);
+        if self.links.save_spending(link, store) {
+            store.run_operation(|storage| storage.commit());
+        }
+        let (byte_count, messages, state) = (transmit.datagram.len(), &transmit.messages, &self.links[link]);
+        let description = format_args!("sent bytes={byte_count} messages={} {state}", messages.len());
+        trace_link_event(now, &self.config, link, description);
+        self.report_silence(now, link);
+        Some(transmit)
     }
 
     fn build_datagram(&mut self, now: Instant, store: &mut Store, link: LinkId) -> Option<Transmit> {

@@ -133,7 +133,7 @@ impl Hints {
                     .get_child_rooms(tree, link)
                     .is_some_and(|rooms| !rooms.matches_destination(get_room(hint.kind), &hint.recipients))
             };
-            if Some(link) == source || is_pruned() {
+            if Some(link) == source || view.links[link].is_on_demand() || is_pruned() {
                 continue;
             }
             let queue = &mut self.queues[link.0];

@@ -203,11 +203,12 @@ impl Links {
         times
     }
 
-    /// Returns whether an allowance at either end of `link` is holding back records or their acknowledgements.
+    /// Returns whether an allowance at either end of `link`, or the driver of an on-demand link, is holding back records or their acknowledgements.
     pub fn is_waiting_for_allowance(&self, now: Instant, link: LinkId) -> bool {
         let times = self.get_allowance_times(link);
         now < times.upkeep_at.max(times.frame_at)
-            || self[link].path.is_peer_paced.contains(&true) && !self.is_processed(link, self.get_last_position(link))
+            || (self[link].path.is_peer_paced.contains(&true) || self[link].is_on_demand())
+                && !self.is_processed(link, self.get_last_position(link))
     }
 
     /// Returns whether an allowance of `link` may soon have no bytes even for an expedited record.

@@ -5,6 +5,7 @@ use std::fmt;
 use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
 
+use super::on_demand::OnDemandState;
 use super::session::{FrameBuilder, FrameSummary, Session};
 use crate::config::{Key, LinkConfig, MIN_MTU_BYTES};
 use crate::link::congestion::PathEstimate;
@@ -75,6 +76,7 @@ pub struct Link {
     next_data_at: Instant,
     /// On a shared modem, this link goes ahead of those that have waited up to this much longer.
     pub backlog_lead_s: f64,
+    pub(super) on_demand: OnDemandState,
 }
 
 fn build_path(config: LinkConfig, pacer: &Pacer, modem: Option<&Modem>) -> PathEstimate {
@@ -119,6 +121,7 @@ impl Link {
             frame_interval_s: 0.0,
             next_data_at: now,
             backlog_lead_s: 0.0,
+            on_demand: OnDemandState::default(),
         }
     }
 
@@ -232,6 +235,10 @@ impl Link {
         })
     }
 
+    pub(super) fn has_handshake_response(&self) -> bool {
+        self.handshaker.has_response()
+    }
+
     /// Returns whether the link's next datagram is an initiation.
     pub(super) fn is_dialing(&self) -> bool {
         self.session.is_none() && !self.handshaker.has_response()
@@ -256,6 +263,7 @@ impl Link {
     pub fn get_disconnected_s(&self, now: Instant) -> f64 {
         let started_at =
             self.session.as_ref().map_or(Some(self.session_ended_at), |session| session.get_outage_start_time());
+        let started_at = started_at.or(self.on_demand.unreachable_since);
         started_at.map_or(0.0, |time| now.get_seconds_since(time))
     }
 
@@ -283,7 +291,7 @@ impl Link {
         let lost_count = summary.outcomes.iter().filter(|(_, is_lost)| *is_lost).count();
         self.counters.lost_frames += lost_count as u64;
         self.has_resend |= lost_count > 0;
-        if self.path.is_half_duplex() {
+        if self.path.is_half_duplex() && !self.path.is_on_demand() {
             let has_reverse_loss =
                 session.has_declared_loss(now, COLLISION_TIMEOUTS * self.path.get_response_timeout_s());
             if self.turns.record_outcomes(now, summary.content_counts, has_reverse_loss) {
@@ -297,7 +305,7 @@ impl Link {
     /// `traffic_at` is when the node last saw a message, or `None` if it does not depend on this link.
     pub fn set_traffic_time(&mut self, traffic_at: Option<Instant>) {
         self.traffic_at = traffic_at;
-        if let Some(session) = &self.session {
+        if let Some(session) = self.session.as_ref().filter(|_| !self.is_on_demand()) {
             self.request_at = session.get_request_time(&self.path, traffic_at);
         }
     }
@@ -305,6 +313,7 @@ impl Link {
     /// Returns for how long the peer has not been heard, once two requests are unanswered. Otherwise returns 0.
     pub fn get_silence_s(&self, now: Instant) -> f64 {
         match &self.session {
+            Some(_) if self.is_on_demand() => self.get_disconnected_s(now),
             Some(session) => session.get_silence_s(&self.path, now),
             None => now.get_seconds_since(self.heard_at.unwrap_or(self.created_at)),
         }
@@ -378,6 +387,7 @@ impl Link {
     /// Returns whether a recovery initiation precedes the probe that is due.
     fn is_recovery_due(&self, now: Instant) -> bool {
         let min_silence_s = match self.path.get_config().keep_alive {
+            _ if self.is_on_demand() => return false,
             Some(_) => 0.0,
             None if self.path.is_fast() => 0.0,
             // Only a UDP peer has an address that can change, and a radio has no airtime to spare.
@@ -434,8 +444,9 @@ impl Link {
     /// Returns the length of the longest datagram that may be offered at `now`, or 0 while content has to wait.
     fn compute_limit_bytes(&self, now: Instant, modem: Option<&Modem>) -> usize {
         let config = self.path.get_config();
-        let modem_bytes = modem.map_or(usize::MAX, |modem| modem.pacer.get_available_bytes(now));
-        let wire_bytes = self.pacer.get_available_bytes(now).min(modem_bytes);
+        let get_bytes = if self.is_on_demand() { Pacer::get_budget_bytes } else { Pacer::get_available_bytes };
+        let wire_bytes =
+            get_bytes(&self.pacer, now).min(modem.map_or(usize::MAX, |modem| get_bytes(&modem.pacer, now)));
         let limit_bytes = (wire_bytes - wire_bytes % config.block_bytes - config.frame_overhead_bytes)
             .min(self.path.get_throttled_frame_bytes())
             .min(self.path.get_max_frame_bytes())
@@ -445,7 +456,8 @@ impl Link {
 
     /// Returns `None` if `frame` has no content and no empty frame is due.
     pub fn finish_frame(&mut self, now: Instant, mut frame: FrameBuilder) -> Option<Vec<u8>> {
-        let (session, is_request) = (self.session.as_mut()?, self.request_at <= now);
+        let is_request = if self.is_on_demand() { self.is_on_demand_request_due(now) } else { self.request_at <= now };
+        let session = self.session.as_mut()?;
         let is_due = is_request || session.get_acknowledgement_time() <= now;
         let has_body = frame.has_content() || frame.has_hints() || session.write_parity(&mut frame);
         if !has_body && !is_due && session.get_optional_frame_time() > now {
@@ -462,6 +474,9 @@ impl Link {
         let wire_bytes = self.path.get_config().get_wire_bytes(datagram.len());
         self.path.flight.iter_mut().for_each(|flight| flight.record_frame(wire_bytes));
         self.has_resend = false;
+        if is_request || self.last_fill.has_content {
+            self.on_demand.record_request(now, derive_random_fraction(&datagram));
+        }
         self.set_traffic_time(self.traffic_at);
         Some(datagram)
     }

@@ -8,6 +8,7 @@ mod connection;
 mod crossed_links;
 mod ledger_indexes;
 mod medium;
+mod on_demand;
 mod peer_selection;
 mod recovery;
 mod session;
@@ -21,8 +22,10 @@ use std::ops::{Index, IndexMut};
 pub use connection::Link;
 use connection::Reception;
 use ledger_indexes::LedgerIndexes;
+use medium::allowance::AllowanceTimes;
 use medium::modem::Modem;
 pub use medium::pacer::Pacer;
+pub use on_demand::Demand;
 use peer_selection::PeerSelection;
 use rand_chacha::ChaCha12Rng;
 pub use recovery::receive_window::RECEIVE_WINDOW_FRAMES;
@@ -103,7 +106,7 @@ impl Links {
     }
 
     pub fn is_responsive(&self, link: LinkId) -> bool {
-        self[link].session.as_ref().is_some_and(|session| session.is_responsive())
+        self[link].is_reachable() && self[link].session.as_ref().is_some_and(|session| session.is_responsive())
     }
 
     fn get_modem(&self, link: LinkId) -> Option<&Modem> {
@@ -151,20 +154,14 @@ impl Links {
         get_data_time: impl Fn(LinkId) -> Instant,
         get_urgent_time: impl Fn(LinkId) -> Instant,
     ) -> Option<(Instant, LinkId)> {
-        let candidates = self.active.iter().map(|&link| {
+        let candidates = self.active.iter().filter(|&&link| !self[link].is_on_demand()).map(|&link| {
             let allowed = if self.has_budget { self.get_allowance_times(link) } else { Default::default() };
             let mut data_at = get_data_time(link).max(allowed.normal_at);
             if allowed.urgent_at < allowed.normal_at {
                 data_at = data_at.min(get_urgent_time(link).max(allowed.urgent_at));
             }
             let CachedTurn { modem, turn: (send_at, rank), .. } = self.get_turn(link, data_at);
-            let upkeep_at = if self.has_budget && self[link].has_expedited_records() {
-                allowed.expedited_at
-            } else if self.has_budget && self[link].is_new_session_at(send_at.max(now)) {
-                allowed.session_start_at
-            } else {
-                allowed.upkeep_at
-            };
+            let upkeep_at = self.get_upkeep_allowed_time(link, &allowed, send_at.max(now));
             let send_at = match upkeep_at > send_at.max(now) {
                 true => upkeep_at.min(get_urgent_time(link).max(allowed.urgent_at)).max(send_at),
                 false => send_at,
@@ -178,6 +175,17 @@ impl Links {
             (send_at.max(modem_ready_at), rank, link)
         });
         candidates.min().map(|(send_at, _, link)| (send_at, link))
+    }
+
+    /// Returns which of the `allowed` times applies to a frame without an urgent message that is sent at `send_at`.
+    fn get_upkeep_allowed_time(&self, link: LinkId, allowed: &AllowanceTimes, send_at: Instant) -> Instant {
+        if self.has_budget && self[link].has_expedited_records() {
+            allowed.expedited_at
+        } else if self.has_budget && self[link].is_new_session_at(send_at) {
+            allowed.session_start_at
+        } else {
+            allowed.upkeep_at
+        }
     }
 
     fn get_turn(&self, link: LinkId, data_at: Instant) -> CachedTurn {

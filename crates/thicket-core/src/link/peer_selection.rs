@@ -43,7 +43,9 @@ impl Links {
     /// Ends the current backoff of each link that is being dialled. The links of an isolated node usually return together.
     pub fn end_dial_backoffs(&mut self, now: Instant) {
         for link in self.active.clone() {
-            self[link].dial_at = self[link].dial_at.min(now);
+            if !self[link].is_on_demand() {
+                self[link].dial_at = self[link].dial_at.min(now);
+            }
         }
     }
 

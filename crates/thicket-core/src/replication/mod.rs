@@ -326,6 +326,15 @@ impl Replicator {
         FrameFiller::new(view, session, subscriptions, scheduler, &self.lazy.destinations, frame).fill_frame()
     }
 
+    /// Makes [`Self::get_waiting_time`] exact. It also counts scheduled scans, most of which find no answer.
+    pub fn discard_exhausted_scans(&mut self, view: &View, link: LinkId) {
+        let peer = self.peers.get_mut(&link).filter(|peer| peer.get_waiting_time() != Instant::NEVER);
+        if let Some(Peer { session, subscriptions, scheduler, .. }) = peer.map(Box::as_mut) {
+            let frame = &mut FrameBuilder::without_space();
+            FrameFiller::new(view, session, subscriptions, scheduler, &self.lazy.destinations, frame).fill_frame();
+        }
+    }
+
     /// Acts on the peer's verdicts on this node's frames, each a frame number and whether it was lost.
     pub fn handle_outcomes(&mut self, view: &View, link: LinkId, outcomes: &[(u64, bool)]) {
         if let Some(Peer { session, subscriptions, scheduler, .. }) = self.peers.get_mut(&link).map(Box::as_mut) {

@@ -7,6 +7,9 @@ use crate::link::tuning::*;
 impl PathEstimate {
     /// Returns the datagram length from which a frame takes no further item, which would delay its earlier items.
     pub fn get_target_frame_bytes(&self) -> usize {
+        if self.is_on_demand() {
+            return self.get_max_frame_bytes();
+        }
         let bits = (TARGET_FRAME_S * self.bps).max(TARGET_OVERHEAD_RATIO * self.get_empty_frame_bits());
         let bits = if self.is_half_duplex() { bits * RADIO_TARGET_FACTOR } else { bits };
         ((bits / 8.0) as usize).min(self.get_max_frame_bytes())

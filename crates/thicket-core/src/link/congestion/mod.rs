@@ -82,6 +82,7 @@ pub struct PathEstimate {
 impl PathEstimate {
     pub fn new(config: LinkConfig, budget_bps: f64, modem_line_bps: f64, modem_bps: f64) -> Self {
         let nominal_bps = config.bps.min(modem_line_bps);
+        let flight = (nominal_bps >= MIN_FAST_BPS && config.on_demand.is_none()).then(FlightLimit::default);
         Self {
             config,
             nominal_bps,
@@ -102,7 +103,7 @@ impl PathEstimate {
             transmit_queue: TransmitQueue::default(),
             throttle: Throttle::default(),
             rate: RateEstimator::new(nominal_bps),
-            flight: (nominal_bps >= MIN_FAST_BPS).then(FlightLimit::default),
+            flight,
             bps: nominal_bps,
             round_trip_s: None,
             last_round_trip_s: 0.0,
@@ -147,7 +148,11 @@ impl PathEstimate {
     pub fn is_fast(&self) -> bool {
         let peer_bps = self.peer_modem.map_or(f64::INFINITY, |modem| f64::from(modem.bps / modem.link_count.max(1)));
         let bps = self.bps.min(self.budget_bps).min(self.modem_bps / self.sharing_count as f64).min(peer_bps);
-        bps >= MIN_FAST_BPS && !self.has_allowance_at_either_end()
+        bps >= MIN_FAST_BPS && !self.has_allowance_at_either_end() && !self.is_on_demand()
+    }
+
+    pub fn is_on_demand(&self) -> bool {
+        self.config.on_demand.is_some()
     }
 
     pub fn is_half_duplex(&self) -> bool {
@@ -157,6 +162,7 @@ impl PathEstimate {
     /// Returns whether a further frame takes no airtime from the peer or from other links, and no budget.
     pub fn has_own_transmitter(&self) -> bool {
         !self.is_half_duplex()
+            && !self.is_on_demand()
             && self.config.modem.is_none()
             && self.peer_modem.is_none()
             && self.config.budget.is_none()
@@ -223,12 +229,13 @@ impl PathEstimate {
 
     /// See [`Throttle::set_supplier_count`].
     pub fn set_supplier_count(&mut self, now: Instant, supplier_count: u32) {
-        self.throttle.set_supplier_count(now, supplier_count.min(self.peer_modem.map_or(0, |modem| modem.link_count)));
+        let modem = self.peer_modem.filter(|_| !self.is_on_demand());
+        self.throttle.set_supplier_count(now, supplier_count.min(modem.map_or(0, |modem| modem.link_count)));
     }
 
     /// Records that a frame is full of catch-up.
     pub fn record_bulk_frame(&mut self, now: Instant) {
-        if let Some(modem) = self.peer_modem {
+        if let Some(modem) = self.peer_modem.filter(|_| !self.is_on_demand()) {
             self.throttle.record_bulk_frame(now, modem.link_count);
         }
     }

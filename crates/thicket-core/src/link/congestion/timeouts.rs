@@ -159,6 +159,9 @@ impl PathEstimate {
 
     /// Returns the interval between handshake attempts. `is_urgent` lowers the limit of the backoff.
     pub fn get_dial_interval_s(&self, attempt_count: u32, is_urgent: bool) -> f64 {
+        if let Some(on_demand) = self.config.on_demand {
+            return on_demand.idle_timeout.as_secs_f64();
+        }
         let saturation_s = self.get_saturation_interval_s(MIN_MTU_BYTES);
         let minimum_s = self.get_response_timeout_s() + 2.0 * saturation_s;
         let interval_count = if is_urgent { URGENT_DIAL_INTERVALS } else { IDLE_DIAL_INTERVALS };

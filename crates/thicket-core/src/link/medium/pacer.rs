@@ -96,6 +96,16 @@ impl Pacer {
         self.limits.iter().map(|limit| limit.get_tokens(now) as usize).min().unwrap_or(0)
     }
 
+    /// Like [`Self::get_ready_time`], without the line rate.
+    pub fn get_budget_ready_time(&self) -> Instant {
+        self.limits.get(1).map(|budget| budget.get_ready_time(0.0)).unwrap_or_default()
+    }
+
+    /// Like [`Self::get_available_bytes`], without the line rate.
+    pub fn get_budget_bytes(&self, now: Instant) -> usize {
+        self.limits.get(1).map_or(usize::MAX, |budget| budget.get_tokens(now) as usize)
+    }
+
     /// Returns the bytes that would leave [`BUDGET_RESERVE_SHARE`] of the budget's bucket, and enough for another frame.
     pub fn get_spare_budget_bytes(&self, now: Instant) -> f64 {
         let allowance_bytes = self.allowance.as_ref().map_or(f64::INFINITY, |allowance| allowance.get_spare_bytes());

@@ -110,6 +110,12 @@ impl ControlSender {
         self.unsent_indexes.is_empty() && self.records.iter().all(Record::is_advisory)
     }
 
+    /// Returns whether a record that is not advisory has yet to be sent, or sent again.
+    pub fn has_unsent_required(&self) -> bool {
+        !self.unsent_indexes.iter().all(|&index| self.is_advisory(index))
+            || !self.records.iter().all(Record::is_advisory)
+    }
+
     /// Returns whether the peer has yet to acknowledge a record that is not advisory.
     pub fn has_pending_records(&self) -> bool {
         self.segments.iter().any(|sent| !sent.is_advisory) || !self.records.iter().all(Record::is_advisory)

@@ -171,6 +171,14 @@ impl Session {
         self.liveness.get_request_time(path, content_request_at, traffic_at)
     }
 
+    pub fn has_unresolved_content(&self) -> bool {
+        self.sent.get_request_time() != Instant::NEVER
+    }
+
+    pub fn has_unreported_loss(&self) -> bool {
+        self.has_unreported_loss
+    }
+
     pub fn get_acknowledgement_time(&self) -> Instant {
         self.acknowledge_at
     }

@@ -70,7 +70,7 @@ impl Session {
         let mut reader = BitReader::new(plaintext);
         let (header, mut summary) = (FrameHeader::decode(&mut reader)?, FrameSummary::default());
         let skipped_count = number.saturating_sub(self.highest_received.map_or(0, |highest| highest + 1));
-        self.liveness.record_received_frame(path, now, skipped_count);
+        self.liveness.record_received_frame(path, now, if path.is_on_demand() { 0 } else { skipped_count });
         self.timing_reporter.record_arrival(now, number, path.receive_wait_s);
         if Some(number) > self.highest_received {
             self.highest_received = Some(number);
@@ -158,7 +158,9 @@ impl Session {
         }
         let (mut newest_received, mut content_counts) = (None, [0; 2]);
         for (frame, &(_, is_lost)) in self.sent.resolve_frames(outcomes.len()).zip(&outcomes) {
-            path.record_outcome(now, &frame.departure, is_lost, frame.parity_end.is_some());
+            if !path.is_on_demand() {
+                path.record_outcome(now, &frame.departure, is_lost, frame.parity_end.is_some());
+            }
             content_counts[usize::from(is_lost)] += usize::from(frame.request_at != Instant::NEVER);
             frame.segments.iter().for_each(|&index| self.control.handle_outcome(index, is_lost));
             if !is_lost {
@@ -170,7 +172,7 @@ impl Session {
         self.tail_probe.take_if(|probe| probe.is_below(acknowledgement));
         self.needs_parity = self.sent.needs_parity();
         let is_answer = !outcomes.is_empty() && self.liveness.record_acknowledgement(path, now, acknowledgement);
-        if let Some(frame) = newest_received {
+        if let Some(frame) = newest_received.filter(|_| !path.is_on_demand()) {
             path.record_report(now, &frame.departure, header.report, is_answer);
         }
         Ok(FrameSummary { outcomes, content_counts, bodies: SmallVec::new() })

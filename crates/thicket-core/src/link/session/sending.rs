@@ -12,6 +12,7 @@ use crate::wire::bits::BitWriter;
 use crate::wire::frame::FrameHeader;
 
 /// A frame with its control segments, to which the data section is appended.
+#[derive(Default)]
 pub struct FrameBuilder {
     pub number: u64,
     pub body: BitWriter,
@@ -37,6 +38,11 @@ pub struct FrameBuilder {
 }
 
 impl FrameBuilder {
+    /// Returns a frame that takes no item, and is never sent.
+    pub fn without_space() -> Self {
+        Self::default()
+    }
+
     /// Lets the frame take at most one further item, and has parity cover it even on a slow or busy link.
     pub fn expedite_content(&mut self) {
         (self.target_bits, self.is_expedited) = (self.target_bits.min(self.body.get_bit_count() + 1), true);
@@ -70,7 +76,9 @@ impl Session {
         (header.acknowledgement, header.loss_runs) = (acknowledgement as u32, self.window.list_loss_runs());
         // A repeated request may end an outage that took an answer of this node.
         let is_answer = self.acknowledge_at != Instant::NEVER || self.liveness.is_repeating();
-        header.report = self.timing_reporter.build_report(path, now, acknowledgement, is_answer);
+        if !path.is_on_demand() {
+            header.report = self.timing_reporter.build_report(path, now, acknowledgement, is_answer);
+        }
         let mut body = BitWriter::with_capacity(limit_bytes);
         header.encode(&mut body);
         let fixed_bits = ENVELOPE_BYTES * 8 + body.get_bit_count();
@@ -128,7 +136,8 @@ impl Session {
         !self.liveness.is_waiting()
             && (self.sent.count_unresolved() >= CONTENT_WINDOW_FRAMES / 2
                 || has_content && (path.throttle.needs_feedback(now) || path.rate.needs_feedback(now))
-                || self.sent.get_request_time() <= now.add_seconds(path.get_acknowledgement_delay_s() / 2.0))
+                || !path.is_on_demand()
+                    && self.sent.get_request_time() <= now.add_seconds(path.get_acknowledgement_delay_s() / 2.0))
     }
 
     /// Returns whether frames are sent so fast that the window would fill with only one request a round trip.
@@ -167,7 +176,8 @@ impl Session {
         self.sent.record_parity(header.parity_mask, self.sent.compute_frame_end(path, starts_at, min_datagram_bytes));
         let earliest_start = self.sent.get_earliest_start(path, starts_at);
         let earliest_end = self.sent.compute_frame_end(path, earliest_start, min_datagram_bytes);
-        header.reorder_count = self.sent.count_reorderable(path, earliest_end, is_protected);
+        header.reorder_count =
+            if path.is_on_demand() { 0 } else { self.sent.count_reorderable(path, earliest_end, is_protected) };
         // After a pause, a request shows a cut soonest. Under an allowance it also replaces the tail probe.
         let pause_s = starts_at.get_seconds_since(self.content_at);
         self.content_at = if has_content { starts_at } else { self.content_at };
@@ -176,6 +186,7 @@ impl Session {
         let needs_answer = has_content && std::mem::take(&mut self.needs_answer);
         let is_request = is_request
             || needs_answer && !self.liveness.is_waiting()
+            || path.is_on_demand() && (has_content || self.is_paused(path))
             || is_time_critical && is_after_pause && !self.liveness.is_waiting()
             || self.should_request_early(path, starts_at, has_content);
         header.requests_acknowledgement = is_request
@@ -185,7 +196,9 @@ impl Session {
         let mut plaintext = BitWriter::with_capacity(body.get_bit_count() / 8 + 8);
         let acknowledgement_bits = header.encode(&mut plaintext);
         bit_counts.add_bits(BitClass::Acknowledgement, acknowledgement_bits);
-        if self.needs_padding(ENVELOPE_BYTES + (plaintext.get_bit_count() + body.get_bit_count()).div_ceil(8)) {
+        if !path.is_on_demand()
+            && self.needs_padding(ENVELOPE_BYTES + (plaintext.get_bit_count() + body.get_bit_count()).div_ceil(8))
+        {
             header.is_padded = true;
             plaintext.truncate(0);
             header.encode(&mut plaintext);
@@ -220,6 +233,10 @@ impl Session {
             parity_end: None,
         };
         self.sent.push_frame(sent, header.reorder_count);
+        if path.is_on_demand() {
+            (self.acknowledge_at, self.has_unreported_loss) = (Instant::NEVER, false);
+            return (datagram, bit_counts);
+        }
         if is_request {
             self.liveness.record_request(path, number, end.time, derive_random_fraction(&datagram));
         }

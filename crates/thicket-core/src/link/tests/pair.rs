@@ -22,6 +22,7 @@ pub fn make_config(bps: f64, latency_s: u64) -> LinkConfig {
         peer: ServerId(0),
         peer_public_key: [0; 32],
         keep_alive: None,
+        on_demand: None,
         bps,
         latency: Duration::from_secs(latency_s),
         jitter: 0.4,

@@ -75,11 +75,12 @@ impl Scheduler {
         self.waiting_since.filter(|_| has_messages || self.has_urgent_fragments || self.has_paced_urgent_backlog)
     }
 
-    /// Looks for an urgent message in the catch-up of a link that an allowance paces. A scheduled scan is no reason for a
+    /// Looks for an urgent message in the catch-up of a link that is paced or on demand. A scheduled scan is no reason for a
     /// frame there, because each `Want` schedules one.
     pub fn review_urgent_backlog(&mut self, view: &View, link: LinkId, subscriptions: &mut Subscriptions) {
+        let path = &view.links[link].path;
         self.has_paced_urgent_backlog =
-            view.links[link].path.paced_bps.is_finite() && subscriptions.find_urgent_answer(view).is_some();
+            (path.paced_bps.is_finite() || path.is_on_demand()) && subscriptions.find_urgent_answer(view).is_some();
         if self.has_paced_urgent_backlog {
             self.waiting_since.get_or_insert(view.now);
         }

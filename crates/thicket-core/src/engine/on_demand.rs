@@ -1,0 +1,27 @@
+//! Builds the datagrams of on-demand links when their driver asks for them.
+
+use super::{Engine, Transmit};
+use crate::link::Demand;
+use crate::message::LinkId;
+use crate::storage::Store;
+use crate::time::Instant;
+
+impl Engine {
+    pub fn get_demand(&mut self, now: Instant, store: &mut Store, link: LinkId) -> Demand {
+        self.end_failed_session(now, link);
+        self.call_replicator(now, store, |replicator, view| replicator.discard_exhausted_scans(view, link));
+        let (data_at, urgent_at) =
+            (self.replicator.get_waiting_time(link), self.replicator.get_urgent_waiting_time(link));
+        self.links.get_demand(now, link, data_at, urgent_at)
+    }
+
+    pub fn poll_link_transmit(&mut self, now: Instant, store: &mut Store, link: LinkId) -> Option<Transmit> {
+        let is_due = self.get_demand(now, store, link).get_earliest_time() <= now;
+        is_due.then(|| self.build_transmit(now, store, link))?
+    }
+
+    pub fn set_link_reachable(&mut self, now: Instant, link: LinkId, is_reachable: bool) {
+        self.links[link].set_reachable(now, is_reachable);
+        self.report_silence(now, link);
+    }
+}
