@@ -55,6 +55,14 @@ pub struct Federation {
     pub ranks_by_room: Vec<usize>,
 }
 
+/// The digest stands for the rooms, the servers and the numbers of trees and replicas.
+impl PartialEq for Federation {
+    fn eq(&self, other: &Self) -> bool {
+        (self.digest, &self.layout, self.ignores_load, self.forced_peer_room_limit)
+            == (other.digest, &other.layout, other.ignores_load, other.forced_peer_room_limit)
+    }
+}
+
 fn finish_digest(hasher: Sha256) -> u32 {
     hasher.finalize().iter().take(4).fold(0, |digest, &byte| digest << 8 | u32::from(byte))
 }

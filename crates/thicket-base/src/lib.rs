@@ -5,6 +5,7 @@
 pub mod audience;
 pub mod config;
 pub mod config_error;
+pub mod copy_on_write;
 pub mod federation;
 pub mod message;
 pub mod range_set;

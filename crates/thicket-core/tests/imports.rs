@@ -29,7 +29,7 @@ const BASE_LAYERS: &[&[&str]] = &[
     &["federation"],
     &["room_set"],
     &["message"],
-    &["config_error", "range_set", "time"],
+    &["config_error", "copy_on_write", "range_set", "time"],
 ];
 
 /// Returns the code of the file or directory at `path`, without comments and unit tests.

@@ -95,7 +95,7 @@ impl StoredDirectory {
             }
         }
         for (id, extension) in extensions {
-            stored.rooms.entry(id).or_insert_with(|| Room::new(id)).extension = extension;
+            stored.rooms.entry(id).or_insert_with(|| Room::new(id)).extension = extension.into();
         }
         Ok(stored)
     }
@@ -165,15 +165,16 @@ pub fn carry_over_entries(
         room.keys.extend(new_keys.map(|key| key.without_holders()).collect::<Vec<_>>());
         room.local.has_skipped_messages |=
             room.local.subscription.is_none() && later.local.subscription.is_some() && room.is_private();
-        room.extension.leave_rank = room.extension.leave_rank.max(later.extension.leave_rank);
-        room.extension.previewed_ranks.extend(later.extension.previewed_ranks);
-        room.extension.written_texts.extend(later.extension.written_texts);
-        room.extension.written_logs.extend(later.extension.written_logs);
-        room.extension.revocations = later.extension.revocations;
-        room.extension.recovered_notices = later.extension.recovered_notices;
-        room.extension.known_changes = later.extension.known_changes;
-        room.extension.has_interrupted_backfill |= later.extension.has_interrupted_backfill;
-        for (server, task) in later.extension.tasks.into_iter().filter(|(_, task)| !task.due_ids.is_empty()) {
+        let extension = later.extension.into_inner();
+        room.extension.leave_rank = room.extension.leave_rank.max(extension.leave_rank);
+        room.extension.previewed_ranks.extend(extension.previewed_ranks);
+        room.extension.written_texts.extend(extension.written_texts);
+        room.extension.written_logs.extend(extension.written_logs);
+        room.extension.revocations = extension.revocations;
+        room.extension.recovered_notices = extension.recovered_notices;
+        room.extension.known_changes = extension.known_changes;
+        room.extension.has_interrupted_backfill |= extension.has_interrupted_backfill;
+        for (server, task) in extension.tasks.into_iter().filter(|(_, task)| !task.due_ids.is_empty()) {
             room.extension.tasks.entry(server).or_default().due_ids.extend(task.due_ids);
         }
         entries.push((encode_value(&EntryKey::Room(id)), encode_value(&room)));

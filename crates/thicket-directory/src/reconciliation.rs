@@ -43,7 +43,7 @@ impl Directory {
 
     fn store_room(&mut self, store: &mut Store, room: Room, previous: Option<Arc<Room>>) {
         self.unserved_rooms.extend(room.has_unserved_members().then_some(room.id));
-        if room.extension != *previous.as_ref().map_or(&Default::default(), |previous| &previous.extension) {
+        if *room.extension != *previous.as_ref().map_or(&Default::default(), |previous| &*previous.extension) {
             put_entry(store, &EntryKey::RoomExtension(room.id), Some(&room.extension));
         }
         if previous

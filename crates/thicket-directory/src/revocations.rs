@@ -91,7 +91,8 @@ impl Room {
         if let Some(authority_id) =
             self.state.find_member(author).filter(|_| is_revocable).map(Member::compute_authority_id)
         {
-            self.local.unsent.merge(&self.select_provenance(author));
+            let provenance = self.select_provenance(author);
+            self.local.unsent.merge(&provenance);
             difference.list_users().for_each(|change| state.edit_member(&change.user).marks.add_author(authority_id));
             if !difference.marks.is_empty() {
                 state.marks.add_author(authority_id);

@@ -1,7 +1,7 @@
 //! One server's view of a room, and the questions that the application asks of it.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +11,7 @@ use super::marks::{Mark, MarkKind};
 use super::member::Member;
 use super::state::{RoomState, get_inviter_tag};
 use super::{Access, AccountId, Description, Membership, Role, RoomSeed, UserId};
+use thicket_base::copy_on_write::CopyOnWrite;
 use thicket_base::message::{RoomId, ServerId};
 
 /// It is above every random tag.
@@ -22,9 +23,9 @@ pub struct Room {
     pub(super) state: RoomState,
     /// In the order in which this server learned them.
     pub(super) keys: Vec<RoomKey>,
-    pub(super) local: LocalState,
+    pub(super) local: CopyOnWrite<LocalState>,
     #[serde(skip)]
-    pub(super) extension: RoomExtension,
+    pub(super) extension: CopyOnWrite<RoomExtension>,
     #[serde(skip)]
     pub(super) seed: Option<Arc<RoomSeed>>,
 }
@@ -45,8 +46,10 @@ pub struct MemberStatus {
 
 impl Room {
     pub(super) fn new(id: RoomId) -> Self {
-        let (state, keys, local, extension) = Default::default();
-        Self { id, state, keys, local, extension, seed: None }
+        // A server lists every seeded room of the federation, and has no state of its own for most of them.
+        static DEFAULTS: LazyLock<(CopyOnWrite<LocalState>, CopyOnWrite<RoomExtension>)> = LazyLock::new(Default::default);
+        let (local, extension) = DEFAULTS.clone();
+        Self { id, state: RoomState::default(), keys: Vec::new(), local, extension, seed: None }
     }
 
     pub fn get_seed(&self) -> Option<&Arc<RoomSeed>> {

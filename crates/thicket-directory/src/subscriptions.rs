@@ -70,16 +70,17 @@ impl Directory {
         let (is_seeded, is_private) = (room.is_seeded(), room.is_private());
         let mut origins = room.list_past_servers();
         origins.extend(room.id.get_creator());
-        let Some(subscription) = &mut room.local.subscription else { return };
+        let local = &mut *room.local;
+        let Some(subscription) = &mut local.subscription else { return };
         // A server that is learned of later needs a fetch only if it has relied on a subscription that this one lost.
-        let is_first_request = !is_private && !room.local.has_history && subscription.backfilled_origins.is_empty();
-        if !is_first_request && !room.local.has_skipped_messages {
+        let is_first_request = !is_private && !local.has_history && subscription.backfilled_origins.is_empty();
+        if !is_first_request && !local.has_skipped_messages {
             return;
         }
         // A roster update that arrives during a recovery may be one that the lost disk had.
         let is_limited = !is_private && if is_seeded { !self.is_recovering() } else { is_requested };
         let first_depth = if is_limited { RECENT_HISTORY_COUNT.div_ceil(origins.len()) as u32 } else { u32::MAX };
-        let previous_depth = room.local.truncation.take_if(|_| is_first_request).map(|previous| previous.depth);
+        let previous_depth = local.truncation.take_if(|_| is_first_request).map(|previous| previous.depth);
         let depth = previous_depth.map_or(first_depth, |depth| depth.saturating_mul(HISTORY_GROWTH_FACTOR));
         origins.retain(|origin| !subscription.backfilled_origins.contains(origin));
         self.actions.extend(origins.iter().map(|&origin| Action::Backfill { room: room.id, origin, depth }));

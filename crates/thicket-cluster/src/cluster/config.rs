@@ -27,7 +27,7 @@ pub fn build_roster(scenario: &Scenario, keys: &[ServerKey]) -> Roster {
         scenario.nodes.iter().zip(keys).map(|(node, key)| RosterServer::new(&node.name, key.get_public_key()));
     Roster {
         servers: servers.collect(),
-        rooms: scenario.list_configured_rooms().map(build_room).collect(),
+        rooms: scenario.list_configured_rooms().map(|room| build_room(room).into()).collect(),
         ..Roster::default()
     }
 }

@@ -119,7 +119,7 @@ fn removed_server_gains_nothing_from_an_old_or_foreign_certificate() {
     for (tag, source) in [(1, room), (2, other_room)] {
         cluster.call_directory(2, |directory, now, store| {
             let mut forged_room = directory.copy_room(room);
-            forged_room.extension.certificates = directory.copy_room(source).extension.certificates;
+            forged_room.extension.certificates = directory.copy_room(source).extension.certificates.clone();
             assert!(!forged_room.extension.certificates.is_empty());
             directory.save_room(now, store, forged_room);
         });

@@ -137,7 +137,14 @@ impl Driver {
             self.files.config = Arc::new(config);
             self.load_peer_addresses();
         }
-        let resolved = ResolvedConfig::new(&self.files, roster)?;
+        let mut resolved = ResolvedConfig::new(&self.files, roster)?;
+        // The node keeps its own instance of an unchanged value, and each takes megabytes in a large federation.
+        if resolved.core.roster == self.resolved.core.roster {
+            resolved.core.roster = self.resolved.core.roster.clone();
+        }
+        if resolved.core.federation == self.resolved.core.federation {
+            resolved.core.federation = self.resolved.core.federation.clone();
+        }
         self.node.set_roster(now, resolved.core.roster.clone());
         if resolved.core.links != self.resolved.core.links || resolved.core.nets != self.resolved.core.nets {
             let find_previous_link = |link: &thicket_core::LinkConfig| {

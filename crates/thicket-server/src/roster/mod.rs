@@ -21,7 +21,7 @@ pub use history::RosterHistory;
 pub use room_update::RoomUpdate;
 pub use rooms::RosterRoom;
 use serde::{Deserialize, Serialize};
-use thicket_core::{DEFAULT_TREE_COUNT, Federation, Layout, ServerId};
+use thicket_core::{CopyOnWrite, DEFAULT_TREE_COUNT, Federation, Layout, ServerId};
 use thicket_store::ServerIdentity;
 pub use update::{RosterUpdate, Update, format_update_file, parse_update_file};
 
@@ -41,8 +41,8 @@ pub struct Roster {
     pub redundancy: usize,
     /// A server's index is its [`ServerId`], so entries are never removed or reordered.
     pub servers: Vec<RosterServer>,
-    /// A room's index determines its [`thicket_core::RoomId`].
-    pub rooms: Vec<RosterRoom>,
+    /// A room's index determines its [`thicket_core::RoomId`]. A server's roster file and its updated roster share most rooms.
+    pub rooms: Vec<CopyOnWrite<RosterRoom>>,
     /// By server name: the public keys that it had before, which verify its earlier messages in signed rooms.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub replaced_keys: BTreeMap<String, BTreeSet<PublicKey>>,
@@ -200,7 +200,7 @@ impl Roster {
             Ok(Some((resolve_names(members)?, resolve_names(urgent_only)?)))
         };
         let (rooms, urgent_only): (_, Vec<_>) =
-            self.rooms.iter().map(resolve_members).filter_map(Result::transpose).collect::<Result<_>>()?;
+            self.rooms.iter().map(|room| resolve_members(room)).filter_map(Result::transpose).collect::<Result<_>>()?;
         let federation = Federation::new(rooms, self.tree_count, self.redundancy)?.with_urgent_only(urgent_only);
         let federation = federation.with_layout(self.layout.clone())?;
         let founders = self.servers[..federation.get_founder_count()].iter().map(|server| server.name.as_str());

@@ -179,7 +179,7 @@ mod tests {
     fn create_roster() -> Roster {
         let servers = (0..10).map(|index| RosterServer::new(format!("camp-{index}"), PublicKey([index; 32])));
         let room = RosterRoom { name: "a".to_owned(), servers: vec!["camp-0".to_owned()], ..RosterRoom::default() };
-        Roster { servers: servers.collect(), rooms: vec![room], ..Roster::default() }
+        Roster { servers: servers.collect(), rooms: vec![room.into()], ..Roster::default() }
     }
 
     fn generate_update() -> impl Strategy<Value = RoomUpdate> {

@@ -79,13 +79,13 @@ impl Roster {
                     (current.urgent_only_servers.clone(), current.former_administrators.clone());
                 let past_servers = std::mem::take(&mut current.past_servers);
                 let previous = std::mem::replace(
-                    current,
+                    &mut **current,
                     RosterRoom { founding_servers, urgent_only_servers, former_administrators, past_servers, ..room },
                 );
                 current.record_unrestricted_version(previous.unrestricted_version);
                 current.record_former_administrators(previous.administrators);
             }
-            None => self.rooms.push(room),
+            None => self.rooms.push(room.into()),
         }
     }
 
@@ -123,7 +123,7 @@ impl Roster {
         let active_ids: HashMap<_, _> =
             entries.filter(|(entry, _)| !entry.retired).map(|(entry, id)| (&entry.name, id)).collect();
         let is_active = |user: &UserId| servers.get(usize::from(user.server.0)).is_some_and(|entry| !entry.retired);
-        let build_seed = |(index, room): (usize, &RosterRoom)| {
+        let build_seed = |index: usize, room: &RosterRoom| {
             let administrators = room.administrators.iter().filter_map(|address| self.parse_user(address).ok());
             let former_administrators =
                 room.former_administrators.iter().filter_map(|address| self.parse_user(address).ok());
@@ -156,7 +156,7 @@ impl Roster {
         directory::Roster {
             replaced_keys: named_keys.filter_map(|(name, key)| Some((self.find_server(name)?, key))).collect(),
             servers: servers.iter().map(convert_server).collect(),
-            rooms: self.rooms.iter().enumerate().map(build_seed).collect(),
+            rooms: self.rooms.iter().enumerate().map(|(index, room)| build_seed(index, room)).collect(),
         }
     }
 }

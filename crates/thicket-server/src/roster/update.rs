@@ -312,7 +312,7 @@ mod tests {
     fn last_update_file_alone_gives_the_former_administrators_and_the_unrestricted_version() {
         let key = CoalitionKey::generate();
         let mut roster = create_roster(&key);
-        roster.rooms.push(RosterRoom { name: "orders".to_owned(), signed: true, ..RosterRoom::default() });
+        roster.rooms.push(RosterRoom { name: "orders".to_owned(), signed: true, ..RosterRoom::default() }.into());
         let mut latest = roster.clone();
         let room = &mut latest.rooms[0];
         (room.version, room.founding_servers, room.restricted) = (4, Some(Vec::new()), true);
@@ -331,7 +331,7 @@ mod tests {
     fn no_prefix_of_an_update_file_restricts_a_room_without_its_unrestricted_version() {
         let key = CoalitionKey::generate();
         let mut founding = create_roster(&key);
-        founding.rooms.push(RosterRoom { name: "orders".to_owned(), ..RosterRoom::default() });
+        founding.rooms.push(RosterRoom { name: "orders".to_owned(), ..RosterRoom::default() }.into());
         let mut latest = founding.clone();
         let room = &mut latest.rooms[0];
         (room.version, room.founding_servers, room.restricted) = (1, Some(Vec::new()), true);
@@ -350,7 +350,7 @@ mod tests {
         let key = CoalitionKey::generate();
         let mut roster = create_roster(&key);
         roster.servers[0].name = "hq".to_owned();
-        roster.rooms.push(RosterRoom { servers: vec!["hq".to_owned()], ..RosterRoom::default() });
+        roster.rooms.push(RosterRoom { servers: vec!["hq".to_owned()], ..RosterRoom::default() }.into());
         let error = roster.verify_update(&sign_entry(&key, 0, 1, false)).unwrap_err();
         assert!(error.to_string().contains(r#"renames "hq""#), "{error}");
     }

@@ -266,7 +266,7 @@ fn spellings_of_one_camp_give_the_same_roster_as_a_clean_file() {
         + "[[rooms]]\nname = 'south'\ncamps = ['\u{200e}l\u{e9}ogane']\nadministrators = ['jean@L\u{c9}OGANE']\n";
     let deployment = Deployment::new(&text);
     assert_eq!(deployment.load_config("l\u{e9}ogane").links[0].peer, "hq");
-    let room = Roster::load(&deployment.get_path("roster.toml")).unwrap().rooms.remove(1);
+    let room = Roster::load(&deployment.get_path("roster.toml")).unwrap().rooms.remove(1).into_inner();
     assert_eq!([room.servers, room.administrators], [["l\u{e9}ogane"], ["jean@l\u{e9}ogane"]]);
 }
 

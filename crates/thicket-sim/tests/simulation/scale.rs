@@ -1,7 +1,11 @@
 //! Costs that must not grow with the age or the size of a federation.
 
-use thicket_core::{BitClass, TimelineEntry};
-use thicket_sim::scenario::{NodeFault, Priority, Scenario};
+use std::sync::Arc;
+
+use thicket_core::directory::Roster;
+use thicket_core::{BitClass, RoomId, TimelineEntry};
+use thicket_sim::node_config::build_room_seed;
+use thicket_sim::scenario::{NodeFault, Priority, Room, Scenario};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
 use crate::support::*;
@@ -33,6 +37,25 @@ fn releases_channels_of_settled_logs() {
     });
     // The three channels of a log would add over 700 bytes.
     assert_at_most((final_bytes - initial_bytes) / RESTART_COUNT as f64, 500.0);
+}
+
+#[test]
+fn seeded_room_of_other_servers_takes_little_memory() {
+    const ROOM_COUNT: usize = 1000;
+    let mut scenario = build_network(1200, [(0, 1), (1, 2)]);
+    scenario.rooms.extend((0..ROOM_COUNT).map(|index| Room::new(format!("team-{index}"), vec![1, 2])));
+    let seeds = (scenario.rooms.iter().enumerate())
+        .map(|(index, room)| Arc::new(build_room_seed(RoomId::from_configured_index(index), room)));
+    let seeds = Vec::from_iter(seeds);
+    let [initial_bytes, final_bytes] = [1, seeds.len()].map(|seed_count| {
+        let mut simulator = start_simulator(&scenario);
+        let roster = Arc::new(Roster { rooms: seeds[..seed_count].to_vec(), ..Roster::clone(simulator.get_roster(0)) });
+        assert!(simulator.set_roster(0, roster).unwrap());
+        run_until_second(&mut simulator, START_S);
+        -allocation_counter::measure(|| simulator.stop_node(0)).bytes_current as f64
+    });
+    // The empty local state of a room would add over 700 bytes.
+    assert_at_most((final_bytes - initial_bytes) / ROOM_COUNT as f64, 400.0);
 }
 
 #[test]
