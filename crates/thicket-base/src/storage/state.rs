@@ -79,6 +79,8 @@ pub enum StateKey {
     BundlePositions(ServerId),
     /// How far a courier has covered this log for the servers that it carries, after the digest of their rooms.
     CarriedEnd(LogId),
+    /// The scoped logs of this origin that are backfilled, although their audience does not contain this server.
+    StrangerHistory(ServerId),
 }
 
 impl StateKey {

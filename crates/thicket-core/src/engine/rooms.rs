@@ -215,7 +215,8 @@ impl Engine {
                     {
                         self.logs.start_backfill_after(store, start);
                     }
-                    if self.logs.start_backfill(store, origin, depth) {
+                    let is_truncated = self.logs.start_backfill(store, origin, depth);
+                    if self.logs.start_stranger_history(store, origin, room, depth) || is_truncated {
                         let own_log = self.logs[self.logs.get_current()].id;
                         self.directory.mark_history_truncated(store, room, depth, own_log);
                     }

@@ -20,6 +20,7 @@ mod repair;
 mod restore;
 mod scope;
 mod send_order;
+mod stranger_history;
 #[cfg(test)]
 mod tests;
 
@@ -179,6 +180,7 @@ pub struct Logs {
     origin_counts: scope::OriginCounts,
     /// See [`Self::pin_origin`].
     pinned_origins: BTreeSet<ServerId>,
+    stranger_histories: stranger_history::StrangerHistories,
     /// By the tree of the first replica.
     by_tree: Vec<Vec<LogIndex>>,
     /// A superset of the logs with sequence numbers that the timeline has yet to pass.
@@ -298,6 +300,7 @@ impl Logs {
         if self.list_origin_logs(id.origin).is_empty() {
             self.record_new_origin(id.origin);
         }
+        self.stranger_histories.mark_stale(id.origin);
         *self.by_id.entry(id).or_insert_with(|| {
             let (index, origin_index) = (self.logs.len(), usize::from(id.origin.0));
             self.by_origin.resize_with(self.by_origin.len().max(origin_index + 1), SmallVec::new);
@@ -349,7 +352,7 @@ impl Logs {
         if end > self[index].state.known_end {
             self.edit_state(index).known_end = end;
             if !self[index].is_followed {
-                self.logs[index].state.shown_end = end;
+                self.pass_unfollowed_log(index);
             }
             self.writer.is_rolled_back |= self[index].is_own;
             self.writer.has_new_rollback |= self[index].is_own;
@@ -416,11 +419,12 @@ impl Logs {
 
     fn apply_lineage(&mut self, store: &mut Store, index: LogIndex, message: &Message) {
         self.send_order = None;
+        self.stranger_histories.mark_stale(message.id.log.origin);
         let state = self.edit_state(index);
         state.last_lineage_sequence = state.last_lineage_sequence.max(message.id.sequence);
         // The entries become ready in reverse, so that the first one advances first.
         for (other, entry) in self.read_lineage(store, message).into_iter().rev() {
-            let (incarnation, is_followed) = (self[other].id.incarnation, self[other].is_followed);
+            let incarnation = self[other].id.incarnation;
             if !self[index].state.predecessors.contains(&incarnation) {
                 self.edit_state(index).predecessors.push(incarnation);
             }
@@ -434,7 +438,7 @@ impl Logs {
                 LineageEntry::Gap { sequences, .. } => {
                     // After a restore, the timeline may still have to pass text that has expired.
                     let unexpired = sequences.start.max(state.expired_end.min(state.shown_end))..sequences.end;
-                    state.gaps.extend((is_followed && !unexpired.is_empty()).then_some(unexpired));
+                    state.gaps.extend((!unexpired.is_empty()).then_some(unexpired));
                     sequences.end
                 }
             };
@@ -458,7 +462,10 @@ impl Logs {
     /// Returns the uncovered sequence numbers that this node needs for itself. Some of them may be stored.
     pub fn find_own_needs(&self, index: LogIndex) -> RangeSet {
         let log = &self[index];
-        let start = if self.is_current(index) || !log.is_followed { OPEN_END } else { log.state.shown_end };
+        if !self.is_read(index) {
+            return RangeSet::default();
+        }
+        let start = if self.is_current(index) { OPEN_END } else { log.state.shown_end };
         let mut needs = RangeSet::from(start..log.get_request_end());
         needs.insert(log.state.backfill.clone());
         log.state.gaps.iter().for_each(|gap| needs.insert(gap.clone()));

@@ -30,6 +30,7 @@ impl Logs {
     pub fn poll_release(&mut self, store: &mut Store) -> Option<Release> {
         while self.releases.is_empty() {
             self.reconcile_logs(store);
+            self.extend_stale_histories(store);
             if let Some(index) = self.ready.pop() {
                 self.advance_backfill(store, index);
                 self.advance_log(store, index, false);
@@ -107,7 +108,7 @@ impl Logs {
         if !self[index].is_followed {
             // A repair or a restore can leave it behind.
             if start < self[index].state.known_end {
-                self.edit_state(index).shown_end = self[index].state.known_end;
+                self.pass_unfollowed_log(index);
             }
             return;
         }

@@ -46,6 +46,7 @@ impl Logs {
             by_origin: Vec::new(),
             origin_counts: Default::default(),
             pinned_origins: BTreeSet::new(),
+            stranger_histories: Default::default(),
             by_tree: vec![Vec::new(); config.federation.tree_count],
             incomplete: BTreeSet::new(),
             writer: Default::default(),
@@ -80,6 +81,9 @@ impl Logs {
                 logs.restore_log(id, stored.get_value(key)?.unwrap_or_default(), extension)?;
             } else if let StateKey::PinnedOrigin(origin) = key {
                 logs.pinned_origins.insert(origin);
+            } else if let StateKey::StrangerHistory(origin) = key {
+                logs.stranger_histories.by_origin.insert(origin, stored.get_value(key)?.unwrap_or_default());
+                logs.stranger_histories.mark_stale(origin);
             } else if let StateKey::UndeclaredGaps(id) = key {
                 let ranges: Vec<_> = stored.get_value(key)?.unwrap_or_default();
                 logs.undeclared_gaps.insert(id, RangeSet::from_ranges(&ranges));

@@ -118,35 +118,70 @@ fn leaf_learns_of_a_stranger_only_with_its_first_message_for_the_leaf() {
     run_to_convergence(simulator).unwrap();
 }
 
-/// Adds `LEAF` to the room of `STRANGER` between two of its messages, each in a run of its own. Returns whether `LEAF` shows them.
-fn add_leaf_to_room(is_scoped: bool) -> [bool; 2] {
-    let (mut scenario, bodies) = (build_scenario(), ["earlier", "later"]);
-    for (at_s, body) in [START_S, START_S + 1200.0].into_iter().zip(bodies) {
-        scenario.add_room_message(at_s, STRANGER, STRANGER_ROOM, Priority::Normal, body);
-        scenario.add_node_fault(at_s + 100.0, Some(5.0), STRANGER, NodeFault::Kill);
-    }
-    let mut simulator = if is_scoped { start_scoped_simulator(&scenario) } else { start_simulator(&scenario) };
-    let events = EventLog::attach_to(&mut simulator);
-    run_until_second(&mut simulator, START_S + 600.0);
-    let mut seed = build_room_seed(RoomId::from_configured_index(STRANGER_ROOM), &scenario.rooms[STRANGER_ROOM]);
+/// Gives every node a roster in which `LEAF` is in the room of `STRANGER`, except `uninformed_node`.
+fn add_leaf_to_room(simulator: &mut Simulator, uninformed_node: Option<usize>) {
+    let room = &simulator.get_scenario().rooms[STRANGER_ROOM];
+    let mut seed = build_room_seed(RoomId::from_configured_index(STRANGER_ROOM), room);
     seed.servers.insert(ServerId(LEAF as u16));
     let rooms = vec![RoomSeed { version: 1, ..seed }.into()];
     let roster = Arc::new(Roster { rooms, ..Roster::clone(simulator.get_roster(0)) });
-    (0..NODE_COUNT).for_each(|node| assert!(simulator.set_roster(node, roster.clone()).unwrap()));
-    run_until_second(&mut simulator, START_S + 2400.0);
-    bodies.map(|body| events.find_shown_time_s(LEAF, body).is_some())
+    for node in (0..NODE_COUNT).filter(|&node| Some(node) != uninformed_node) {
+        assert!(simulator.set_roster(node, roster.clone()).unwrap());
+    }
 }
 
 #[test]
-fn server_that_is_added_to_a_strangers_room_gets_its_later_messages() {
-    assert!(add_leaf_to_room(true)[1]);
+fn server_that_is_added_to_a_strangers_room_gets_its_history_and_its_later_messages() {
+    for fault in [NodeFault::Kill, NodeFault::Wipe] {
+        let mut scenario = build_scenario();
+        // `LEAF` shows this message first, although its log is later than some of the history.
+        scenario.add_message(START_S + 300.0, STRANGER, "for all");
+        let end_s = add_stranger_restarts(&mut scenario, 6) + 300.0;
+        scenario.add_room_message(end_s + 900.0, STRANGER, STRANGER_ROOM, Priority::Normal, "later");
+        scenario.add_node_fault(end_s + 15.0, Some(5.0), LEAF, fault);
+        let mut simulator = start_scoped_simulator(&scenario);
+        let events = EventLog::attach_to(&mut simulator);
+        run_until_second(&mut simulator, end_s);
+        add_leaf_to_room(&mut simulator, None);
+        run_until_second(&mut simulator, end_s + 1800.0);
+        for body in (0..6).map(|index| format!("at {}", START_S + 120.0 * f64::from(index))).chain(["later".into()]) {
+            assert!(events.find_shown_time_s(LEAF, &body).is_some(), "{body:?} is missing after {fault:?}");
+        }
+        assert!(!simulator.get_status(LEAF).unwrap().is_catching_up);
+    }
 }
 
 #[test]
-#[should_panic(expected = "the added server lacks the history")]
-fn known_issue_server_that_is_added_to_a_strangers_room_lacks_its_history() {
-    assert_eq!(add_leaf_to_room(false), [true; 2]);
-    assert!(add_leaf_to_room(true)[0], "the added server lacks the history");
+fn added_server_gets_what_a_stranger_writes_before_that_has_the_roster_update() {
+    let mut scenario = build_scenario();
+    let end_s = add_stranger_restarts(&mut scenario, 4);
+    let mut simulator = start_scoped_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, START_S + 70.0);
+    add_leaf_to_room(&mut simulator, Some(STRANGER));
+    run_until_second(&mut simulator, end_s + 300.0);
+    for body in (0..4).map(|index| format!("at {}", START_S + 120.0 * f64::from(index))) {
+        assert!(events.find_shown_time_s(LEAF, &body).is_some(), "{body:?} is missing");
+    }
+}
+
+#[test]
+fn added_server_fetches_only_the_recent_logs_of_a_stranger() {
+    let mut scenario = build_scenario();
+    let end_s = add_stranger_restarts(&mut scenario, 3) + 2000.0;
+    for index in 0..1100 {
+        let (at_s, body) = (end_s - 1900.0 + f64::from(index), format!("recent {index}"));
+        scenario.add_room_message(at_s, STRANGER, STRANGER_ROOM, Priority::Normal, &body);
+    }
+    let mut simulator = start_scoped_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, end_s);
+    add_leaf_to_room(&mut simulator, None);
+    run_until_second(&mut simulator, end_s + 1800.0);
+    assert!(events.find_shown_time_s(LEAF, "recent 999").is_some());
+    assert_eq!(events.find_shown_time_s(LEAF, &format!("at {START_S}")), None);
+    let table = simulator.get_node(LEAF).unwrap().get_room_table().unwrap();
+    assert!(table.get_room(RoomId::from_configured_index(STRANGER_ROOM)).unwrap().has_earlier_messages());
 }
 
 #[track_caller]
