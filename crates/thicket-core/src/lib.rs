@@ -51,9 +51,9 @@ pub use storage::{
     Relation, Rollback, SendOrder, StateEntry, Storage, StorageError, StoredAcknowledgement, TimelineEntry,
     get_followed_rooms_key, parse_log_state_key,
 };
+pub use thicket_base::copy_on_write::CopyOnWrite;
 use thicket_base::{audience, config, config_error, federation, message, range_set, room_set, storage, time};
 pub use thicket_directory as directory;
-pub use thicket_base::copy_on_write::CopyOnWrite;
 pub use time::Instant;
 pub use tree::plan_layout;
 pub use wire::bits::{BitReader, BitWriter};

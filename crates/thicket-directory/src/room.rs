@@ -47,7 +47,8 @@ pub struct MemberStatus {
 impl Room {
     pub(super) fn new(id: RoomId) -> Self {
         // A server lists every seeded room of the federation, and has no state of its own for most of them.
-        static DEFAULTS: LazyLock<(CopyOnWrite<LocalState>, CopyOnWrite<RoomExtension>)> = LazyLock::new(Default::default);
+        static DEFAULTS: LazyLock<(CopyOnWrite<LocalState>, CopyOnWrite<RoomExtension>)> =
+            LazyLock::new(Default::default);
         let (local, extension) = DEFAULTS.clone();
         Self { id, state: RoomState::default(), keys: Vec::new(), local, extension, seed: None }
     }

@@ -106,7 +106,8 @@ impl Demo {
         roster.save(&nodes_directory.get_roster_path())?;
         let count_camps =
             |room: &&RosterRoom| configs.iter().filter(|config| room.servers.contains(&config.name)).count();
-        let room = roster.rooms.iter().map(|room| &**room).rev().max_by_key(count_camps).filter(|room| count_camps(room) > 0);
+        let room =
+            roster.rooms.iter().map(|room| &**room).rev().max_by_key(count_camps).filter(|room| count_camps(room) > 0);
         let room = room.context("no room has a camp that is not retired; add a room")?.clone();
         let clock = ScenarioClock::new(SystemTime::now(), 1.0)?;
         let options = EmulatorOptions { seed: TOPOLOGY_SEED, clock, proxies, tunnel: None, is_recording: false };

@@ -70,7 +70,8 @@ impl Logs {
     fn extend_stranger_history(&mut self, store: &mut Store, origin: ServerId) -> bool {
         let unsettled = self.list_origin_logs(origin).iter().copied().filter(|&index| !self[index].is_settled());
         let (mut queue, mut visited) = (VecDeque::from_iter(unsettled), BTreeSet::new());
-        let (mut remaining_count, mut is_complete) = (self.stranger_histories.by_origin[&origin].depth, !queue.is_empty());
+        let (mut remaining_count, mut is_complete) =
+            (self.stranger_histories.by_origin[&origin].depth, !queue.is_empty());
         while let Some(index) = queue.pop_front() {
             let first_stripe = self.find_stripe(store, index, 0);
             if !visited.insert(first_stripe) {

@@ -47,11 +47,29 @@ impl FrameContext {
     }
 }
 
-/// A [`StreamTarget`] with its reference for the starts of items. It is packed, since it lasts as long as the session.
-struct SentStream {
-    log: LogIndex,
+/// A [`StreamTarget`] in a third of its size, since a stream lasts as long as the session.
+#[derive(Clone, Copy)]
+struct PackedTarget {
+    log: u32,
     replica: u8,
     is_unfiltered: bool,
+}
+
+impl From<StreamTarget> for PackedTarget {
+    fn from(StreamTarget { log, replica, is_unfiltered }: StreamTarget) -> Self {
+        Self { log: log as u32, replica: replica as u8, is_unfiltered }
+    }
+}
+
+impl From<PackedTarget> for StreamTarget {
+    fn from(PackedTarget { log, replica, is_unfiltered }: PackedTarget) -> Self {
+        Self { log: log as LogIndex, replica: replica.into(), is_unfiltered }
+    }
+}
+
+struct SentStream {
+    target: PackedTarget,
+    /// The reference for the starts of items.
     end: SentReference,
 }
 
@@ -69,8 +87,7 @@ pub struct Compressor {
 
 impl Compressor {
     pub fn add_stream(&mut self, target: StreamTarget) {
-        let StreamTarget { log, replica, is_unfiltered } = target;
-        self.streams.push(SentStream { log, replica: replica as u8, is_unfiltered, end: SentReference::default() });
+        self.streams.push(SentStream { target: target.into(), end: SentReference::default() });
     }
 
     pub fn get_stream_count(&self) -> usize {
@@ -78,8 +95,7 @@ impl Compressor {
     }
 
     pub fn get_target(&self, stream: u32) -> DecodeResult<StreamTarget> {
-        let sent = &self.streams[check_below("stream", stream, self.streams.len())? as usize];
-        Ok(StreamTarget { log: sent.log, replica: sent.replica.into(), is_unfiltered: sent.is_unfiltered })
+        Ok(self.streams[check_below("stream", stream, self.streams.len())? as usize].target.into())
     }
 
     pub fn encode_context(&mut self, minute: u32) -> (FrameContext, ContextCode) {
@@ -177,7 +193,7 @@ impl Compressor {
 
 #[derive(Default)]
 pub struct Decompressor {
-    streams: Vec<StreamTarget>,
+    streams: Vec<PackedTarget>,
     streams_by_target: FxHashMap<StreamTarget, u32>,
     stream_ends: ReceivedReferences<u32>,
     pub room_clocks: ReceivedReferences<RoomId>,
@@ -190,7 +206,7 @@ pub struct Decompressor {
 impl Decompressor {
     pub fn add_stream(&mut self, target: StreamTarget) -> u32 {
         let stream = self.streams.len() as u32;
-        self.streams.push(target);
+        self.streams.push(target.into());
         self.streams_by_target.insert(target, stream);
         stream
     }
@@ -210,7 +226,7 @@ impl Decompressor {
 
     /// `stream` is less than the `stream_count` of a decoded context.
     pub fn get_target(&self, stream: u32) -> StreamTarget {
-        self.streams[stream as usize]
+        self.streams[stream as usize].into()
     }
 
     /// Reads the data section of `frame`, if it has one.

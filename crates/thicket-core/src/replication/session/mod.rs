@@ -35,9 +35,9 @@ pub struct Session {
     pub link: LinkId,
     /// Whether the peer has said what it knows of this node's own logs.
     pub is_ready: bool,
-    /// The logs in the order of this node's `Name` records, and of the peer's.
-    own_names: Vec<LogIndex>,
-    peer_names: Vec<LogIndex>,
+    /// The logs in the order of this node's `Name` records, and of the peer's. Each entry is a [`LogIndex`].
+    own_names: Vec<u32>,
+    peer_names: Vec<u32>,
     /// How this node refers to each log that either end has named.
     names: FxHashMap<LogIndex, LogName>,
     /// The position of each unacknowledged record that stands for the header of an own log.
@@ -144,7 +144,7 @@ impl Session {
         }
         let has_closure = self.prepare_closure(view, log);
         let name = LogName { is_own: true, index: self.own_names.len() as u32 };
-        self.own_names.push(log);
+        self.own_names.push(log as u32);
         self.names.insert(log, name);
         let record = self.build_name_record(view, log);
         let has_header = matches!(record, LogRecord::Successor { .. } | LogRecord::Name { has_empty_header: true, .. });
@@ -181,7 +181,7 @@ impl Session {
     pub fn add_name(&mut self, log: LogIndex, is_own: bool) -> DecodeResult<()> {
         let names = if is_own { &mut self.own_names } else { &mut self.peer_names };
         let index = check_below("name count", names.len() as u64, MAX_TABLE_LENGTH)?;
-        names.push(log);
+        names.push(log as u32);
         self.names.entry(log).or_insert(LogName { is_own, index });
         Ok(())
     }
@@ -189,7 +189,7 @@ impl Session {
     /// Returns the log that `name` stands for in a record of the peer.
     pub fn resolve_name(&self, name: LogName) -> DecodeResult<LogIndex> {
         let names = if name.is_own { &self.peer_names } else { &self.own_names };
-        Ok(names[check_below("log name", name.index, names.len())? as usize])
+        Ok(names[check_below("log name", name.index, names.len())? as usize] as LogIndex)
     }
 
     /// Returns this node's stream for `target`, after sending an `Open` if it has none.

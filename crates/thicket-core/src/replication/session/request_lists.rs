@@ -94,7 +94,7 @@ impl Session {
         has_digest: bool,
     ) {
         let tree_indexes = match kind {
-            IndexKind::Name { is_own, .. } => list_tree_indexes(view, self.get_names(is_own).iter().copied(), tree),
+            IndexKind::Name { is_own, .. } => list_tree_indexes(view, self.list_named_logs(is_own), tree),
             IndexKind::Stream => {
                 let streams = 0..self.decompressor.get_stream_count() as u32;
                 list_tree_indexes(view, streams.map(|stream| self.decompressor.get_target(stream).log), tree)
@@ -115,15 +115,15 @@ impl Session {
         }
     }
 
-    fn get_names(&self, is_own: bool) -> &[LogIndex] {
-        if is_own { &self.own_names } else { &self.peer_names }
+    fn list_named_logs(&self, is_own: bool) -> impl Iterator<Item = LogIndex> {
+        if is_own { &self.own_names } else { &self.peer_names }.iter().map(|&log| log as LogIndex)
     }
 
     /// Opens the streams of the peer's `subscription`. Returns the stream and the start of each request that it makes.
     pub fn handle_subscription(&mut self, view: &View, subscription: Subscription) -> DecodeResult<Vec<(u32, u32)>> {
         let Subscription { kind, tree, indexes, starts } = subscription;
         let tree_indexes = match kind {
-            IndexKind::Name { is_own, .. } => list_tree_indexes(view, self.get_names(!is_own).iter().copied(), tree),
+            IndexKind::Name { is_own, .. } => list_tree_indexes(view, self.list_named_logs(!is_own), tree),
             IndexKind::Stream => {
                 let streams = 0..self.compressor.get_stream_count() as u32;
                 list_tree_indexes(
