@@ -65,5 +65,16 @@ async fn run_server(config: ServerConfig) -> Result<()> {
             _ = interrupt.recv() => {}
         }
     };
-    Server::start(config).await?.run_until(stop_signal).await
+    let server = Server::start(config).await?;
+    release_free_memory();
+    server.run_until(stop_signal).await
+}
+
+/// Parsing the roster takes 25 times its size for a moment, and glibc by itself returns only the end of the heap.
+fn release_free_memory() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: `malloc_trim` has no precondition, and is thread-safe.
+    unsafe {
+        libc::malloc_trim(0);
+    }
 }
