@@ -155,7 +155,7 @@ class Measurement:
 
 def measure_catch_up(federation: Federation, options: argparse.Namespace) -> Json:
     federation.start_servers("relay", *ORIGINS)
-    federation.wait_for_catch_up(ORIGINS, 300)
+    federation.wait_for_status(ORIGINS, lambda status: status["connected"], 300)
     measurement, message_count = Measurement(federation), options.message_count
     federation.start_servers("camp", cores=options.camp_cores)
     client_rooms = measurement.start_clients(options.all_clients)

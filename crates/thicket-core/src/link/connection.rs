@@ -209,7 +209,7 @@ impl Link {
         (self.session_started_at, self.expedited_position) = (now, 0);
         (self.dial_count, self.request_at, self.incompatibility) = (0, now, None);
         (self.suspend_at, self.resume_at) = (Instant::NEVER, now);
-        self.session = Some(Box::new(Session::new(now, cipher)));
+        self.session = Some(Box::new(Session::new(now, cipher, &self.path)));
     }
 
     /// Returns whether the link has a session of which the peer has acknowledged no record yet.

@@ -70,13 +70,13 @@ fn starts_hole_timer(path: &PathEstimate, header: &FrameHeader) -> bool {
 }
 
 impl Session {
-    pub fn new(now: Instant, cipher: FrameCipher) -> Self {
+    pub fn new(now: Instant, cipher: FrameCipher, path: &PathEstimate) -> Self {
         Self {
             cipher,
             window: ReceiveWindow::default(),
             highest_received: None,
             parity_decoder: ParityDecoder::default(),
-            sent: SendWindow::default(),
+            sent: SendWindow::new(if path.flight.is_some() { BROADBAND_WINDOW } else { WINDOW }),
             control: ControlSender::default(),
             control_receiver: ControlReceiver::default(),
             liveness: Liveness::new(now),
@@ -147,7 +147,7 @@ impl Session {
 
     /// Returns whether so many frames are unresolved that each further one is followed by a pause.
     pub fn is_window_paced(&self) -> bool {
-        self.sent.count_unresolved() > UNPACED_WINDOW_FRAMES
+        self.sent.count_unresolved() > self.sent.limits.unpaced_frames
     }
 
     /// Returns the number below which no frame of the peer is accepted any more.
@@ -163,7 +163,7 @@ impl Session {
     }
 
     pub fn can_send_content(&self, path: &PathEstimate) -> bool {
-        self.sent.count_unresolved() < CONTENT_WINDOW_FRAMES && self.is_responsive() && !self.is_paused(path)
+        self.sent.count_unresolved() < self.sent.limits.content_frames && self.is_responsive() && !self.is_paused(path)
     }
 
     pub fn get_request_time(&self, path: &PathEstimate, traffic_at: Option<Instant>) -> Instant {
