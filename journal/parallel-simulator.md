@@ -79,8 +79,10 @@ Limiting which logs a server knows removes most of the first four rows.
 **Stations of a net with a latency of milliseconds run on one thread,** as with the built-in modem profiles. A collision is decided at the end of a frame, so such stations have no lookahead among themselves.
 The untried remedy is a second link model for each group of connected nets, with the same seeds, which one worker runs together with the group's hosts. The event loop would then discard its own arrivals on those nets.
 
-**`thicket plan` makes at least ten runs,** three for the verdict, twelve idle hours, and six or more upgrades. For 2,500 camps it was not run to its end. From the idle cost at 1,000 servers, 0.09 s of CPU time
-a simulated second, the idle run alone would take about 15 minutes on 32 cores. It needs timers whose cost does not grow with the federation, and upgrades that resume from a copy of the settled state.
+**`thicket plan` made at least ten runs,** three for the verdict, twelve idle hours, and six or more upgrades. From the idle cost at 1,000 servers, 0.09 s of CPU time a simulated second, the idle run alone
+would have taken about 15 minutes on 32 cores for 2,500 camps. Ranking single upgrades also says little there, since each helps a few camps of hundreds. Above 500 camps a plan therefore has five runs:
+the verdict's three, two to ten idle hours, and one with the bottlenecks of all failing camps upgraded. One idle hour of a link is within about 25% of its mean, which is some 100 bytes.
+`tests/benchmarks/plan.py` times it.
 
 ## The limit in reports
 

@@ -28,7 +28,9 @@ const DEFAULT_MESSAGES_PER_STAFF_S: f64 = 1.0 / 2400.0;
 const CORPUS_LINE_COUNT: usize = 2000;
 const HOUR_S: f64 = 3600.0;
 const DAY_S: f64 = SECONDS_PER_DAY as f64;
-const MIN_IDLE_SAMPLE_S: f64 = 6.0 * HOUR_S;
+/// The idle sample has at most this many hours, and at most this many hours of all camps together.
+const MAX_IDLE_HOURS: usize = 6;
+const MAX_IDLE_CAMP_HOURS: usize = 3000;
 /// Software modems queue about a hundred frames.
 const NET_BUFFER_FRAMES: u32 = 100;
 /// A modem without carrier sense never hears a carrier in time.
@@ -84,10 +86,10 @@ impl FederationModel {
         Ok(scenario)
     }
 
-    /// Returns a scenario without traffic whose second half has whole periods, and hundreds of keep-alives.
+    /// Returns a scenario without traffic whose second half has whole periods.
     pub(super) fn build_idle_scenario(&self) -> Scenario {
-        let mut scenario =
-            Scenario { duration_s: 2.0 * self.get_period_s().max(MIN_IDLE_SAMPLE_S), ..self.topology.clone() };
+        let sample_s = (MAX_IDLE_CAMP_HOURS / self.topology.nodes.len()).min(MAX_IDLE_HOURS) as f64 * HOUR_S;
+        let mut scenario = Scenario { duration_s: 2.0 * self.get_period_s().max(sample_s), ..self.topology.clone() };
         self.apply_schedules(&mut scenario);
         scenario
     }

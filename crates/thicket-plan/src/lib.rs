@@ -26,7 +26,7 @@ use thicket_sim::progress::create_progress_bar;
 use thicket_sim::report::Report;
 use thicket_sim::scenario::{ActionKind, MICROSECONDS_PER_SECOND, Scenario, convert_seconds_to_us};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
-pub use upgrades::{Recommendations, Upgrade};
+pub use upgrades::{MAX_CAMPS_FOR_RANKING, Recommendations, Upgrade};
 pub use usage::SenderUsage;
 pub use verdict::{CampVerdict, Verdict};
 

@@ -136,6 +136,9 @@ impl Plan<'_> {
         let recommendations = self.recommendations.as_ref()?;
         let (seed, count) = (recommendations.seed, recommendations.candidate_count);
         let note = match recommendations.upgrades.is_empty() {
+            true if !recommendations.joint_changes.is_empty() => {
+                format!("The bottleneck of each failing camp: {count} upgrades, simulated together on seed {seed}.")
+            }
             true => {
                 format!("None of the {count} upgrades that were simulated on seed {seed} helps noticeably by itself.")
             }
@@ -149,8 +152,14 @@ impl Plan<'_> {
         let ranked_rows =
             (1..).zip(&recommendations.upgrades).map(|(rank, upgrade): (u32, _)| build_row(rank.to_string(), upgrade));
         let combined_row = recommendations.combined.as_ref().map(|upgrade| build_row(String::new(), upgrade));
-        let rows =
-            [build_row(String::new(), &recommendations.current)].into_iter().chain(ranked_rows).chain(combined_row);
+        let build_joint_row =
+            |change: &String| [String::new(), String::new(), String::new(), String::new(), change.clone()];
+        let joint_rows = recommendations.joint_changes.iter().map(build_joint_row);
+        let rows = [build_row(String::new(), &recommendations.current)]
+            .into_iter()
+            .chain(ranked_rows)
+            .chain(combined_row)
+            .chain(joint_rows);
         Some(Section::new("Upgrades", note, ["rank", "failing camps", "late or refused", "p99", "change"], rows))
     }
 

@@ -1,6 +1,7 @@
 //! Proposes upgrades of single links, nets and modems, and ranks them by simulating each with the same traffic.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use itertools::Itertools;
@@ -24,11 +25,14 @@ const LIMITING_LOAD: f64 = 0.5;
 /// A link that loses a larger share of its frames needs a better path, not only a faster modem.
 const LIMITING_LOSS: f64 = 0.1;
 const UPGRADED_LOSS: f64 = 0.01;
+const COMBINED_DESCRIPTION: &str = "all of these together";
 const NEW_LINK_BPS: u32 = 2400;
 const NEW_LINK_LATENCY_MS: u32 = 1000;
 /// An upgrade helps only if it changes a figure by more than the noise of a run.
 const MIN_RELATIVE_GAIN: f64 = 0.2;
 const MIN_LATE_SHARE_GAIN: f64 = 0.005;
+/// Among more camps, one upgrade changes the figures less than the noise of a run does, and each run takes minutes.
+pub const MAX_CAMPS_FOR_RANKING: usize = 500;
 
 /// The figures of one seed's traffic with some upgrades.
 #[derive(Clone, Debug, Serialize)]
@@ -47,7 +51,9 @@ pub struct Recommendations {
     pub current: Upgrade,
     /// Those that help, each by itself, the best first.
     pub upgrades: Vec<Upgrade>,
-    /// All of `upgrades` together, if the first alone leaves a camp failing.
+    /// The descriptions of the changes that were simulated only together.
+    pub joint_changes: Vec<String>,
+    /// All of `joint_changes`, or all of `upgrades` if the first alone leaves a camp failing.
     pub combined: Option<Upgrade>,
 }
 
@@ -80,20 +86,54 @@ impl Upgrade {
 }
 
 impl Plan<'_> {
+    /// Returns the scenario, the report and the figures of the seed with the worst result.
+    fn find_worst_run(&self) -> (&Scenario, &Report<'_>, Upgrade) {
+        let limit_s = self.verdict.urgent_limit_s;
+        let results = self.reports.iter().map(|report| Upgrade::new("nothing".to_owned(), report, limit_s));
+        let (index, current) = results.enumerate().max_by(|x, y| x.1.compare_results(&y.1)).expect("a plan has a seed");
+        (&self.planner.scenarios[index], &self.reports[index], current)
+    }
+
+    /// Simulates in one run a link for each disconnected camp, and an upgrade of each failing camp's bottleneck.
+    pub fn upgrade_bottlenecks(&mut self) -> Result<()> {
+        let (limit_s, (scenario, report, current)) = (self.verdict.urgent_limit_s, self.find_worst_run());
+        let verdict = Verdict::new(std::slice::from_ref(report), limit_s);
+        let bottlenecks = verdict.list_failing_camps().iter().filter_map(|camp| {
+            let node = scenario.nodes.iter().position(|node| node.name == camp.name)?;
+            rank_late_resources(report, Some(node)).first().copied()
+        });
+        let mut changes = propose_links(scenario, report);
+        let bottlenecks = BTreeMap::from_iter(bottlenecks.map(|activity| (activity.resource, activity)));
+        changes.extend(bottlenecks.into_values().map(|activity| propose_upgrade(scenario, report, activity)));
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let progress = create_simulation_progress([scenario]);
+        progress.set_message("trying upgrades");
+        let (upgraded, seed) = (apply_changes(scenario, &changes), report.run.seed);
+        let result = self.planner.run_simulation(&upgraded, seed, rayon::current_num_threads(), None, &progress)?;
+        self.recommendations = Some(Recommendations {
+            seed,
+            candidate_count: changes.len(),
+            current,
+            upgrades: Vec::new(),
+            joint_changes: changes.iter().map(|change| change.describe(scenario, report)).collect(),
+            combined: Some(Upgrade::new(COMBINED_DESCRIPTION.to_owned(), &result, limit_s)),
+        });
+        Ok(())
+    }
+
     /// Simulates up to twice `count` candidates, and keeps the `count` that help most.
     pub fn rank_upgrades(&mut self, count: usize) -> Result<()> {
         let (planner, limit_s) = (self.planner, self.verdict.urgent_limit_s);
-        let results = self.reports.iter().map(|report| Upgrade::new("nothing".to_owned(), report, limit_s));
-        let (index, current) = results.enumerate().max_by(|x, y| x.1.compare_results(&y.1)).expect("a plan has a seed");
-        let (scenario, report) = (&planner.scenarios[index], &self.reports[index]);
+        let (scenario, report, current) = self.find_worst_run();
         let candidates = list_candidates(scenario, report, 2 * count);
         let progress = create_simulation_progress(candidates.iter().map(|_| scenario));
         progress.set_message("trying upgrades");
         // Also returns the resource at which late messages then wait longest.
         let simulate_changes =
             |description: String, changes: &[Change], thread_count| -> Result<(Upgrade, Option<Resource>)> {
-                let mut upgraded = scenario.clone();
-                changes.iter().for_each(|change| change.apply_to(&mut upgraded));
+                let upgraded = apply_changes(scenario, changes);
                 let report = planner.run_simulation(&upgraded, report.run.seed, thread_count, None, &progress)?;
                 let bottleneck = rank_late_resources(&report, None).first().map(|activity| activity.resource);
                 Ok((Upgrade::new(description, &report, limit_s), bottleneck))
@@ -125,22 +165,33 @@ impl Plan<'_> {
         let (upgrades, changes): (Vec<_>, Vec<_>) = results.into_iter().take(count).unzip();
         let combined = (upgrades.len() > 1 && upgrades[0].failing_camp_count > 0).then(|| {
             progress.inc_length(scenario.duration_s as u64);
-            simulate_changes("all of these together".to_owned(), &changes, rayon::current_num_threads())
+            simulate_changes(COMBINED_DESCRIPTION.to_owned(), &changes, rayon::current_num_threads())
                 .map(|(upgrade, _)| upgrade)
         });
         let (seed, candidate_count, combined) = (report.run.seed, candidates.len(), combined.transpose()?);
-        self.recommendations = Some(Recommendations { seed, candidate_count, current, upgrades, combined });
+        self.recommendations =
+            Some(Recommendations { seed, candidate_count, current, upgrades, joint_changes: Vec::new(), combined });
         Ok(())
     }
 }
 
-/// Returns links for the disconnected camps, and then upgrades where messages waited longest and of what is fullest.
-fn list_candidates(scenario: &Scenario, report: &Report, count: usize) -> Vec<Change> {
+fn apply_changes(scenario: &Scenario, changes: &[Change]) -> Scenario {
+    let mut upgraded = scenario.clone();
+    changes.iter().for_each(|change| change.apply_to(&mut upgraded));
+    upgraded
+}
+
+/// Returns a link for each disconnected camp.
+fn propose_links(scenario: &Scenario, report: &Report) -> Vec<Change> {
     let is_disconnected = |node: &usize| report.resilience.disconnected_nodes.contains(&scenario.nodes[*node].name);
     let (disconnected, connected): (Vec<_>, Vec<_>) = (0..scenario.nodes.len()).partition(is_disconnected);
     let peers = if connected.is_empty() { &disconnected } else { &connected };
-    let mut candidates = Vec::from_iter(disconnected.iter().filter_map(|&node| propose_link(scenario, node, peers)));
+    disconnected.iter().filter_map(|&node| propose_link(scenario, node, peers)).collect()
+}
 
+/// Returns links for the disconnected camps, and then upgrades where messages waited longest and of what is fullest.
+fn list_candidates(scenario: &Scenario, report: &Report, count: usize) -> Vec<Change> {
+    let mut candidates = propose_links(scenario, report);
     let mut slow_resources = rank_late_resources(report, None);
     if slow_resources.is_empty() {
         let tail_links = report.protocol.simulator.iter().flat_map(|figures| &figures.tail_links);

@@ -242,3 +242,19 @@ fn plan_without_any_message_is_refused() {
     let error = load_planner(&(build_chain("bps = 75") + CAMPS), 1e-9).err().unwrap();
     assert!(error.to_string().contains("no message would be sent"), "{error:#}");
 }
+
+#[test]
+fn upgrades_the_bottleneck_of_each_failing_camp_in_one_run() {
+    let links = [("port", 75), ("clinic", 75), ("hub", 2000)]
+        .map(|(camp, bps)| format!("{{ a = 'hq', b = '{camp}', bps = {bps}, latency_ms = 700 }}"));
+    let planner = build_planner(&format!("links = [{}]\n{CAMPS}", links.join(", ")), 0.8);
+    let mut plan = planner.compute_verdict(TempDir::new().unwrap().path()).unwrap();
+    plan.upgrade_bottlenecks().unwrap();
+    let Recommendations { current, joint_changes, combined, .. } = plan.recommendations.as_ref().unwrap();
+    let mut resources = Vec::from_iter(joint_changes.iter().filter_map(|change| change.split(':').next()));
+    resources.sort_unstable();
+    assert_eq!(resources, ["link hq-clinic", "link hq-port"]);
+    assert!(current.failing_camp_count >= 2, "{current:?}");
+    assert_eq!(combined.as_ref().unwrap().failing_camp_count, 0);
+    assert!(plan.format_advice().contains(&joint_changes[0]), "{}", plan.format_advice());
+}

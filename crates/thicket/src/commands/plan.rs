@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use thicket_plan::{PlanOptions, Planner};
+use thicket_plan::{MAX_CAMPS_FOR_RANKING, PlanOptions, Planner};
 use thicket_sim::generator::read_corpus;
 use thicket_sim::report::HTML_FILE_NAME;
 
@@ -58,8 +58,10 @@ impl Command {
         print_line!("{}", plan.format_verdict())?;
         if !self.is_verdict_only {
             plan.estimate_usage()?;
-            if self.upgrade_count > 0 {
-                plan.rank_upgrades(self.upgrade_count.into())?;
+            match self.upgrade_count {
+                0 => {}
+                _ if plan.verdict.camps.len() > MAX_CAMPS_FOR_RANKING => plan.upgrade_bottlenecks()?,
+                count => plan.rank_upgrades(count.into())?,
             }
             plan.compare_full_mesh();
             plan.write_files(&self.output_directory)?;
