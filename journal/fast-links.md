@@ -69,6 +69,7 @@ two late reports have arrived. So bytes in flight are bounded by recent deliveri
 At 10 Mbit/s and 600 ms a sender used 70 of the 80 frames a second that a window of 96 allows, so the window was the limit. The other 31 frame numbers were a reserve for probes in an outage,
 which a broadband link hardly needs, since it is dialled anew. Such a link now has a window of 116. In the simulator, with 100,000 texts of 17 bytes, 1% loss and the ramp included, seeds 1 to 3
 rose from 3,746, 3,740 and 3,745 messages a second to 4,569, 4,340 and 4,575. The cost is a pause of 36 s or more between probes, where it was 4 s, once a full window is unanswered.
+The first version widened the window for short frames too, and the test of a swinging rate then had a queue of over 30 s. So only frames that are over half full get it.
 
 ## Disk writes
 

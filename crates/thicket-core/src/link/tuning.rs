@@ -36,21 +36,22 @@ pub const MAX_REMEMBERED_INITIATIONS: usize = 256;
 
 // Sessions
 
-/// How a sender uses the 127 frames that may be unresolved.
+/// No content is sent while this many frames are unresolved.
+pub const CONTENT_WINDOW_FRAMES: usize = 96;
+/// The same on a broadband link whose frames are over half full. Shorter ones would add no throughput, only a queue when the rate falls.
+pub const BULK_WINDOW_FRAMES: usize = 116;
+
+/// Makes the frame numbers last for [`SESSION_TIMEOUT_S`], whatever the peer requests.
 #[derive(Clone, Copy)]
-pub struct WindowLimits {
-    /// No content is sent while this many are unresolved.
-    pub content_frames: usize,
-    /// Beyond this many, each further frame lengthens the pause after it by the step. The frame numbers then last for
-    /// [`SESSION_TIMEOUT_S`], whatever the peer requests.
+pub struct WindowPacing {
+    /// Beyond this many unresolved frames, each further one lengthens the pause after it by `step_s`.
     pub unpaced_frames: usize,
-    pub pause_step_s: f64,
+    pub step_s: f64,
 }
 
-pub const WINDOW: WindowLimits = WindowLimits { content_frames: 96, unpaced_frames: 104, pause_step_s: 4.0 };
-/// The window limits the rate of a broadband link, which also needs fewer probes, since it is dialled anew in an outage.
-pub const BROADBAND_WINDOW: WindowLimits =
-    WindowLimits { content_frames: 116, unpaced_frames: 120, pause_step_s: 36.0 };
+pub const WINDOW_PACING: WindowPacing = WindowPacing { unpaced_frames: 104, step_s: 4.0 };
+/// A broadband link needs fewer probes, since it is dialled anew in an outage.
+pub const BROADBAND_WINDOW_PACING: WindowPacing = WindowPacing { unpaced_frames: 120, step_s: 36.0 };
 /// The session ends if this many control records wait, which bounds its memory.
 pub const MAX_QUEUE_LENGTH: usize = 1 << 17;
 /// When the window could fill within a round trip, one in this many frames requests an acknowledgement.

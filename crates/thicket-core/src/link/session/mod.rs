@@ -76,7 +76,7 @@ impl Session {
             window: ReceiveWindow::default(),
             highest_received: None,
             parity_decoder: ParityDecoder::default(),
-            sent: SendWindow::new(if path.flight.is_some() { BROADBAND_WINDOW } else { WINDOW }),
+            sent: SendWindow::new(if path.flight.is_some() { BROADBAND_WINDOW_PACING } else { WINDOW_PACING }),
             control: ControlSender::default(),
             control_receiver: ControlReceiver::default(),
             liveness: Liveness::new(now),
@@ -147,7 +147,7 @@ impl Session {
 
     /// Returns whether so many frames are unresolved that each further one is followed by a pause.
     pub fn is_window_paced(&self) -> bool {
-        self.sent.count_unresolved() > self.sent.limits.unpaced_frames
+        self.sent.count_unresolved() > self.sent.pacing.unpaced_frames
     }
 
     /// Returns the number below which no frame of the peer is accepted any more.
@@ -163,7 +163,10 @@ impl Session {
     }
 
     pub fn can_send_content(&self, path: &PathEstimate) -> bool {
-        self.sent.count_unresolved() < self.sent.limits.content_frames && self.is_responsive() && !self.is_paused(path)
+        let bulk_bytes = CONTENT_WINDOW_FRAMES * path.get_config().mtu_bytes / 2;
+        let is_bulk = path.flight.as_ref().is_some_and(|flight| flight.get_unresolved_bytes() > bulk_bytes);
+        let frame_limit = if is_bulk { BULK_WINDOW_FRAMES } else { CONTENT_WINDOW_FRAMES };
+        self.sent.count_unresolved() < frame_limit && self.is_responsive() && !self.is_paused(path)
     }
 
     pub fn get_request_time(&self, path: &PathEstimate, traffic_at: Option<Instant>) -> Instant {

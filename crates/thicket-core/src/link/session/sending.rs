@@ -134,7 +134,7 @@ impl Session {
     /// Returns whether a frame that is sent anyway should carry a request that would soon need a frame of its own.
     fn should_request_early(&self, path: &PathEstimate, now: Instant, has_content: bool) -> bool {
         !self.liveness.is_waiting()
-            && (self.sent.count_unresolved() >= self.sent.limits.content_frames / 2
+            && (self.sent.count_unresolved() >= CONTENT_WINDOW_FRAMES / 2
                 || has_content && (path.throttle.needs_feedback(now) || path.rate.needs_feedback(now))
                 || !path.is_on_demand()
                     && self.sent.get_request_time() <= now.add_seconds(path.get_acknowledgement_delay_s() / 2.0))
@@ -142,7 +142,7 @@ impl Session {
 
     /// Returns whether frames are sent so fast that the window would fill with only one request a round trip.
     fn needs_extra_request(&self, path: &PathEstimate, now: Instant) -> bool {
-        let max_interval_s = path.get_response_timeout_s() * 2.0 / self.sent.limits.content_frames as f64;
+        let max_interval_s = path.get_response_timeout_s() * 2.0 / CONTENT_WINDOW_FRAMES as f64;
         self.sent.get_next_number().is_multiple_of(EXTRA_REQUEST_FRAMES as u64)
             && self.sent.find_recent_end(EXTRA_REQUEST_FRAMES).is_some_and(|ended_at| {
                 now.get_seconds_since(ended_at) < max_interval_s * (EXTRA_REQUEST_FRAMES - 1) as f64
