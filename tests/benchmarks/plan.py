@@ -29,11 +29,12 @@ def build_net(name: str, links: list[Json]) -> Json:
 
 
 def format_federation(scenario: Json) -> str:
-    net_names = [net["name"] for net in scenario["nets"]]
+    links = scenario["links"]
+    net_links = {net["name"]: [link for link in links if link.get("net") == net["name"]] for net in scenario["nets"]}
     tables = {
         "camps": scenario["nodes"],
-        "links": [link for link in scenario["links"] if "net" not in link],
-        "nets": [build_net(name, [link for link in scenario["links"] if link.get("net") == name]) for name in net_names],
+        "links": [link for link in links if "net" not in link],
+        "nets": [build_net(name, members) for name, members in net_links.items()],
         "rooms": [{"name": room["name"], "camps": room["nodes"]} for room in scenario["rooms"]],
     }
     return "".join(f"{name} = {format_value(entries)}\n" for name, entries in tables.items())
