@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+#[macro_use] mod probe; // PROBE
 mod admission;
 mod broadcast;
 mod bundle;
