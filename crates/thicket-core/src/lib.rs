@@ -2,7 +2,6 @@
 
 #![forbid(unsafe_code)]
 
-#[macro_use] mod probe; // PROBE
 mod admission;
 mod broadcast;
 mod bundle;

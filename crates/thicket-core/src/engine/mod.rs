@@ -334,7 +334,6 @@ impl Engine {
         if contents.catch_up_count >= MIN_BULK_MESSAGES {
             self.links[link].path.record_bulk_frame(now);
         }
-for id in &contents.text_ids { probe!(now, self.config, "X", Some(link), "{}.{} {}", id.log.origin.0, id.log.incarnation % 100, id.sequence); } // PROBE
         let counters = &mut self.links[link].counters;
         counters.sent_messages += contents.sent_count;
         counters.resent_messages += contents.resent_count;

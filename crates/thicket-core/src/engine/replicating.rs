@@ -148,7 +148,6 @@ impl Engine {
     /// Stores, shows and forwards what an answer from `link` holds.
     pub(super) fn accept_answer(&mut self, now: Instant, store: &mut Store, link: LinkId, answer: ReceivedAnswer) {
         self.replicator.record_answer(link, &answer);
-probe!(now, self.config, if answer.message.is_some() { "A" } else { "R" }, Some(link), "{}.{} {} {} {} {}", self.logs[answer.target.log].id.origin.0, self.logs[answer.target.log].id.incarnation % 100, answer.sequences.end - 1, answer.sequences.start, if answer.is_pulled { "pull" } else if answer.target.is_unfiltered { "up" } else { "down" }, answer.destinations.len()); // PROBE
         let ReceivedAnswer { target, sequences, rooms, message, is_live, .. } = answer;
         let log = target.log;
         let (id, kind) = (self.logs[log].id, message.as_ref().map(|message| message.kind));
@@ -238,7 +237,6 @@ probe!(now, self.config, if answer.message.is_some() { "A" } else { "R" }, Some(
         self.write_timeline(now, store);
         while let Some(WrittenMessage { log, message, author }) = self.logs.poll_written() {
             self.admission.backlog.add_user_message(log, &message, &author);
-probe!(now, self.config, "B", None, "{}.{} {} {} {}", message.id.log.origin.0, message.id.log.incarnation % 100, message.id.sequence, self.logs[log].get_tree(&self.config.federation, 0), message.payload.bit_count); // PROBE
             self.publish_message(now, store, log, &message, true);
         }
         self.admission.backlog.requesting_user = None;

@@ -82,7 +82,6 @@ impl Engine {
             // After a repair, it returns to its previous position, and its tombstones may have returned before it.
             self.directory.retry_deferred_tombstones(now, store, message.room);
         }
-if is_new && message.kind.is_chat() { probe!(now, self.config, "S", None, "{}.{} {}", message.id.log.origin.0, message.id.log.incarnation % 100, message.id.sequence); } // PROBE
         self.events.extend(is_new.then_some(Event::Shown(message, delivery)));
     }
 

@@ -125,12 +125,10 @@ impl Engine {
                         self.call_replicator(now, store, |replicator, view| replicator.prepare_graft(view, link, tree));
                     }
                     let position = self.links.enqueue_record(link, Record::Tree(tree, record));
-if is_first { probe!(now, self.config, "M", Some(link), "{}", tree); } // PROBE
                     self.forest.record_graft_position(link, tree, position);
                 }
                 Action::PrepareMove { link, tree } => {
                     self.links.enqueue_record(link, Record::Log(LogRecord::Flush { tree }));
-probe!(now, self.config, "V", Some(link), "{}", tree); // PROBE
                 }
                 Action::SetFrameInterval(link, interval_s) => self.links[link].frame_interval_s = interval_s,
                 Action::SetBacklogLead(link, lead_s) => {

@@ -436,8 +436,8 @@ impl Link {
             self.path.transmit_queue = modem.transmit_queue;
         }
         let limit_bytes = self.compute_limit_bytes(now, modem);
-        let has_spare_airtime = self.pacer.get_utilization(now) < knob!("MAX_PARITY_UTILIZATION", MAX_PARITY_UTILIZATION)
-            && modem.is_none_or(|modem| modem.pacer.get_utilization(now) < knob!("MAX_PARITY_UTILIZATION", MAX_PARITY_UTILIZATION));
+        let has_spare_airtime = self.pacer.get_utilization(now) < MAX_PARITY_UTILIZATION
+            && modem.is_none_or(|modem| modem.pacer.get_utilization(now) < MAX_PARITY_UTILIZATION);
         Some(self.session.as_mut()?.begin_frame(&self.path, now, limit_bytes, has_spare_airtime, tree_count))
     }
 

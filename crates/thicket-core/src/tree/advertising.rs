@@ -125,7 +125,7 @@ impl Forest {
                     .peer_modem
                     .map_or(f64::INFINITY, |modem| f64::from(modem.line_bps) / f64::from(modem.link_count));
                 let bps = path.sustained_bps.min(modem_share_bps).min(peer_share_bps);
-                let budget = if path.is_half_duplex { RADIO_SUMMARY_BUDGET } else { knob!("SUMMARY_BUDGET", SUMMARY_BUDGET) };
+                let budget = if path.is_half_duplex { RADIO_SUMMARY_BUDGET } else { SUMMARY_BUDGET };
                 neighbor.next_summary_at = now.add_seconds(bits / (budget * bps));
             }
             self.actions.extend(records.into_iter().map(|record| Action::Send(link, record)));

@@ -89,7 +89,7 @@ impl Forest {
     /// Returns the share of the cost that a voluntary move must save.
     fn get_min_relative_gain(&self) -> f64 {
         let log_ratio = self.estimate_tree_log_count() / REFERENCE_TREE_LOG_COUNT;
-        (knob!("MIN_RELATIVE_GAIN", MIN_RELATIVE_GAIN) * log_ratio).clamp(knob!("MIN_RELATIVE_GAIN", MIN_RELATIVE_GAIN), LARGE_TREE_RELATIVE_GAIN)
+        (MIN_RELATIVE_GAIN * log_ratio).clamp(MIN_RELATIVE_GAIN, LARGE_TREE_RELATIVE_GAIN)
     }
 
     /// Returns the useful moves in tree `index`, the best first, each with what it saves beyond the required gain.
@@ -132,7 +132,7 @@ impl Forest {
         let max_cost = current.cost - move_cost * (1.0 + self.trees[index].move_penalty);
         let min_cost = loads.trees[index].weight * DELAY_SCALE.decode(self.get_summary(index, link).delay);
         let estimate = (min_cost < max_cost).then(|| self.estimate_parent(loads, index, link))?;
-        let can_carry = estimate.utilization <= current.utilization.max(knob!("MAX_MOVE_UTILIZATION", MAX_MOVE_UTILIZATION));
+        let can_carry = estimate.utilization <= current.utilization.max(MAX_MOVE_UTILIZATION);
         (can_carry && estimate.cost < max_cost).then_some(max_cost - estimate.cost)
     }
 

@@ -69,7 +69,7 @@ impl Forest {
         let link_factor = if path.is_half_duplex {
             RADIO_LINK_QUEUEING_FACTOR
         } else {
-            knob!("LINK_QUEUEING_FACTOR", LINK_QUEUEING_FACTOR) * get_link_relevance(&self.links, link, bps)
+            LINK_QUEUEING_FACTOR * get_link_relevance(&self.links, link, bps)
         };
         let mut resources = SmallVec::<[Resource; 3]>::new();
         resources.push(make_resource(
@@ -78,8 +78,8 @@ impl Forest {
             Usage { demand: reverse, frame_count: estimate_frame_count(reverse.bps, frame_overhead_bits, bps) },
             link_factor,
         ));
-        resources[0].usable_share = if path.is_dedicated() { knob!("DEDICATED_USABLE_SHARE", DEDICATED_USABLE_SHARE) } else { USABLE_SHARE }
-            * (1.0 - knob!("OUTAGE_RATE_FACTOR", OUTAGE_RATE_FACTOR) * path.outage_share).max(MIN_AVAILABILITY);
+        resources[0].usable_share = if path.is_dedicated() { DEDICATED_USABLE_SHARE } else { USABLE_SHARE }
+            * (1.0 - OUTAGE_RATE_FACTOR * path.outage_share).max(MIN_AVAILABILITY);
         if let Some(modem_bps) = self.links[&link].get_modem_receive_bps() {
             let [mut total, _] = loads.get_modem_usage(&self.links, link);
             if let Some(parent) = parent
@@ -122,7 +122,7 @@ impl Forest {
         let path = &self.links[&link];
         let serialization_s = (resources[0].frame_overhead_bits + MESSAGE_BITS) / resources[0].bps;
         let transit_s =
-            knob!("LATENCY_FACTOR", LATENCY_FACTOR) * path.latency_s + knob!("SERIALIZATION_FACTOR", SERIALIZATION_FACTOR) * serialization_s + path.estimate_outage_delay_s();
+            LATENCY_FACTOR * path.latency_s + SERIALIZATION_FACTOR * serialization_s + path.estimate_outage_delay_s();
         if self.federation.ignores_load {
             let delay_s = DELAY_SCALE.decode(summary.delay) + transit_s;
             return ParentEstimate { delay_s, cost: demand.weight * delay_s, price: 0.0, utilization: 0.0 };
@@ -151,11 +151,11 @@ impl Forest {
                 * (resource.compute_queueing_s(demand.bps + step_bps) - resource.compute_queueing_s(demand.bps))
                 / step_bps
         };
-        let price_factor = knob!("UPSTREAM_PRICE_FACTOR", UPSTREAM_PRICE_FACTOR) * self.get_size_factor();
+        let price_factor = UPSTREAM_PRICE_FACTOR * self.get_size_factor();
         let cost =
             demand.weight * delay_s + external_cost + backlog_cost + price_factor * marginal_bps * upstream_price;
         // The messages of the subtree's own origins take this path upward, and every other server waits for them.
-        let origin_weight = knob!("ORIGIN_WEIGHT_FACTOR", ORIGIN_WEIGHT_FACTOR) * self.trees[index].origin_weight;
+        let origin_weight = ORIGIN_WEIGHT_FACTOR * self.trees[index].origin_weight;
         let cost = cost + origin_weight * (DELAY_SCALE.decode(summary.delay) + transit_s);
         // A parent advertises only the rate of its own direction.
         let avoids_link = path.is_paced && self.links.values().any(|other| !other.is_paced);

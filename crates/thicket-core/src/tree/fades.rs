@@ -17,19 +17,18 @@ impl Forest {
     ///
     /// A link has few outages to judge by, so the node's other fading links count as much as its own. One that has had none is
     /// taken to fade like them, unless it is faster than all of them.
-    pub fn has_short_fades(&self, link: LinkId) -> bool {
+    pub(super) fn has_short_fades(&self, link: LinkId) -> bool {
         let (profile, fading) =
             (&self.links[&link], self.links.values().filter(|profile| profile.outage_share > MIN_FADING_SHARE));
-        if profile.allows_pulls() && profile.latency_s >= knob!("HFLAT", 99) && profile.sustained_bps < 1250.0 && profile.empty_frame_bits < 200.0 { return true; }
         if !profile.allows_pulls()
-            || !fading.clone().any(|other| other.sustained_bps >= knob!("SIMILAR_RATE_SHARE", SIMILAR_RATE_SHARE) * profile.sustained_bps)
+            || !fading.clone().any(|other| other.sustained_bps >= SIMILAR_RATE_SHARE * profile.sustained_bps)
         {
             return false;
         }
         let mean_s = fading.clone().map(|profile| profile.mean_outage_s).sum::<f64>() / fading.count() as f64;
         let own_s = if profile.outage_share > MIN_FADING_SHARE { profile.mean_outage_s } else { mean_s };
         let mut others = self.links.iter().filter(|(other, _)| **other != link).peekable();
-        (own_s + mean_s) / 2.0 < knob!("MAX_SHORT_FADE_S", MAX_SHORT_FADE_S)
+        (own_s + mean_s) / 2.0 < MAX_SHORT_FADE_S
             && (others.peek().is_none() || others.any(|(_, other)| other.allows_pulls()))
     }
 

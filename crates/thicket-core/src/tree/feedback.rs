@@ -14,7 +14,7 @@ use crate::time::Instant;
 /// memory of its own would keep the peer from using a link that has long been free.
 fn compute_dedicated_share(share: f64, drain_s: f64) -> f64 {
     let excess_s = (drain_s - TOLERATED_QUEUE_S).max(0.0);
-    let target = (1.0 / (1.0 + excess_s / knob!("QUEUE_DRAIN_PERIOD_S", QUEUE_DRAIN_PERIOD_S))).max(MIN_DEDICATED_RATE_SHARE);
+    let target = (1.0 / (1.0 + excess_s / QUEUE_DRAIN_PERIOD_S)).max(MIN_DEDICATED_RATE_SHARE);
     share + RATE_SHARE_SMOOTHING * (target - share)
 }
 
@@ -32,7 +32,7 @@ impl Forest {
             let profile = &self.links[link];
             let is_queue_ignored = self.federation.ignores_load
                 || neighbor.silent_since.is_some()
-                || now.get_seconds_since(neighbor.heard_again_at) <= knob!("OUTAGE_DRAIN_S", OUTAGE_DRAIN_S);
+                || now.get_seconds_since(neighbor.heard_again_at) <= OUTAGE_DRAIN_S;
             let (drain_s, queue_delay_s) =
                 if is_queue_ignored { (0.0, 0.0) } else { (profile.drain_s, profile.queue_delay_s) };
             neighbor.rate_share = if profile.is_dedicated() {
@@ -54,7 +54,7 @@ mod tests {
         let run_steps =
             |share, drain_s, count| (0..count).fold(share, |share, _| compute_dedicated_share(share, drain_s));
         assert_eq!(run_steps(1.0, TOLERATED_QUEUE_S, 100), 1.0);
-        let share = run_steps(1.0, TOLERATED_QUEUE_S + knob!("QUEUE_DRAIN_PERIOD_S", QUEUE_DRAIN_PERIOD_S), 100);
+        let share = run_steps(1.0, TOLERATED_QUEUE_S + QUEUE_DRAIN_PERIOD_S, 100);
         assert!((share - 0.5).abs() < 0.01, "share is {share}");
         assert!(run_steps(share, 0.0, 24) > 0.95);
     }

@@ -81,7 +81,7 @@ fn list_root_candidates(links_by_server: &[Vec<LinkConfig>], traffic: &[f64]) ->
     // As a root, a server with one link would only add a hop, and each silence of that link would cause an election.
     servers.retain(|&server| links_by_server[server].len() > 1);
     servers.sort_by_cached_key(get_rate);
-    servers.truncate(links_by_server.len().div_ceil(knob!("ROOTS", 5) as usize));
+    servers.truncate(links_by_server.len().div_ceil(SERVERS_PER_ROOT_CANDIDATE));
     let build_candidate = |server| {
         let delays_s = compute_delays_s(links_by_server, server);
         let mean_s: f64 = delays_s.iter().zip(traffic).map(|(delay_s, share)| delay_s * share).sum();

@@ -118,7 +118,7 @@ impl Forest {
     pub(super) fn compute_loads(&self) -> Loads {
         let mut loads = Loads { trees: Vec::with_capacity(self.trees.len()), ..Loads::default() };
         for (index, tree) in self.trees.iter().enumerate() {
-            let urgency = (tree.delay_s / TYPICAL_DELAY_S).clamp(MIN_DELAY_RATIO, MAX_DELAY_RATIO).powf(knob!("TAIL_EXPONENT", TAIL_EXPONENT));
+            let urgency = (tree.delay_s / TYPICAL_DELAY_S).clamp(MIN_DELAY_RATIO, MAX_DELAY_RATIO).powf(TAIL_EXPONENT);
             // Returns the traffic into a subtree, and the traffic of the subtree's own origins toward the root.
             let get_demands = |bps, server_count: usize| {
                 let down = Demand { bps, weight: server_count as f64 * urgency };

@@ -363,10 +363,6 @@ impl Forest {
         self.trees[index].interest.list_servers()
     }
 
-    pub fn list_child_servers(&self, index: usize, link: LinkId) -> impl Iterator<Item = ServerId> {
-        self.trees[index].children.get(&link).into_iter().flat_map(|child| child.interest.list_servers())
-    }
-
     pub fn get_root(&self, index: usize) -> Option<Root> {
         self.trees[index].root
     }

@@ -16,7 +16,7 @@ use crate::wire::control::{Record, TreeRecord};
 impl LinkProfile {
     /// Returns the delay that stands for the outages to come, on a link that is not silent now.
     pub(super) fn estimate_outage_delay_s(&self) -> f64 {
-        knob!("OUTAGE_DELAY_FACTOR", OUTAGE_DELAY_FACTOR) * (self.outage_share * self.mean_outage_s - knob!("IGNORED_OUTAGE_WAIT_S", IGNORED_OUTAGE_WAIT_S)).max(0.0)
+        OUTAGE_DELAY_FACTOR * (self.outage_share * self.mean_outage_s - IGNORED_OUTAGE_WAIT_S).max(0.0)
     }
 }
 

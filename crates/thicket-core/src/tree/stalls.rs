@@ -37,11 +37,11 @@ impl Forest {
     pub(super) fn get_stall_s(&self, index: usize, link: LinkId) -> f64 {
         let neighbor = &self.neighbors[&link];
         let failover_s = match self.links[&link].is_dedicated() {
-            true if neighbor.remaining_silence_s > 0.0 && self.has_short_fades(link) => knob!("SHORT_FADE_FAILOVER_S", SHORT_FADE_FAILOVER_S),
-            true => knob!("DEDICATED_FAILOVER_S", DEDICATED_FAILOVER_S),
+            true if neighbor.remaining_silence_s > 0.0 && self.has_short_fades(link) => SHORT_FADE_FAILOVER_S,
+            true => DEDICATED_FAILOVER_S,
             false => FAILOVER_S,
         };
-        let silence_stall_s = knob!("SILENCE_STALL_FACTOR", SILENCE_STALL_FACTOR) * (neighbor.remaining_silence_s - failover_s);
+        let silence_stall_s = SILENCE_STALL_FACTOR * (neighbor.remaining_silence_s - failover_s);
         decode_stall_s(neighbor.routes[index].stall.level).max(silence_stall_s)
     }
 
@@ -55,7 +55,7 @@ impl Forest {
     fn estimate_path_outage_s(&self, index: usize) -> f64 {
         let Some(neighbor) = self.trees[index].parent.map(|parent| &self.neighbors[&parent]) else { return 0.0 };
         let Stall { level, is_outage } = neighbor.routes[index].stall;
-        let upstream_s = if is_outage { FAILOVER_S + decode_stall_s(level) / knob!("SILENCE_STALL_FACTOR", SILENCE_STALL_FACTOR) } else { 0.0 };
+        let upstream_s = if is_outage { FAILOVER_S + decode_stall_s(level) / SILENCE_STALL_FACTOR } else { 0.0 };
         upstream_s.max(neighbor.remaining_silence_s)
     }
 
@@ -108,7 +108,7 @@ impl Forest {
             let (loads, mut best) = (self.compute_loads(), None);
             for index in stalled {
                 let Some(current) = self.estimate_current_parent(&loads, index) else { continue };
-                let mut moves = self.list_moves(&loads, index, &current, knob!("MIN_RELATIVE_GAIN", MIN_RELATIVE_GAIN) * self.get_size_factor());
+                let mut moves = self.list_moves(&loads, index, &current, MIN_RELATIVE_GAIN * self.get_size_factor());
                 let stall_s = self.trees[index].parent.map_or(0.0, |parent| self.get_stall_s(index, parent));
                 moves.retain(|(_, target)| self.get_stall_s(index, *target) < MAX_STALL_RATIO * stall_s);
                 let parent = self.trees[index].parent.map(|parent| &self.neighbors[&parent]);
@@ -148,7 +148,7 @@ impl Forest {
         let min_backbone_bps =
             MIN_BACKBONE_RATE_SHARE * hub_links.map(|profile| profile.sustained_bps).fold(0.0, f64::max);
         // In a general overload a move only shifts a queue, and costs bytes.
-        let queue_factor = knob!("QUEUE_STALL_FACTOR", QUEUE_STALL_FACTOR) * (1.0 - self.delayed_share / MAX_QUEUE_STALL_DELAYED_SHARE).max(0.0);
+        let queue_factor = QUEUE_STALL_FACTOR * (1.0 - self.delayed_share / MAX_QUEUE_STALL_DELAYED_SHARE).max(0.0);
         // The queue of a short fade drains by itself.
         let has_queue = |&link: &LinkId| {
             self.links[&link].is_dedicated() && self.links[&link].drain_s > 0.0 && !self.has_short_fades(link)
@@ -164,7 +164,7 @@ impl Forest {
                 neighbor.advertised_routes.iter_mut().enumerate().filter(|(_, route)| route.root.is_some())
             {
                 let (stall_s, is_outage) = stalls_s[index];
-                let is_withheld = is_outage && stall_s < knob!("MIN_HUB_STALL_S", MIN_HUB_STALL_S) && profile.sustained_bps < min_backbone_bps;
+                let is_withheld = is_outage && stall_s < MIN_HUB_STALL_S && profile.sustained_bps < min_backbone_bps;
                 let (stall_s, is_outage) = if is_withheld { (0.0, false) } else { (stall_s, is_outage) };
                 let level = update_level(route.stall.level, stall_s.max(queue_stall_s));
                 let stall = Stall { level, is_outage: is_outage && level > 0 };

@@ -54,7 +54,7 @@ impl TrafficEstimate {
         let messages_per_s = match (has_radio, has_modem) {
             (true, _) => PRIOR_MESSAGES_PER_S * RADIO_PRIOR_SHARE,
             (false, true) => PRIOR_MESSAGES_PER_S,
-            (false, false) => knob!("DEDICATED_PRIOR_MESSAGES_PER_S", DEDICATED_PRIOR_MESSAGES_PER_S),
+            (false, false) => DEDICATED_PRIOR_MESSAGES_PER_S,
         };
         let weights = federation.get_rooms().iter().map(|members| (members.len() as f64).powf(PRIOR_SIZE_EXPONENT));
         let total_bps = federation.get_founder_count() as f64 * messages_per_s * MESSAGE_BITS;

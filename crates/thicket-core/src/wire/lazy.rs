@@ -122,8 +122,6 @@ pub struct Watch {
     pub age_s: u32,
     /// The servers whose messages are of interest, in ascending order, or none for all.
     pub servers: Vec<ServerId>,
-    pub is_standing: bool,
-    pub keeps_servers: bool,
 }
 
 impl Watch {
@@ -131,17 +129,16 @@ impl Watch {
         if writer.write_flag(self.trees != 0) {
             writer.write_bits(self.trees, tree_count);
             writer.write_golomb(self.age_s, AGE_ORDER);
-        }
-        writer.write_flag(self.is_standing);
-        if !writer.write_flag(self.keeps_servers) {
             write_servers(&self.servers, writer);
         }
     }
 
     pub(super) fn decode(reader: &mut BitReader, tree_count: u32) -> DecodeResult<Self> {
-        let (trees, age_s) = if reader.read_flag()? { (reader.read_bits(tree_count)?, reader.read_golomb(AGE_ORDER)?) } else { (0, 0) };
-        let (is_standing, keeps_servers) = (reader.read_flag()?, reader.read_flag()?);
-        Ok(Self { trees, age_s, is_standing, keeps_servers, servers: if keeps_servers { Vec::new() } else { read_servers(reader)? } })
+        if !reader.read_flag()? {
+            return Ok(Self::default());
+        }
+        let (trees, age_s) = (reader.read_bits(tree_count)?, reader.read_golomb(AGE_ORDER)?);
+        Ok(Self { trees, age_s, servers: read_servers(reader)? })
     }
 }
 

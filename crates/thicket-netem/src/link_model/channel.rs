@@ -104,7 +104,6 @@ impl Channel {
             fade_process: None,
         };
         channel.set_fade(link.fade);
-if let (Some(process), Ok(_)) = (&channel.fade_process, std::env::var("PROBE")) { process.print_fades(link.get_ends()); } // PROBE
         channel
     }
 

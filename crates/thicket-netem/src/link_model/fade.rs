@@ -17,7 +17,6 @@ pub(super) struct FadeProcess {
 }
 
 impl FadeProcess {
-pub(super) fn print_fades(&self, ends: [usize; 2]) { let mut copy = Self { settings: self.settings, rng: self.rng.clone(), fades: VecDeque::new(), generated_until_us: 0 }; copy.find_fade_start(0, &(0..6_000_000_000)); for fade in copy.fades { eprintln!("F {} {} {} {}", ends[0], ends[1], fade.start / 1000, fade.end / 1000); } } // PROBE
     pub(super) fn new(settings: Fade, seed: u64) -> Self {
         Self { settings, rng: Xoshiro256PlusPlus::seed_from_u64(seed), fades: VecDeque::new(), generated_until_us: 0 }
     }

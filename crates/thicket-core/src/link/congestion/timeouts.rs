@@ -72,7 +72,6 @@ impl PathEstimate {
         self.get_response_timeout_s() + excess_s.max(self.endpoint_delay_s)
     }
 
-    pub fn get_peer_frame_s(&self) -> f64 { self.get_nominal_airtime_s(self.peer_frame_bytes[0].max(self.peer_frame_bytes[1])) }
     /// Returns the time that the peer's shared modem needs to send a full frame on each of its links.
     pub fn get_longest_peer_round_s(&self) -> f64 {
         let full_bytes = FULL_FRAME_BYTES.max(self.config.mtu_bytes);
@@ -142,7 +141,7 @@ impl PathEstimate {
         let factor = if self.has_own_transmitter() { 1.0 } else { SHARED_OUTAGE_PROBE_INTERVALS };
         (factor * self.get_probe_interval_s())
             .max(PROBE_INTERVALS * self.get_empty_frame_bits() / slowest_bps)
-            .max(knob!("OUTAGE_PROBE_SHARE", OUTAGE_PROBE_SHARE) * silence_s)
+            .max(OUTAGE_PROBE_SHARE * silence_s)
             .max((factor * self.get_upkeep_interval_s(EMPTY_FRAME_BYTES)).min(METERED_OUTAGE_PROBE_SHARE * silence_s))
     }
 

@@ -54,7 +54,6 @@ impl Liveness {
         self.series.as_ref().filter(|_| !self.is_responsive()).map(|series| series.started_at)
     }
 
-    pub fn count_requests(&self) -> u32 { self.series.as_ref().map_or(0, |series| series.request_count) }
     pub fn is_waiting(&self) -> bool {
         self.series.is_some()
     }
@@ -89,12 +88,12 @@ impl Liveness {
     pub fn get_overdue_time(&self, path: &PathEstimate, is_fade_likely: bool) -> Option<Instant> {
         let (series, timeout_s) = self.series.as_ref().map(|series| (series, path.get_response_timeout_s()))?;
         let overdue_at = if is_fade_likely {
-            let missed_at = self.last_received_at.add_seconds(knob!("SILENT_FRAME_COUNT", SILENT_FRAME_COUNT) * self.mean_interval_s);
+            let missed_at = self.last_received_at.add_seconds(SILENT_FRAME_COUNT * self.mean_interval_s);
             missed_at.min(series.started_at.add_seconds(timeout_s))
         } else {
             series.overdue_at.max(self.last_received_at.add_seconds(timeout_s))
         };
-        Some(overdue_at.max(self.last_received_at.add_seconds(knob!("MIN_OVERDUE_S", MIN_OVERDUE_S) + knob!("OVERFRAME", 0) * path.get_peer_frame_s())))
+        Some(overdue_at.max(self.last_received_at.add_seconds(MIN_OVERDUE_S)))
     }
 
     /// Returns when a frame must request an acknowledgement.
@@ -159,7 +158,7 @@ impl Liveness {
         series.request_count += 1;
         let timeout_s = path.get_acknowledgement_timeout_s();
         let missing_count = (ends_at.get_seconds_since(self.last_received_at) + timeout_s) / self.mean_interval_s;
-        if series.request_count == 1 && path.has_own_transmitter() && missing_count > knob!("SILENT_FRAME_COUNT", SILENT_FRAME_COUNT) {
+        if series.request_count == 1 && path.has_own_transmitter() && missing_count > SILENT_FRAME_COUNT {
             series.overdue_at = ends_at.add_seconds(timeout_s);
         } else if series.request_count == 2 {
             series.overdue_at = series.overdue_at.min(ends_at.add_seconds(VERDICT_TIMEOUTS * timeout_s));

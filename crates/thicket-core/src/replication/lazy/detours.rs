@@ -57,32 +57,28 @@ impl Detour {
         {
             return LinkList::new();
         }
-        let mut others = LinkList::new();
         let link = if is_stalled {
             let routes = view.forest.list_spare_routes(tree);
             let routes = routes.filter(|&(link, _)| is_usable(link) && self.source != Some(link) && !is_held(link));
-            let mut routes = Vec::from_iter(routes);
-            routes.sort_by(|(_, first_s), (_, second_s)| first_s.total_cmp(second_s));
-            others.extend(routes.iter().take(knob!("DETN", 1) as usize).skip(1).map(|route| route.0));
-            routes.first().map(|route| route.0)
+            routes.min_by(|(_, first_s), (_, second_s)| first_s.total_cmp(second_s)).map(|(link, _)| link)
         } else {
             Some(parent).filter(|&link| is_usable(link))
         };
         self.link = link.or(self.link);
         let may_ask_children = (stalled.is_silent(tree) || is_from_parent)
             && view.forest.list_subtree_servers(tree).nth(MAX_DETOUR_SUBTREE_SIZE).is_none();
-        if link.is_some() && (knob!("DETCHILD", 0) == 0.0 || !others.is_empty()) || !may_ask_children || std::mem::replace(&mut self.has_asked_children, true) {
-            return link.into_iter().chain(others).collect();
+        if link.is_some() || !may_ask_children || std::mem::replace(&mut self.has_asked_children, true) {
+            return link.into_iter().collect();
         }
         let children = view.forest.list_tree_links(tree).into_iter().filter(|&link| link != parent);
-        children.filter(|&link| self.source != Some(link) && is_heard(link)).chain(link).collect()
+        children.filter(|&link| self.source != Some(link) && is_heard(link)).collect()
     }
 }
 
 impl RecentMessage {
     /// Begins or continues the message's detour, if it needs one and has none that works.
     pub(super) fn update_detour(&mut self, view: &View, peers: &mut Peers, stalled: &StalledTrees) {
-        let is_stalled = stalled.is_blocked(self.tree) && self.stored_at.add_seconds(knob!("DETOUR_MARGIN_S", DETOUR_MARGIN_S)) >= stalled.since;
+        let is_stalled = stalled.is_blocked(self.tree) && self.stored_at.add_seconds(DETOUR_MARGIN_S) >= stalled.since;
         if is_stalled || self.detour.source.is_some() && self.detour.link.is_none() {
             for link in self.detour.choose_next_links(view, peers, stalled, self.log, self.message.id.sequence) {
                 if let Some(peer) = peers.get_mut(&link) {

@@ -126,7 +126,6 @@ impl Lazy {
         {
             return;
         }
-        let sources = missing.as_ref().map(|missing| missing.list_sources()).unwrap_or_default();
         let mut recent = RecentMessage {
             log,
             tree: view.get_tree(log, 0),
@@ -144,7 +143,7 @@ impl Lazy {
             }
         }
         for peer in peers.values_mut() {
-            if !sources.contains(&peer.session.link) && peer.lazy.watches.is_watched(view, peer.session.link, &recent) {
+            if peer.lazy.watches.is_watched(view, peer.session.link, &recent) {
                 recent.send_announcement(view, peer, AnnouncementKind::Watched);
             }
         }
@@ -154,7 +153,7 @@ impl Lazy {
 
     fn remove_old_messages(&mut self, now: Instant) {
         let old_count =
-            self.recent.partition_point(|recent| now.get_seconds_since(recent.stored_at) > knob!("RECENT_TIMEOUT_S", RECENT_TIMEOUT_S));
+            self.recent.partition_point(|recent| now.get_seconds_since(recent.stored_at) > RECENT_TIMEOUT_S);
         self.recent.drain(..old_count.max((self.recent.len() + 1).saturating_sub(MAX_RECENT_COUNT)));
     }
 
@@ -162,16 +161,9 @@ impl Lazy {
     pub fn apply_changes(&mut self, view: &View, peers: &mut Peers) {
         let mut has_changed = std::mem::replace(&mut self.tree_revision, view.forest.revision) != view.forest.revision;
         for (&link, peer) in peers.iter_mut() {
-            self.has_fades |= knob!("FADES", 0) > 0.0 || view.links[link].path.outages.has_occurred();
+            self.has_fades |= view.links[link].path.outages.has_occurred();
             let is_overdue = self.get_overdue_time(view.links, link).is_some_and(|time| time <= view.now);
-if peer.scheduler.lazy.is_overdue != is_overdue { probe!(view.now, view.config, "O", Some(link), "{}", is_overdue); } // PROBE
             has_changed |= std::mem::replace(&mut peer.scheduler.lazy.is_overdue, is_overdue) != is_overdue;
-        }
-        for (&link, peer) in peers.iter_mut().filter(|_| self.has_fades || knob!("QALL", 0) > 0.0) {
-            let drain_s = peer.scheduler.count_queued_bits() as f64 / view.links[link].path.get_sustained_bps();
-            let limit_s = if peer.lazy.watches.has_backlog { knob!("QOFF", 8) } else { knob!("QON", 1e9) };
-            let has_backlog = drain_s > limit_s && is_eligible(view.links, link);
-            has_changed |= std::mem::replace(&mut peer.lazy.watches.has_backlog, has_backlog) != has_backlog;
         }
         if self.watch_review_at.take_if(|time| has_changed || *time <= view.now).is_some() || has_changed {
             self.update_watches(view, peers);

@@ -72,7 +72,6 @@ fn count_lacking(view: &View, log: LogIndex, sequence: u32) -> u32 {
 }
 
 impl MissingMessage {
-    pub fn list_sources(&self) -> Vec<LinkId> { self.sources.iter().map(|source| source.0).collect() }
     pub fn remove_source(&mut self, link: LinkId) {
         self.sources.retain(|source| source.0 != link);
     }
@@ -87,11 +86,11 @@ impl MissingMessage {
         let tree = view.get_tree(self.log, 0);
         let delay_s = match stalled.is_blocked(tree) {
             _ if self.is_bypassed || stalled.is_silent(tree) => 0.0,
-            true => knob!("STALLED_PULL_DELAY_S", STALLED_PULL_DELAY_S),
-            false => knob!("RECOVERED_PULL_DELAY_S", RECOVERED_PULL_DELAY_S),
+            true => STALLED_PULL_DELAY_S,
+            false => RECOVERED_PULL_DELAY_S,
         };
         let retry_times = self.sources.iter().filter_map(|&(link, state)| match state {
-            SourceState::Pulled(time) if is_available(view, peers, link) => Some(time.add_seconds(knob!("PULL_RETRY_S", PULL_RETRY_S))),
+            SourceState::Pulled(time) if is_available(view, peers, link) => Some(time.add_seconds(PULL_RETRY_S)),
             _ => None,
         });
         retry_times.fold(self.announced_at.add_seconds(delay_s), Instant::max)
@@ -105,10 +104,10 @@ impl MissingMessage {
             (PULLED_MESSAGE_BITS / bps, 2.0 * (path.get_latency_s() + path.get_empty_frame_bits() / bps));
         let open_s = message_s * pulls.iter().flatten().count() as f64;
         let is_possible = pulls.len() < MAX_ENTRY_COUNT
-            && (knob!("DETWIN", 0) > 0.0 && self.detour.source.is_some() || open_s <= round_trip_s + knob!("PULL_WINDOW_S", PULL_WINDOW_S))
+            && open_s <= round_trip_s + PULL_WINDOW_S
             && subscriptions.find_channel(self.log).is_none_or(|channel| !channel.in_flight.contains(self.sequence))
             && session.reassembler.list_partial_messages(view.logs[self.log].id, &sequences.into()).is_empty();
-        is_possible.then_some(round_trip_s.max(open_s) + knob!("AIRTIME_WEIGHT", AIRTIME_WEIGHT) * message_s)
+        is_possible.then_some(round_trip_s.max(open_s) + AIRTIME_WEIGHT * message_s)
     }
 
     /// Opens a pull on the link that can bring the message soonest, and returns that link. The caller sends the record.
@@ -122,7 +121,6 @@ impl MissingMessage {
         let id = MessageId { log: view.logs[self.log].id, sequence: self.sequence };
         let peer = peers.get_mut(link).filter(|_| !view.has_message(id))?;
         *state = SourceState::Pulled(view.now);
-probe!(view.now, view.config, "P", Some(*link), "{}.{} {}", id.log.origin.0, id.log.incarnation % 100, self.sequence); // PROBE
         peer.session.open_pulls.pulls.push_back(Some((self.log, self.sequence)));
         peer.subscriptions.get_channel(self.log).in_flight.insert(self.sequence..self.sequence + 1);
         Some(*link)
@@ -202,9 +200,7 @@ impl Lazy {
         let Announcement { kind, log, sequence, destination, is_urgent } = announcement;
         let (id, tree) = (MessageId { log: view.logs[log].id, sequence }, view.get_tree(log, 0));
         let is_detour = kind == AnnouncementKind::Detour;
-probe!(view.now, view.config, "N", Some(link), "{}.{} {} {:?}", id.log.origin.0, id.log.incarnation % 100, sequence, kind); // PROBE
         if view.logs[log].is_own || view.has_message(id) {
-            if let Some(peer) = peers.get_mut(&link) { peer.scheduler.lazy.remove_watched(log, sequence); }
             // One that has come from the root needs no detour.
             let is_from_parent = view.forest.get_supplying_parent(tree) == Some(link);
             let recent = self.recent.iter_mut().rev().take_while(|_| is_detour).find(|recent| recent.message.id == id);
@@ -253,12 +249,7 @@ probe!(view.now, view.config, "N", Some(link), "{}.{} {} {:?}", id.log.origin.0,
     pub(super) fn send_pulls(&mut self, view: &View, peers: &mut Peers) {
         self.missing.retain(|missing| view.now.get_seconds_since(missing.announced_at) < MISSING_TIMEOUT_S);
         let (mut ordered, mut pulls) = (Vec::from_iter(&mut self.missing), Vec::new());
-        let get_order = |missing: &MissingMessage| {
-            let time = missing.announced_at.as_micros() as i64;
-            let is_silent = self.stalled.is_silent(view.get_tree(missing.log, 0));
-            if knob!("NEWEST", 0) > 0.0 { if is_silent && knob!("NEWEST", 0) < 2.0 { (0, time) } else { (1, -time) } } else { (0, 0) }
-        };
-        ordered.sort_by_key(|missing| (missing.detour.source.is_none(), !missing.is_urgent, get_order(missing)));
+        ordered.sort_by_key(|missing| (missing.detour.source.is_none(), !missing.is_urgent));
         for missing in ordered {
             let due_at = missing.get_due_time(view, peers, &self.stalled);
             if due_at > view.now {

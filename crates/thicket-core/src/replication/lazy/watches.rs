@@ -17,9 +17,6 @@ use crate::wire::lazy::{AnnouncementKind, Watch};
 #[derive(Default)]
 pub struct LinkWatches {
     sent_trees: u32,
-    sent_standing: bool,
-    sent_servers: Vec<ServerId>,
-    pub has_backlog: bool,
     /// No further one is sent before this time.
     next_send_at: Instant,
     received: Watch,
@@ -38,7 +35,7 @@ impl LinkWatches {
     pub fn is_watched(&self, view: &View, link: LinkId, RecentMessage { tree, message, .. }: &RecentMessage) -> bool {
         // A watch does not list the rooms that were created at run time.
         let is_unlisted = message.room.is_created() && message.addressing.recipients.is_empty();
-        (self.is_peer_stalled(*tree) || self.received.is_standing)
+        self.is_peer_stalled(*tree)
             && (is_unlisted || self.rooms.matches(message))
             && !self.received.servers.contains(&message.id.log.origin)
             && view.forest.get_supplying_parent(*tree) != Some(link)
@@ -84,11 +81,9 @@ fn list_subtree_servers(view: &View, trees: u32) -> Vec<ServerId> {
 }
 
 impl Lazy {
-    pub fn handle_watch(&mut self, view: &View, peers: &mut Peers, link: LinkId, mut watch: Watch) {
+    pub fn handle_watch(&mut self, view: &View, peers: &mut Peers, link: LinkId, watch: Watch) {
         let Some(peer) = peers.get_mut(&link) else { return };
         let watches = &mut peer.lazy.watches;
-        if watch.keeps_servers { watch.servers = watches.received.servers.clone(); }
-        let was_standing = watches.received.is_standing;
         let added_trees = watch.trees & !watches.received.trees;
         if added_trees != 0 {
             let age_s = f64::from(watch.age_s) + view.links[link].path.get_latency_s();
@@ -98,11 +93,11 @@ impl Lazy {
             true => RoomSet::clone(RoomSet::get_universal()),
             false => view.config.federation.build_room_set(watch.servers.iter().copied(), &BTreeSet::new()),
         };
-        peer.scheduler.lazy.retain_watched_trees(view, if watch.is_standing { u32::MAX } else { watch.trees });
+        peer.scheduler.lazy.retain_watched_trees(view, watch.trees);
         watches.received = watch;
-        let start = watches.stalled_since.subtract_seconds(knob!("HISTORY_MARGIN_S", HISTORY_MARGIN_S));
+        let start = watches.stalled_since.subtract_seconds(HISTORY_MARGIN_S);
         for recent in self.recent.iter().filter(|recent| recent.stored_at >= start) {
-            if !was_standing && added_trees >> recent.tree & 1 == 1 && peer.lazy.watches.is_watched(view, link, recent) {
+            if added_trees >> recent.tree & 1 == 1 && peer.lazy.watches.is_watched(view, link, recent) {
                 recent.send_announcement(view, peer, AnnouncementKind::Watched);
             }
         }
@@ -128,7 +123,7 @@ impl Lazy {
                 stalled.since = stalled.since.min(peer.lazy.watches.stalled_since);
             }
             if was_silent >> tree & 1 == 1 {
-                stalled.hold_end_times[tree] = view.now.add_seconds(knob!("WATCH_HOLD_S", WATCH_HOLD_S));
+                stalled.hold_end_times[tree] = view.now.add_seconds(WATCH_HOLD_S);
             }
             if stalled.hold_end_times[tree] > view.now {
                 stalled.watched |= 1 << tree;
@@ -141,9 +136,7 @@ impl Lazy {
     /// Sends the watches that have changed. To a child, a watch is the news that its own path is stalled.
     pub(super) fn update_watches(&mut self, view: &View, peers: &mut Peers) {
         self.update_stalled_trees(view, peers);
-        let fading_trees = (0..view.config.federation.tree_count).filter(|&tree| view.forest.get_supplying_parent(tree).is_some_and(|link| view.forest.has_short_fades(link))).fold(0u32, |trees, tree| trees | 1 << tree);
-        let has_traffic = view.forest.get_traffic_time().is_some();
-        let is_affected = |watches: &LinkWatches| fading_trees != 0 || watches.has_backlog || watches.sent_trees | self.stalled.watched != 0;
+        let is_affected = |watches: &LinkWatches| watches.sent_trees | self.stalled.watched != 0;
         let affected = peers.iter().filter(|(_, peer)| is_affected(&peer.lazy.watches)).map(|(&link, _)| link);
         for link in Vec::from_iter(affected.filter(|&link| is_available(view, peers, link))) {
             let Some(peer) = peers.get_mut(&link) else { continue };
@@ -151,35 +144,24 @@ impl Lazy {
             let is_parent = |&tree: &usize| view.forest.get_supplying_parent(tree) == Some(link);
             let parent_trees = (0..view.config.federation.tree_count).filter(is_parent);
             let trees = parent_trees.fold(self.stalled.watched, |trees, tree| trees & !(1 << tree));
-            let spare_trees = (0..view.config.federation.tree_count).filter(is_parent).fold(fading_trees, |trees, tree| trees & !(1 << tree));
-            let is_standing = has_traffic && spare_trees != 0 && path.get_sustained_bps() >= knob!("STAND", 1e9);
-            let is_queued = |&tree: &usize| watches.has_backlog && view.forest.get_child_rooms(tree, link).is_some();
-            let trees = (0..view.config.federation.tree_count).filter(is_queued).fold(trees, |trees, tree| trees | 1 << tree);
-            let servers = list_subtree_servers(view, if is_standing { trees | spare_trees } else { trees });
-            let old = &watches.sent_servers;
-            let keeps_servers = trees == 0 && !is_standing || knob!("KEEP", 1) > 0.0 && (*old == servers || !servers.is_empty() && old.len() <= 2 * servers.len() && servers.iter().all(|server| old.contains(server)));
-            if trees == watches.sent_trees && is_standing == watches.sent_standing && (!is_standing || keeps_servers) {
+            if trees == watches.sent_trees {
                 continue;
             }
             let frame_s = path.get_empty_frame_bits() / path.get_sustained_bps();
-            let start = self.stalled.since.add_seconds(knob!("WATCH_DELAY_S", WATCH_DELAY_S) + knob!("WATCH_DELAY_FRAMES", WATCH_DELAY_FRAMES) * frame_s);
-            let send_at = watches.next_send_at.max(if trees & !watches.sent_trees == 0 || watches.has_backlog { view.now } else { start });
+            let start = self.stalled.since.add_seconds(WATCH_DELAY_S + WATCH_DELAY_FRAMES * frame_s);
+            let send_at = watches.next_send_at.max(if trees & !watches.sent_trees == 0 { view.now } else { start });
             if send_at > view.now {
                 lower_deadline(&mut self.watch_review_at, send_at);
                 continue;
             }
             watches.sent_trees = trees;
-probe!(view.now, view.config, "W", Some(link), "{:x}", trees); // PROBE
-            watches.next_send_at = view.now.add_seconds(WATCH_INTERVAL_S + knob!("WATCH_INTERVAL_FRAMES", WATCH_INTERVAL_FRAMES) * frame_s);
-            let age_s = view.now.get_seconds_since(self.stalled.since).max(if watches.has_backlog { knob!("QAGE", 12) } else { 0.0 }).min(knob!("RECENT_TIMEOUT_S", RECENT_TIMEOUT_S)) as u32;
+            watches.next_send_at = view.now.add_seconds(WATCH_INTERVAL_S + WATCH_INTERVAL_FRAMES * frame_s);
+            let age_s = view.now.get_seconds_since(self.stalled.since).min(RECENT_TIMEOUT_S) as u32;
             peer.session.send_record(LogRecord::Watch(Watch {
                 trees,
                 age_s,
-                is_standing, keeps_servers,
-                servers: if keeps_servers { Vec::new() } else { servers.clone() },
+                servers: list_subtree_servers(view, trees),
             }));
-            watches.sent_standing = is_standing;
-            if !keeps_servers { watches.sent_servers = servers; }
         }
     }
 }

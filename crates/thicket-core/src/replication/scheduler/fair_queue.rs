@@ -21,7 +21,7 @@ pub fn compute_share_s(message: &Message, link_bps: f64) -> f64 {
     let bit_count = message.estimate_item_bits();
     let is_room_change = message.kind == MessageKind::Directory;
     (if is_room_change { bit_count.min(MAX_ROOM_CHANGE_SHARE_BITS) } else { bit_count }) as f64
-        / (knob!("ORIGIN_SHARE", ORIGIN_SHARE) * link_bps)
+        / (ORIGIN_SHARE * link_bps)
 }
 
 /// Returns the length class of an urgent message, and 0 for any other. A message waits only for those of its origin that are in

@@ -101,10 +101,10 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
             self.writer.frame.target_bits = self.writer.frame.limit_bits;
         }
         let (has_credit, is_transfer_turn) = (scheduler.catch_up_credit > 0, scheduler.transfers.take_turn());
-        let may_expedite = scheduler.live.get_wait_s(now) < knob!("MAX_WAIT_FOR_EXPEDITING_S", MAX_WAIT_FOR_EXPEDITING_S)
+        let may_expedite = scheduler.live.get_wait_s(now) < MAX_WAIT_FOR_EXPEDITING_S
             && self.subscriptions.scans[ScanKind::CatchUp as usize].is_empty()
             && path.has_own_transmitter();
-        let has_spare_time = scheduler.live.get_wait_s(now) < knob!("MAX_WAIT_FOR_ANNOUNCEMENTS_S", MAX_WAIT_FOR_ANNOUNCEMENTS_S);
+        let has_spare_time = scheduler.live.get_wait_s(now) < MAX_WAIT_FOR_ANNOUNCEMENTS_S;
         self.write_announcements(AnnouncementKind::Detour, usize::MAX);
         self.write_announcements(AnnouncementKind::Pulled, usize::MAX);
         let announced_bits = self.writer.get_bit_count();
@@ -113,7 +113,7 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
             self.writer.frame.expedite_content();
         }
         if has_spare_time {
-            let max_bits = knob!("ANNOUNCEMENT_SHARE", ANNOUNCEMENT_SHARE) * self.writer.frame.target_bits as f64;
+            let max_bits = ANNOUNCEMENT_SHARE * self.writer.frame.target_bits as f64;
             self.write_announcements(AnnouncementKind::Watched, max_bits as usize);
         }
         let is_drained = is_drained
@@ -123,7 +123,7 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
             && (!self.subscriptions.has_peer_returned || self.write_urgent_backlog())
             && self.write_scans(ScanKind::Repair, usize::MAX)
             && (!has_credit || self.write_urgent_backlog() && self.write_scans(ScanKind::CatchUp, 1))
-            && self.write_pull_answers(knob!("MAX_PULL_WAIT_S", MAX_PULL_WAIT_S))
+            && self.write_pull_answers(MAX_PULL_WAIT_S)
             && self.write_messages(Priority::Normal)
             && self.write_pull_answers(0.0)
             && self.write_scans(ScanKind::Repair, usize::MAX)

@@ -34,8 +34,8 @@ impl FrameFiller<'_, '_> {
         let (view, link) = (self.view, self.session.link);
         let is_useful = !skipped.is_empty()
             && is_eligible(view.links, link)
-            && view.links[link].path.get_sustained_bps() >= knob!("MIN_DESCRIBED_BPS", MIN_DESCRIBED_BPS)
-            && self.scheduler.live.get_wait_s(view.now) < knob!("MAX_WAIT_FOR_DESTINATIONS_S", MAX_WAIT_FOR_DESTINATIONS_S);
+            && view.links[link].path.get_sustained_bps() >= MIN_DESCRIBED_BPS
+            && self.scheduler.live.get_wait_s(view.now) < MAX_WAIT_FOR_DESTINATIONS_S;
         let described = skipped.start.max(skipped.end.saturating_sub(MAX_DESCRIBED_COUNT))..skipped.end;
         let destinations = is_useful.then(|| self.destinations.describe_sequences(view, log, described));
         destinations
@@ -52,7 +52,7 @@ impl FrameFiller<'_, '_> {
         queue.announcements.retain(|&(Announcement { kind, log, sequence, .. }, due_at)| {
             let is_unsent = self.subscriptions.find_channel(log).is_none_or(|channel| channel.is_unsent(sequence));
             (is_unsent || kind == AnnouncementKind::Detour)
-                && (kind == AnnouncementKind::Pulled || view.now.get_seconds_since(due_at) < knob!("ANNOUNCEMENT_TIMEOUT_S", ANNOUNCEMENT_TIMEOUT_S))
+                && (kind == AnnouncementKind::Pulled || view.now.get_seconds_since(due_at) < ANNOUNCEMENT_TIMEOUT_S)
         });
         let max_count = max_bits.min(self.writer.get_free_bits()).div_ceil(ANNOUNCEMENT_BITS).min(MAX_ENTRY_COUNT);
         let same_kind = queue.announcements.iter().filter(|(queued, _)| queued.kind == kind);

@@ -50,17 +50,12 @@ impl LazyQueue {
     pub fn enqueue_announcement(&mut self, view: &View, link: LinkId, announcement: Announcement) {
         let path = &view.links[link].path;
         let batching_s =
-            knob!("ANNOUNCEMENT_DELAY_S", ANNOUNCEMENT_DELAY_S) + knob!("ANNOUNCEMENT_DELAY_FRAMES", ANNOUNCEMENT_DELAY_FRAMES) * path.get_empty_frame_bits() / path.get_sustained_bps();
+            ANNOUNCEMENT_DELAY_S + ANNOUNCEMENT_DELAY_FRAMES * path.get_empty_frame_bits() / path.get_sustained_bps();
         let delay_s = if announcement.kind == AnnouncementKind::Detour { 0.0 } else { batching_s };
         let index =
             self.announcements.iter().take_while(|(queued, _)| queued.is_urgent || !announcement.is_urgent).count();
         self.announcements.insert(index, (announcement, view.now.add_seconds(delay_s)));
         self.announcements.truncate(MAX_QUEUED_ANNOUNCEMENTS);
-        self.update_announcement_time();
-    }
-
-    pub fn remove_watched(&mut self, log: LogIndex, sequence: u32) {
-        self.announcements.retain(|(queued, _)| (queued.kind, queued.log, queued.sequence) != (AnnouncementKind::Watched, log, sequence));
         self.update_announcement_time();
     }
 

@@ -111,9 +111,9 @@ impl Scheduler {
     /// An urgent message arrives only with the last bit of its frame, so it gets a short one. Where every frame of a backlog has
     /// such a message, that would cost a twentieth of the link.
     fn prefers_full_frame(&mut self, now: Instant, dedicated_bps: Option<f64>) -> bool {
-        let has_backlog = dedicated_bps.is_some_and(|bps| self.count_queued_bits() as f64 > knob!("FULL_FRAME_BACKLOG_S", FULL_FRAME_BACKLOG_S) * bps);
+        let has_backlog = dedicated_bps.is_some_and(|bps| self.count_queued_bits() as f64 > FULL_FRAME_BACKLOG_S * bps);
         if self.urgent.get_bit_count() == 0 {
-            return has_backlog || self.get_queue_delay_s(now) > knob!("FULL_FRAME_WAIT_S", FULL_FRAME_WAIT_S);
+            return has_backlog || self.get_queue_delay_s(now) > FULL_FRAME_WAIT_S;
         }
         let previous_at = self.urgent_frame_at.replace(now);
         has_backlog && previous_at.is_some_and(|time| now.get_seconds_since(time) < FREQUENT_URGENT_INTERVAL_S)
@@ -131,11 +131,6 @@ impl Scheduler {
         let has_lead = is_upward && self.upward_shares.charge_message(now, key, message, link_bps);
         let late_minutes = view.minute.saturating_sub(message.sent_minute).saturating_sub(1).min(RECENT_MINUTES);
         let lead_s = if has_lead { UPWARD_LEAD_S } else { 0.0 } + LEAD_PER_MINUTE_S * f64::from(late_minutes);
-        let lead_s = lead_s + if knob!("LEAD", 0) > 0.0 && !is_upward && self.live.get_bit_count() > 0 {
-            let federation = &view.config.federation;
-            let count = view.forest.list_child_servers(view.get_tree(channel.log, replica), channel.link).take(64).filter(|&server| federation.get_configured_rooms(server).is_some_and(|rooms| rooms.contains(message.room))).count();
-            knob!("LEAD", 0) * (count.max(1) as f64).log2()
-        } else { 0.0 };
         let is_urgent = message.priority == Priority::Urgent || !message.kind.is_from_user();
         let urgent_bps = || view.links[channel.link].path.get_urgent_bps();
         is_urgent
