@@ -118,6 +118,11 @@ impl Form {
         &self.versions[0].definition
     }
 
+    /// Returns `None` if the form is closed.
+    pub fn get_open_definition(&self) -> Option<&Definition> {
+        self.closed_minute.is_none().then(|| self.get_definition())
+    }
+
     /// Returns those of the servers `room_servers` of the form's room from which an answer is expected in each period.
     pub fn list_expected_servers(&self, room_servers: &BTreeSet<ServerId>) -> BTreeSet<ServerId> {
         room_servers - &self.get_definition().exempt_servers
@@ -193,19 +198,15 @@ impl Catalog {
         self.list_forms().find(|form| form.versions.iter().any(|version| version.number == number))
     }
 
-    /// Returns the version that gives the form `name` of `room` the `definition`, or `None` if it has that already. A
-    /// `definition` of `None` closes it.
+    /// Returns the version that gives the form `name` of `room` the `definition`. A `definition` of `None` closes it.
     pub fn plan_version(
         &self,
         (room, name): (RoomId, &str),
         definition: Option<Definition>,
         random_bits: u32,
         isolation: Isolation,
-    ) -> Result<Option<Version>, FormError> {
+    ) -> Result<Version, FormError> {
         let form = self.find_form(room, name);
-        if form.filter(|form| form.closed_minute.is_none()).map(|form| form.get_definition()) == definition.as_ref() {
-            return Ok(None);
-        }
         if let Some((form, definition)) = form.zip(definition.as_ref()) {
             let description = form.get_definition().schedule.map_or("no period_hours".to_owned(), |schedule| {
                 format!("period_hours {} and utc_offset {}", schedule.period_hours, schedule.format_offset())
@@ -221,6 +222,6 @@ impl Catalog {
         let version = Version::new(form.map_or(name, |form| &form.posted_name), definition);
         let predecessors = self.heads.get(&(room, version.name.clone())).cloned().unwrap_or_default();
         let schedule = form.map_or(version.schedule, |form| form.get_definition().schedule);
-        Ok(Some(Version { number, schedule, predecessors, isolation, ..version }))
+        Ok(Version { number, schedule, predecessors, isolation, ..version })
     }
 }

@@ -55,7 +55,7 @@ fn post_version(
 ) -> Message {
     let version =
         read_catalog(known_messages).plan_version((ROOM, "stock"), parse_definition(file).ok(), number, isolation);
-    build_definition_message(id, &version.unwrap().unwrap())
+    build_definition_message(id, &version.unwrap())
 }
 
 /// Posts each of `files` as the next version of the form `stock`.
@@ -186,10 +186,10 @@ fn changed_form_keeps_the_meaning_of_earlier_answers() {
 }
 
 #[test]
-fn next_version_is_planned_only_for_a_change_that_keeps_the_schedule() {
+fn next_version_is_planned_only_if_it_keeps_the_schedule() {
     let (catalog, key) = (build_catalog(&[STOCK]), (ROOM, "stock"));
-    assert_eq!(catalog.plan_version(key, parse_definition(STOCK).ok(), 7, CONNECTED), Ok(None));
-    let closing = catalog.plan_version(key, None, 7, CONNECTED).unwrap().unwrap();
+    assert_eq!(catalog.find_form(ROOM, "stock").unwrap().get_open_definition(), parse_definition(STOCK).ok().as_ref());
+    let closing = catalog.plan_version(key, None, 7, CONNECTED).unwrap();
     assert_eq!((closing.number, closing.predecessors), (8, vec![7]));
     let error = catalog.plan_version(key, parse_definition(&STOCK.replace("24", "12")).ok(), 7, CONNECTED).unwrap_err();
     assert!(error.0.contains("cannot change"), "{error}");
@@ -203,7 +203,7 @@ fn version_saved_after_a_disk_loss_wins_unless_its_schedule_differs() {
     for mut messages in list_arrival_orders(&messages) {
         let catalog = read_catalog(&messages);
         assert_eq!(["stock", "stock.2"].map(|name| list_version_numbers(&catalog, name)), [vec![6, 7, 8], vec![5]]);
-        let closing = catalog.plan_version((ROOM, "stock.2"), None, 1, CONNECTED).unwrap().unwrap();
+        let closing = catalog.plan_version((ROOM, "stock.2"), None, 1, CONNECTED).unwrap();
         messages.push(build_definition_message((0, 4, 2), &closing));
         assert!(read_catalog(&messages).list_forms().map(|form| form.closed_minute.is_some()).eq([false, true]));
     }

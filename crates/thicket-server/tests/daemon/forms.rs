@@ -301,6 +301,49 @@ async fn state_and_version_after_a_restore_win_over_those_that_return_whatever_t
 }
 
 #[tokio::test]
+async fn restored_server_overrides_a_lost_version_with_the_one_in_its_backup() {
+    let deployment = create_deployment(&build_chain(""));
+    let ([hq, relay, _field], [amina, _, jean]) = start_camps(&deployment).await;
+    let post_fields = async |client: &Client, name: &str| {
+        post_form(client, json!({"name": "stock", "fields": [{"name": name, "type": "count"}]})).await
+    };
+    post_fields(&amina, "right").await;
+    let (data_directory, backup_path) = (deployment.load_config("hq").data_directory, deployment.get_path("backup.db"));
+    create_backup(&data_directory, &backup_path).unwrap();
+    post_fields(&amina, "mistaken").await;
+    jean.wait_for_reply(STOCK, |form| form["columns"][0]["name"] == "mistaken").await;
+    for server in [hq, relay] {
+        server.stop().await.unwrap();
+    }
+
+    restore_backup(&backup_path, &data_directory, &deployment.load_identity("hq"), UnsentPolicy::Discard).unwrap();
+    let hq = deployment.start_server("hq").await;
+    let amina = Client::new(&hq, &amina.token);
+    let first_reply = post_fields(&amina, "right").await;
+    assert_eq!(post_fields(&amina, "right").await, first_reply, "a retry saves no further version");
+    let _relay = deployment.start_server("relay").await;
+    for client in [&jean, &amina] {
+        client.wait_for_reply(STOCK, |form| list_strings(&form["columns"], "/name") == ["right", "mistaken"]).await;
+    }
+}
+
+#[tokio::test]
+async fn form_of_a_fast_clock_takes_answers_once_it_is_posted_again() {
+    let deployment = create_deployment(&build_chain(""));
+    let ([hq, _relay, _field], [amina, _, jean]) = start_camps(&deployment).await;
+    inject_faults(&hq, InjectedFaults { clock_offset_s: 365.0 * 86_400.0, ..Default::default() }).await;
+    post_form(&amina, build_stock_form()).await;
+    let first_version = wait_for_form(&jean, STOCK).await["version"].clone();
+    let (status, reply) = send_answer(&jean, json!({"water": 5})).await;
+    assert!(status == 400 && reply.to_string().contains("post the form again"), "{status} {reply}");
+
+    inject_faults(&hq, InjectedFaults::default()).await;
+    post_form(&amina, build_stock_form()).await;
+    jean.wait_for_reply(STOCK, |form| form["version"] != first_version).await;
+    answer_water(&jean, 5).await;
+}
+
+#[tokio::test]
 async fn name_that_is_posted_again_with_another_period_and_a_slow_clock_hides_no_answer() {
     for is_disk_lost in [true, false] {
         let federation_text = build_chain("")

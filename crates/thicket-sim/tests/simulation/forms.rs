@@ -126,7 +126,7 @@ impl Clients {
             node as u32,
             Isolation::default(),
         );
-        let payload = version.unwrap().unwrap().encode().unwrap();
+        let payload = version.unwrap().encode().unwrap();
         self.send_message(simulator, node, (MessageKind::FORM, payload), &BTreeSet::new()).unwrap()
     }
 

@@ -60,8 +60,9 @@ pub struct Forms {
     catalog: Mutex<(Fingerprint, CachedCatalog)>,
     summaries: Arc<AnswerCache<PeriodSummary>>,
     record_lists: Arc<AnswerCache<Vec<Record>>>,
-    /// Held from reading what a send depends on, such as its predecessors, until it is saved.
-    sending_lock: tokio::sync::Mutex<()>,
+    /// Held from reading what a send depends on, such as its predecessors, until it is saved. It has the versions that were
+    /// saved since the start.
+    sending_lock: tokio::sync::Mutex<BTreeSet<MessageId>>,
     /// Notified after a form or an answer has arrived.
     change_signal: tokio::sync::Notify,
 }

@@ -40,9 +40,17 @@ impl Forms {
             (self.parse_period(schedule, text)?, self.get_answerable_periods(&access.form, schedule));
         let [period_text, first, last] =
             [period, *answerable.start(), *answerable.end()].map(|period| schedule.format_period(period));
-        let message = format!(
-            "period is {period_text}, but by the form's age and this server's clock it must be {first} to {last}"
-        );
+        let message = if answerable.is_empty() {
+            let created = schedule.format_period(schedule.get_period(access.form.created_minute));
+            format!(
+                "the form was posted in period {created}, which is in the future; correct the clock of this server, or \
+                 correct that of the form's author and post the form again"
+            )
+        } else {
+            format!(
+                "period is {period_text}, but by the form's age and this server's clock it must be {first} to {last}"
+            )
+        };
         if answerable.contains(&period) {
             Ok(period)
         } else {

@@ -188,7 +188,7 @@ impl Forms {
         } else if !self.rooms.describe_joined_room(session, room)?.administrator {
             return Err(RoomError::NotAdministrator(session.get_user()?.clone()).into());
         }
-        let guard = self.sending_lock.lock().await;
+        let mut saved_ids = self.sending_lock.lock().await;
         // The status is read first, since it must not claim more than the catalog has.
         let status = self.status.fetch_status().await?;
         let isolation = Isolation {
@@ -197,17 +197,18 @@ impl Forms {
             unreachable_count: status.unreachable_servers.len(),
         };
         let catalog = self.load_catalog().await?;
-        if let Some(version) = catalog.plan_version((room, name), definition, generate_random_bits(), isolation)? {
-            self.save_message(
-                session,
-                (room, MessageKind::FORM),
-                (version.encode()?, BTreeSet::new()),
-                None,
-                (None, 0),
-            )
-            .await?;
+        // A posting without a change still overrides the changes that this server may lack, and a creation time in the future.
+        let is_needless = catalog.find_form(room, name).is_some_and(|form| {
+            form.get_open_definition() == definition.as_ref()
+                && form.created_minute <= self.get_minute()
+                && (status.connected && !status.catching_up || saved_ids.contains(&form.last_change.0))
+        });
+        if !is_needless {
+            let version = catalog.plan_version((room, name), definition, generate_random_bits(), isolation)?;
+            let message = (version.encode()?, BTreeSet::new());
+            saved_ids.insert(self.save_message(session, (room, MessageKind::FORM), message, None, (None, 0)).await?);
         }
-        drop(guard);
+        drop(saved_ids);
         // If the announcement is refused as busy, the retry finds the version saved and sends only the announcement.
         let catalog = self.load_catalog().await?;
         let Some(form) = catalog.find_form(room, name) else { return Ok(()) };
