@@ -11,6 +11,7 @@ use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::control::Record;
 use crate::wire::durability::DurabilityRecord;
 use crate::wire::field_model::FieldModel;
+use crate::wire::file::{Chunk, FileRecord, LINK_FILE_KIND};
 use crate::wire::frame::FrameHeader;
 use crate::wire::item::ItemContext;
 use crate::wire::item_coder::{EncodedItems, ItemEncoder, decode_items};
@@ -52,6 +53,15 @@ pub fn check_wire_round_trips(input: &[u8]) {
     }
     if let Ok(record) = DurabilityRecord::decode(&payload) {
         assert_eq!(DurabilityRecord::decode(&record.encode()), Ok(record));
+    }
+    if let Ok(record) = FileRecord::decode(&payload) {
+        assert_eq!(FileRecord::decode(&record.encode()), Ok(record));
+    }
+    Chunk::decode_section(&payload).ok();
+    let message =
+        Draft { kind: MessageKind::FILE, ..Draft::from_lineage(payload.clone()) }.into_message(MessageId::MIN, 0, 0);
+    if let Some((attachment, caption)) = message.get_attachment().zip(message.get_text()) {
+        assert_eq!(attachment.encode(&caption), payload);
     }
     if let Ok(header) = FrameHeader::decode(&mut BitReader::new(&payload)) {
         let mut writer = BitWriter::default();
@@ -138,13 +148,14 @@ pub fn import_edited_bundle(input: &[u8]) -> bool {
 pub fn run_hostile_peer(mut script: &[u8]) {
     let mut network = Network::new(1 + script.len() % 2);
     network.advance_time(90);
+    let mut files = Vec::new();
     while let [code, parameter, length, rest @ ..] = script {
         let (bytes, parameter) = (&rest[..rest.len().min(usize::from(length % 32))], usize::from(*parameter));
         script = &rest[bytes.len()..];
         let (now, node, link) = (network.now, parameter % NODE_COUNT, LinkId(parameter % 2));
         let room = RoomId::from_configured_index(bytes.len() % 2);
         match code % 16 {
-            0..4 => {
+            0..3 => {
                 let sessions = network.get_link(0, link).session.iter_mut();
                 for (session, records) in sessions.zip([decode_records(&bytes.to_vec().into())]) {
                     records.into_iter().for_each(|record| _ = session.control.enqueue_record(record));
@@ -152,7 +163,9 @@ pub fn run_hostile_peer(mut script: &[u8]) {
             }
             4..7 => network.edits.push_back(Edit::ReplaceTail { offset: parameter, bytes: bytes.to_vec() }),
             7..9 => network.edits.push_back(Edit::FlipBit(parameter)),
-            9..12 => {
+            11 => files.extend(network.post_file(node, &bytes.repeat(1 + parameter))),
+            3 => network.forge_file_record(link, files.last().copied(), parameter, bytes),
+            9..11 => {
                 let payload = bytes.repeat(1 + parameter / 32).into();
                 let draft =
                     Draft { room, kind: MessageKind::Text, priority: Priority::Normal, user: "amina".into(), payload };
@@ -302,6 +315,34 @@ impl Network {
             _ = node.send_message(self.now, draft);
         }
         self.advance_time(seconds);
+    }
+
+    /// Posts `content` at `origin`, and requests it at the other nodes.
+    fn post_file(&mut self, origin: usize, content: &[u8]) -> Option<FileId> {
+        let (room, kind) = (RoomId::from_configured_index(0), MessageKind::FILE);
+        let draft = Draft { room, kind, user: "amina".into(), ..Draft::from_lineage(Payload::default()) };
+        let file = FileDraft { format: FileFormat::Plain, name: String::new(), content: content.to_vec() };
+        let id = self.nodes[origin].send_file(self.now, draft, file).ok()?;
+        let file = self.nodes[origin].get_storage().get_message(id)?.get_attachment()?.file;
+        self.advance_time(10);
+        self.nodes.iter_mut().for_each(|node| _ = node.request_file(self.now, "jean".into(), file));
+        Some(file)
+    }
+
+    /// Makes node 0 send a record about `file`, that ends with `tail`.
+    fn forge_file_record(&mut self, link: LinkId, file: Option<FileId>, parameter: usize, tail: &[u8]) {
+        let Some(file) = file else { return };
+        let record = match parameter % 3 {
+            0 => FileRecord::Request(file, (0..file.byte_count).into()),
+            1 => FileRecord::Chunk(Chunk { tag: file.into(), offset: parameter as u32 - 1, bytes: vec![0; 40] }),
+            _ => FileRecord::Probe(file),
+        };
+        let mut bytes = record.encode().bytes;
+        bytes.splice(bytes.len().saturating_sub(tail.len()).., tail.iter().copied());
+        let sessions = self.get_link(0, link).session.iter_mut();
+        sessions.zip([bytes.into()]).for_each(|(session, body)| {
+            _ = session.control.enqueue_record(Record::Optional { kind: LINK_FILE_KIND, body })
+        });
     }
 
     #[cfg(test)]

@@ -8,6 +8,7 @@ mod bundle;
 mod durability;
 mod engine;
 mod event;
+mod files;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
 mod health;
@@ -18,6 +19,7 @@ mod net;
 mod node;
 mod node_bundles;
 mod node_config;
+mod node_files;
 mod node_forms;
 mod node_on_demand;
 mod node_rooms;
@@ -40,6 +42,7 @@ pub use config_error::ConfigError;
 pub use engine::{BundleImport, HeldOrigin, NetTransmit, Transmit};
 pub use event::{Event, SendError};
 pub use federation::{DEFAULT_TREE_COUNT, Federation, Layout, MAX_REDUNDANCY, MAX_TREE_COUNT};
+pub use files::{MAX_FILE_CACHE_BYTES, MAX_FILE_REQUESTS};
 pub use link::{Demand, compute_shared_secret, derive_public_key};
 pub use log::{ReplacedLogs, StateRepair, StateSnapshot, StoredLog};
 pub use message::*;
@@ -47,9 +50,9 @@ pub use node::Node;
 pub use node_forms::{MAX_FORM_ANSWER_RECIPIENTS, MAX_FORM_BYTES};
 pub use status::*;
 pub use storage::{
-    AcknowledgementState, Finding, HistoryQuery, MemoryStorage, Order, RecoveryEvent, RecoveryPhase, RecoveryState,
-    Relation, Rollback, SendOrder, StateEntry, Storage, StorageError, StoredAcknowledgement, TimelineEntry,
-    get_followed_rooms_key, parse_log_state_key,
+    AcknowledgementState, CHUNK_OVERHEAD_BYTES, Finding, HistoryQuery, MemoryStorage, Order, RecoveryEvent,
+    RecoveryPhase, RecoveryState, Relation, Rollback, SendOrder, StateEntry, Storage, StorageError,
+    StoredAcknowledgement, StoredChunk, TimelineEntry, get_followed_rooms_key, parse_log_state_key,
 };
 pub use thicket_base::copy_on_write::CopyOnWrite;
 use thicket_base::{audience, config, config_error, federation, message, range_set, room_set, storage, time};

@@ -207,7 +207,11 @@ impl<S: Storage + 'static> Node<S> {
     /// server's own from the first unsent one. A server that requests them afterwards shows a gap.
     pub fn expire_text(&mut self, log: LogId, end: u32) {
         let keeps_unsent = !self.config.is_standalone();
-        self.apply_input(|engine, store| engine.logs.expire_text(store, log, end, keeps_unsent)).ok();
+        self.apply_input(|engine, store| {
+            engine.logs.expire_text(store, log, end, keeps_unsent);
+            engine.files.end_obsolete_requests(store);
+        })
+        .ok();
     }
 
     /// Reports that messages of `log` within `sequences` were damaged and have been removed from the storage. The node shows
@@ -467,15 +471,23 @@ fn roll_back(now: Instant, config: &Config, store: &mut Store, error: StorageErr
     Failure { error, restart_at: now.add_seconds(RESTART_INTERVAL_S), status }
 }
 
-fn validate_draft(Draft { kind, user, payload, .. }: &Draft, has_target: bool) -> Result<(), String> {
-    let byte_count = payload.bytes.len();
+fn validate_draft(draft @ Draft { kind, .. }: &Draft, has_target: bool) -> Result<(), String> {
     if matches!(*kind, MessageKind::Lineage | MessageKind::TOMBSTONE | MessageKind::ACKNOWLEDGEMENT_LIST) {
         Err(format!("kind {kind:?} is reserved for the transport"))
     } else if kind.is_form() {
         Err(format!("kind {kind:?} needs send_form_message"))
+    } else if *kind == MessageKind::FILE {
+        Err(format!("kind {kind:?} needs send_file"))
     } else if kind.has_target() != has_target {
         Err(format!("kind {kind:?} {} a target", if has_target { "cannot have" } else { "needs" }))
-    } else if user.len() > MAX_USER_NAME_BYTES {
+    } else {
+        validate_fields(draft)
+    }
+}
+
+pub(crate) fn validate_fields(Draft { user, payload, .. }: &Draft) -> Result<(), String> {
+    let byte_count = payload.bytes.len();
+    if user.len() > MAX_USER_NAME_BYTES {
         Err(format!("user has {} bytes, but the limit is {MAX_USER_NAME_BYTES}", user.len()))
     } else if byte_count > MAX_DRAFT_BYTES {
         Err(format!("payload has {byte_count} bytes, but the limit is {MAX_DRAFT_BYTES}"))

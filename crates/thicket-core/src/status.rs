@@ -103,11 +103,13 @@ pub enum BitClass {
     Resend,
     /// The bodies of parity frames.
     Parity,
+    /// The chunks of files.
+    File,
 }
 
 impl BitClass {
     /// The names used in reports and metrics, in the order of the variants.
-    pub const NAMES: [&str; 10] = [
+    pub const NAMES: [&str; 11] = [
         "text",
         "message_header",
         "frame_header",
@@ -118,6 +120,7 @@ impl BitClass {
         "hint",
         "resend",
         "parity",
+        "file",
     ];
 }
 

@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 /// From the top. A module may import only those of later layers.
 const CORE_LAYERS: &[&[&str]] = &[
     &["lib", "fuzzing"],
-    &["node_bundles", "node_config", "node_forms", "node_on_demand", "node_rooms"],
+    &["node_bundles", "node_config", "node_files", "node_forms", "node_on_demand", "node_rooms"],
     &["node"],
     &["engine"],
     &["event"],
-    &["admission", "bundle", "durability", "hints", "receipts", "health"],
+    &["admission", "bundle", "durability", "files", "hints", "receipts", "health"],
     &["broadcast"],
     &["replication"],
     &["tree", "log"],

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use thicket_core::StorageError;
+use thicket_store::files::delete_old_chunks;
 use thicket_store::retention::{
     find_last_old_row, find_old_archives, find_text_batch, get_used_bytes, prune_checkpoints, record_checkpoint,
 };
@@ -41,6 +42,7 @@ async fn delete_old_text(node: &NodeHandle, config: RetentionConfig, data_direct
         node.get_storage_mut().write(|connection| {
             record_checkpoint(connection, CHECKPOINT_INTERVAL_S)?;
             prune_checkpoints(connection, convert_days_to_seconds(config.days))?;
+            delete_old_chunks(connection, find_last_old_row(connection, convert_days_to_seconds(config.days))?)?;
             find_old_archives(connection, &data_directory, convert_days_to_seconds(config.days))
         })
     });

@@ -43,6 +43,7 @@ fn try_step<T>(restored: &Connection, step: impl FnOnce() -> Result<T>) -> Resul
 pub(crate) fn carry_over_state(replaced: &Connection, restored: &Connection, server: ServerId) -> Result<bool> {
     let is_older = try_step(restored, || is_older_than_backup(replaced, restored))? == Some(true);
     recovery::forget_started_logs(restored)?;
+    try_step(restored, || crate::files::copy_kept_files(replaced, restored))?;
     try_step(restored, || delete_expired_text(replaced, restored))?;
     try_step(restored, || delete_withdrawn_text(replaced, restored, server))?;
     try_step(restored, || recovery::keep_roster_updates(restored, &list_roster_payloads(replaced)?))?;

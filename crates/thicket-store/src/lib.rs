@@ -9,6 +9,7 @@ pub mod client;
 mod compact_log;
 mod directory;
 mod error;
+pub mod files;
 pub mod history;
 mod identity;
 mod integrity;

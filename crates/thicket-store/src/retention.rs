@@ -82,6 +82,7 @@ pub(crate) fn delete_text(connection: &Connection, log: LogId, end: u32) -> rusq
         "DELETE FROM timeline WHERE position IN
          (SELECT timeline_position FROM messages WHERE log = ? AND sequence < ? AND is_expiring)",
         "DELETE FROM messages WHERE log = ? AND sequence < ? AND is_expiring",
+        "DELETE FROM file_chunks WHERE log = ? AND sequence < ?",
     ];
     statements.iter().try_for_each(|sql| connection.prepare_cached(sql)?.execute((encode_log(log), end)).map(drop))
 }

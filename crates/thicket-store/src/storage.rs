@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use rusqlite::{Connection, params};
 use thicket_core::directory::Account;
 use thicket_core::{
-    AcknowledgementState, Delivery, Gap, HistoryQuery, LogId, Message, MessageId, MessageKind, Order, Priority,
+    AcknowledgementState, Delivery, FileId, Gap, HistoryQuery, LogId, Message, MessageId, MessageKind, Order, Priority,
     RANK_CLOCK_SHIFT, RANK_ORIGIN_SHIFT, RecoveryEvent, RecoveryState, Relation, RoomId, SendOrder, ServerId,
-    StateEntry, Storage, StorageError, StoredAcknowledgement,
+    StateEntry, Storage, StorageError, StoredAcknowledgement, StoredChunk,
 };
 
 use crate::client::{accounts, room_requests, rooms};
@@ -29,7 +29,9 @@ use crate::rows::{
     encode_log, update_message,
 };
 use crate::timeline::{GAP_ROOM, PREVIEW_DELIVERY, find_preview_position};
-use crate::{DATABASE_FILE_NAME, OpenError, ReaderPool, ServerIdentity, relations, restored_messages, tombstones};
+use crate::{
+    DATABASE_FILE_NAME, OpenError, ReaderPool, ServerIdentity, files, relations, restored_messages, tombstones,
+};
 
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(5);
 /// The node's thread waits this long for readers to finish, and otherwise tries again after the interval. The timeout doubles
@@ -578,6 +580,29 @@ impl Storage for SqliteStorage {
 
     fn find_restored_message(&mut self, logs: RangeInclusive<LogId>) -> Result<Option<MessageId>, StorageError> {
         self.read(|connection| restored_messages::find_message(connection, logs))
+    }
+
+    fn put_file_chunk(&mut self, file: FileId, chunk: &StoredChunk) -> Result<(), StorageError> {
+        self.write(|connection| files::put_chunk(connection, file, chunk))
+    }
+
+    fn read_file_chunks(&mut self, file: FileId) -> Result<Vec<StoredChunk>, StorageError> {
+        self.read(|connection| files::read_chunks(connection, file))
+    }
+
+    fn delete_file(&mut self, file: FileId) -> Result<(), StorageError> {
+        self.write(|connection| files::delete_file(connection, file))
+    }
+
+    fn delete_cached_files(&mut self, id: MessageId) -> Result<(), StorageError> {
+        if self.write(|connection| files::delete_message_files(connection, id, true))? > 0 {
+            self.request_log_truncation();
+        }
+        Ok(())
+    }
+
+    fn trim_file_cache(&mut self, max_bytes: u64) -> Result<(), StorageError> {
+        self.write(|connection| files::trim_cache(connection, max_bytes))
     }
 
     fn commit(&mut self) -> Result<(), StorageError> {

@@ -1,4 +1,4 @@
-//! Erases the text of a withdrawn message.
+//! Erases the text and the file of a withdrawn message.
 
 use rusqlite::{Connection, OptionalExtension, Result, params};
 use thicket_core::{Message, Payload};
@@ -9,6 +9,7 @@ use crate::timeline::PREVIEW_DELIVERY;
 
 /// Replaces the message that has the ID of `tombstone`, which is in the form that crosses the links.
 pub(crate) fn replace_message(connection: &Connection, tombstone: &Message) -> Result<()> {
+    crate::files::delete_message_files(connection, tombstone.id, false)?;
     let key = params![encode_log(tombstone.id.log), tombstone.id.sequence];
     let sql = format!("SELECT {MESSAGE_COLUMNS}, id, timeline_position FROM messages WHERE log = ? AND sequence = ?");
     let row = connection.prepare_cached(&sql)?.query_row(key, |row| {

@@ -1,5 +1,6 @@
 //! Identifiers, messages and hints.
 
+mod file;
 mod properties;
 mod room_id;
 
@@ -7,6 +8,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
+pub use file::*;
 pub use room_id::RoomId;
 use serde::{Deserialize, Serialize};
 
@@ -63,6 +65,7 @@ pub struct MessageId {
 
 impl MessageId {
     pub const MIN: Self = Self { log: LogId { origin: ServerId(0), incarnation: 0 }, sequence: 0 };
+    pub const MAX: Self = Self { log: LogId { origin: ServerId(u16::MAX), incarnation: u32::MAX }, sequence: u32::MAX };
 }
 
 impl fmt::Display for MessageId {
@@ -132,9 +135,11 @@ impl MessageKind {
     pub const ACKNOWLEDGEMENT_LIST: Self = Self::Extension(7);
     /// Asks the origin of its target for an [`Self::ACKNOWLEDGEMENT_LIST`].
     pub const ACKNOWLEDGEMENT_QUERY: Self = Self::Extension(8);
+    /// An [attachment](Message::get_attachment), and its caption as text.
+    pub const FILE: Self = Self::Extension(26);
 
     pub fn has_text(self) -> bool {
-        matches!(self, Self::Text | Self::REPLY | Self::CORRECTION)
+        matches!(self, Self::Text | Self::REPLY | Self::CORRECTION | Self::FILE)
     }
 
     pub fn is_revision(self) -> bool {
@@ -157,7 +162,7 @@ impl MessageKind {
 
     /// Returns whether the payload may end within a byte.
     pub fn has_bit_payload(self) -> bool {
-        matches!(self, Self::Text | Self::USER_LIST | Self::FORM_ANSWER) || self.has_target()
+        matches!(self, Self::Text | Self::USER_LIST | Self::FORM_ANSWER | Self::FILE) || self.has_target()
     }
 
     /// Asks a server for a list of its users.

@@ -6,14 +6,15 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
+use super::files::MemoryFiles;
 use super::relations::TargetIndex;
 use super::state_journal::StateJournal;
 use super::undo_map::UndoMap;
 use super::{
     Account, AcknowledgementState, HistoryQuery, Order, RecoveryEvent, RecoveryState, Relation, Rollback, SendOrder,
-    StateEntry, Storage, StorageError, StoredAcknowledgement,
+    StateEntry, Storage, StorageError, StoredAcknowledgement, StoredChunk,
 };
-use crate::message::{Delivery, Gap, LogId, Message, MessageId, MessageKind, RoomId, ServerId};
+use crate::message::{Delivery, FileId, Gap, LogId, Message, MessageId, MessageKind, RoomId, ServerId};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum TimelineEntry {
@@ -61,6 +62,7 @@ pub struct MemoryStorage {
     replaced_messages: Vec<Arc<Message>>,
     relations: TargetIndex<Relation>,
     acknowledgements: TargetIndex<(Order, StoredAcknowledgement)>,
+    files: MemoryFiles,
     recovery: Recovery,
     /// The value of `recovery` that the open transaction has replaced.
     replaced_recovery: Option<Recovery>,
@@ -89,6 +91,12 @@ impl MemoryStorage {
     /// Returns the number of logs of which a message has been inserted.
     pub fn count_messages(&self) -> usize {
         self.logs.values().map(Vec::len).sum()
+    }
+
+    /// Lists every stored chunk with its file.
+    pub fn list_file_chunks(&self) -> Vec<(FileId, StoredChunk)> {
+        let chunks = self.files.list_chunks(MessageId::MIN..=MessageId::MAX).into_iter();
+        chunks.map(|(file, _, chunk)| (file, chunk)).collect()
     }
 
     pub fn count_logs(&self) -> usize {
@@ -228,12 +236,16 @@ impl Storage for MemoryStorage {
         let is_deleted = |id: MessageId| id.log == log && id.sequence < end;
         self.relations.remove_values(|relation| is_deleted(relation.message));
         self.acknowledgements.remove_values(|(_, stored)| is_deleted(stored.carrier));
+        self.files.delete_chunks(MessageId { log, sequence: 0 }..=MessageId { log, sequence: end }, |file, _| {
+            is_deleted(file.message)
+        });
         Ok(())
     }
 
     fn replace_with_tombstone(&mut self, tombstone: &Arc<Message>) -> Result<(), StorageError> {
         let replaced = self.replace_message(tombstone.clone());
         self.replaced_messages.extend(replaced);
+        self.files.delete_chunks(tombstone.id..=tombstone.id, |_, _| true);
         Ok(())
     }
 
@@ -354,6 +366,31 @@ impl Storage for MemoryStorage {
         Ok(None)
     }
 
+    fn put_file_chunk(&mut self, file: FileId, chunk: &StoredChunk) -> Result<(), StorageError> {
+        self.files.put_chunk(file, chunk);
+        Ok(())
+    }
+
+    fn read_file_chunks(&mut self, file: FileId) -> Result<Vec<StoredChunk>, StorageError> {
+        let chunks = self.files.list_chunks(file.message..=file.message).into_iter();
+        Ok(chunks.filter(|(other, ..)| *other == file).map(|(.., chunk)| chunk).collect())
+    }
+
+    fn delete_file(&mut self, file: FileId) -> Result<(), StorageError> {
+        self.files.delete_chunks(file.message..=file.message, |other, _| other == file);
+        Ok(())
+    }
+
+    fn delete_cached_files(&mut self, id: MessageId) -> Result<(), StorageError> {
+        self.files.delete_chunks(id..=id, |_, chunk| chunk.is_cached);
+        Ok(())
+    }
+
+    fn trim_file_cache(&mut self, max_bytes: u64) -> Result<(), StorageError> {
+        self.files.trim_cache(max_bytes);
+        Ok(())
+    }
+
     fn commit(&mut self) -> Result<(), StorageError> {
         let has_writes = self.state.has_writes()
             || self.replaced_recovery.is_some()
@@ -363,6 +400,7 @@ impl Storage for MemoryStorage {
             || !self.uncommitted_deletions.is_empty()
             || !self.replaced_messages.is_empty()
             || self.relations.has_writes()
+            || self.files.chunks.has_writes()
             || self.acknowledgements.has_writes()
             || self.timeline.len() > self.committed_timeline_length;
         if self.is_full && has_writes {
@@ -376,6 +414,7 @@ impl Storage for MemoryStorage {
         self.replaced_ranks.clear();
         self.replaced_messages.clear();
         self.relations.commit();
+        self.files.chunks.commit();
         self.acknowledgements.commit();
         for row in self.uncommitted_deletions.drain(..).filter(|row| row.is_shown) {
             let is_match = |entry: &mut _| matches!(entry, TimelineEntry::Message(id, _) if *id == row.message.id);
@@ -411,6 +450,7 @@ impl Storage for MemoryStorage {
             self.replace_message(message);
         }
         self.relations.roll_back();
+        self.files.chunks.roll_back();
         self.acknowledgements.roll_back();
         for entry in self.timeline.split_off(self.committed_timeline_length) {
             if let TimelineEntry::Message(id, _) = entry

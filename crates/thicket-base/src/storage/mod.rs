@@ -1,6 +1,7 @@
 //! The interface to durable storage.
 
 mod account;
+mod files;
 mod latched;
 mod memory;
 mod recovery_state;
@@ -14,6 +15,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 pub use account::{ACCOUNT_ID_BITS, Account, AccountId};
+pub use files::{CHUNK_OVERHEAD_BYTES, StoredChunk};
 pub use latched::Store;
 pub use memory::{MemoryStorage, TimelineEntry};
 pub use recovery_state::{Finding, RecoveryEvent, RecoveryPhase, RecoveryState, Rollback};
@@ -22,7 +24,7 @@ pub use send_order::SendOrder;
 pub use state::{StateKey, StoredState, describe_damage};
 pub use state::{get_followed_rooms_key, parse_log_state_key};
 
-use crate::message::{Delivery, Gap, LogId, Message, MessageId, RoomId, ServerId};
+use crate::message::{Delivery, FileId, Gap, LogId, Message, MessageId, RoomId, ServerId};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("storage failed: {0}")]
@@ -114,10 +116,10 @@ pub trait Storage {
     fn show_gap(&mut self, gap: Gap) -> Result<(), StorageError>;
 
     /// Removes the messages of `log` below sequence number `end` whose kind [expires](crate::message::MessageKind::expires),
-    /// from the timeline too.
+    /// from the timeline too, and their files.
     fn delete_text(&mut self, log: LogId, end: u32) -> Result<(), StorageError>;
 
-    /// Replaces the stored message that has the ID of `tombstone`, and every copy of its text. It stays in the timeline.
+    /// Replaces the stored message that has the ID of `tombstone`, and deletes every copy of its text and its file. It stays in the timeline.
     fn replace_with_tombstone(&mut self, tombstone: &Arc<Message>) -> Result<(), StorageError>;
 
     /// Indexes a stored message by its `target`, unless it is indexed so already. Deleting the message deletes the entry.
@@ -173,6 +175,20 @@ pub trait Storage {
 
     /// Returns the lowest ID of `logs` in that queue.
     fn find_restored_message(&mut self, logs: RangeInclusive<LogId>) -> Result<Option<MessageId>, StorageError>;
+
+    /// Replaces the chunk of `file` that has the same offset, if any.
+    fn put_file_chunk(&mut self, file: FileId, chunk: &StoredChunk) -> Result<(), StorageError>;
+
+    /// Returns the chunks in ascending order of offset.
+    fn read_file_chunks(&mut self, file: FileId) -> Result<Vec<StoredChunk>, StorageError>;
+
+    fn delete_file(&mut self, file: FileId) -> Result<(), StorageError>;
+
+    /// Deletes the cached chunks of the files that name message `id`.
+    fn delete_cached_files(&mut self, id: MessageId) -> Result<(), StorageError>;
+
+    /// Deletes the oldest cached chunks until the others have at most `max_bytes`, with [`CHUNK_OVERHEAD_BYTES`] for each.
+    fn trim_file_cache(&mut self, max_bytes: u64) -> Result<(), StorageError>;
 
     /// Makes all writes of the open transaction durable, or none. Does nothing if no transaction is open.
     fn commit(&mut self) -> Result<(), StorageError>;

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{StateEntry, StorageError, Store};
-use crate::message::{LogId, MessageId, ServerId};
+use crate::message::{FileId, LogId, MessageId, ServerId};
 
 /// A build reads the state of earlier versions, and refuses that of later ones.
 const STATE_VERSION: u32 = 6;
@@ -81,6 +81,8 @@ pub enum StateKey {
     CarriedEnd(LogId),
     /// The scoped logs of this origin that are backfilled, although their audience does not contain this server.
     StrangerHistory(ServerId),
+    /// A user of this server waits for this file.
+    FileRequest(FileId),
 }
 
 impl StateKey {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::bits::{BitReader, BitWriter, DecodeError, DecodeResult};
 use super::fields::{read_room, read_sequence, read_server, write_room, write_server};
 use super::user_code::{read_user_name, write_user_name};
-use crate::message::{Acknowledgement, LogId, Message, MessageId, MessageKind, Payload, RoomId};
+use crate::message::{Acknowledgement, Attachment, LogId, Message, MessageId, MessageKind, Payload, RoomId};
 
 const DISTANCE_ORDER: u32 = 2;
 const SEQUENCE_ORDER: u32 = 8;
@@ -52,7 +52,11 @@ impl Message {
 
     /// Returns the coded text of this plaintext, or `None` if its kind has no text or its payload is malformed.
     pub fn get_text(&self) -> Option<Cow<'_, Payload>> {
-        if !self.kind.has_target() {
+        if self.kind == MessageKind::FILE {
+            let mut reader = BitReader::new(&self.payload);
+            Attachment::decode(self.id, &mut reader).ok()?;
+            return reader.read_payload(reader.get_remaining_bits()).ok().map(Cow::Owned);
+        } else if !self.kind.has_target() {
             let has_text = self.kind.has_text() || self.kind == MessageKind::USER_LIST;
             return has_text.then_some(Cow::Borrowed(&self.payload));
         }

@@ -14,6 +14,8 @@ pub enum BusyReason {
     Congestion,
     #[error("the links toward this room's servers are too congested for a message of this length; send a shorter one")]
     MessageLength,
+    #[error("this server is already fetching as many files as it can; cancel one, or wait for one to arrive")]
+    FileRequests,
 }
 
 pub struct Refusal {

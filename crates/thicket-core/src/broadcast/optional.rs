@@ -29,6 +29,15 @@ fn build_item(direction: Direction, station: usize, kind: u32, body: &Payload) -
     (writer.get_bit_count() <= MAX_PART_BITS).then(|| NetItem::Optional { kind, bits: writer.into_payload() })
 }
 
+/// Returns the item of a record for all receivers of a stream, or `None` if it exceeds [`MAX_PART_BITS`].
+fn build_announcement(kind: u32, body: &Payload) -> Option<NetItem> {
+    let mut writer = BitWriter::default();
+    writer.write_golomb(kind, 0);
+    writer.write_payload(body);
+    (writer.get_bit_count() <= MAX_PART_BITS)
+        .then(|| NetItem::Optional { kind: ANNOUNCEMENT_KIND, bits: writer.into_payload() })
+}
+
 /// Appends the optional `item`, or puts it at the index of a queued one that has its kind and its first `key_bits`.
 pub(super) fn replace_item(queue: &mut VecDeque<NetItem>, item: NetItem, key_bits: usize) {
     let read_key = |item: &NetItem| match item {
@@ -95,13 +104,20 @@ impl Broadcaster {
 
     /// Queues a record for the parent or all children on `net` ahead of the messages, or drops it if it exceeds [`MAX_PART_BITS`].
     pub fn enqueue_announcement(&mut self, net: NetId, direction: Direction, kind: u32, body: &Payload) {
-        let mut writer = BitWriter::default();
-        writer.write_golomb(kind, 0);
-        writer.write_payload(body);
-        let bits = writer.into_payload();
-        let outgoing = self.get_outgoing_mut(StreamId { net, direction });
-        if let Some(outgoing) = outgoing.filter(|_| bits.bit_count <= MAX_PART_BITS) {
-            outgoing.control.push_back(Control::Item(NetItem::Optional { kind: ANNOUNCEMENT_KIND, bits }));
+        if let Some(outgoing) = self.get_outgoing_mut(StreamId { net, direction }) {
+            outgoing.control.extend(build_announcement(kind, body).map(Control::Item));
+        }
+    }
+
+    /// Returns whether `stream` exists, and has sent all records of [`Self::enqueue_background`].
+    pub fn has_background_space(&self, stream: StreamId) -> bool {
+        self.get_outgoing(stream).is_some_and(|outgoing| outgoing.background.is_empty())
+    }
+
+    /// Like [`Self::enqueue_announcement`], but behind everything else.
+    pub fn enqueue_background(&mut self, stream: StreamId, kind: u32, body: &Payload) {
+        if let Some(outgoing) = self.get_outgoing_mut(stream) {
+            outgoing.background.extend(build_announcement(kind, body));
         }
     }
 

@@ -83,8 +83,8 @@ impl Engine {
     ) {
         // After a disk loss, a room may lack members that it had when a message was sent.
         let are_rooms_known = !(self.directory.is_recovering() || self.logs.is_rolled_back() && self.is_catching_up());
-        let (server_index_end, has_backlog) = (self.get_server_index_end(), self.catch_up.is_active());
-        let Self { config, links, logs, forest, broadcaster, directory, durability, reachability, .. } = self;
+        let (server_index_end, view) = (self.get_server_index_end(), build_durability_view!(self, now));
+        let (config, logs, directory) = (&self.config, &self.logs, &self.directory);
         let list_servers = || (0..server_index_end).map(|index| ServerId(index as u16));
         let list_members = |room: RoomId, priority| {
             let federation = &config.federation;
@@ -111,19 +111,7 @@ impl Engine {
             let servers = members.iter().chain(&addressing.recipients).copied();
             servers.filter(|&server| server != config.server && !logs.is_server_retired(server)).collect()
         };
-        let unreachable_servers = reachability.list_unreachable_servers();
-        let view = DurabilityView {
-            now,
-            config,
-            links,
-            logs,
-            forest,
-            broadcaster,
-            has_backlog,
-            server_index_end,
-            unreachable_servers,
-        };
-        for action in operation(durability, &view, store, &mut list_recipients) {
+        for action in operation(&mut self.durability, &view, store, &mut list_recipients) {
             self.apply_durability_action(now, store, action);
         }
     }

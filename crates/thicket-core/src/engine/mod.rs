@@ -16,6 +16,23 @@ macro_rules! build_view {
     };
 }
 
+/// Like [`build_view`], for a [`DurabilityView`](crate::durability::DurabilityView).
+macro_rules! build_durability_view {
+    ($engine:expr, $now:expr) => {
+        crate::durability::DurabilityView {
+            now: $now,
+            has_backlog: $engine.catch_up.is_active(),
+            server_index_end: $engine.get_server_index_end(),
+            unreachable_servers: $engine.reachability.list_unreachable_servers(),
+            config: &$engine.config,
+            links: &$engine.links,
+            logs: &$engine.logs,
+            forest: &$engine.forest,
+            broadcaster: &$engine.broadcaster,
+        }
+    };
+}
+
 mod acknowledgements;
 mod answers;
 mod bundles;
@@ -24,6 +41,7 @@ mod collection;
 mod completeness;
 mod delays;
 mod durability;
+mod files;
 mod forms;
 mod freshness;
 mod health;
@@ -67,6 +85,7 @@ use crate::config::Config;
 use crate::directory::Directory;
 use crate::durability::Durability;
 use crate::event::Event;
+use crate::files::Files;
 use crate::health::{BacklogReports, DelayReports, Freshness, LagReports, Reachability, ReportPeer, Survey};
 use crate::hints::Hints;
 use crate::link::Links;
@@ -109,6 +128,7 @@ pub(crate) struct Engine {
     broadcaster: Broadcaster,
     durability: Durability,
     hints: Hints,
+    pub files: Files,
     catch_up: CatchUp,
     collection: Collection,
     answers: Answers,
@@ -174,6 +194,7 @@ impl Engine {
             outdated_enclosures: BTreeMap::new(),
             spreading: Spreading::default(),
             hints: Hints::new(&config),
+            files: Files::load(now, &stored, store),
             receipts: ReceiptQueries::default(),
             config,
             rng,
@@ -199,6 +220,7 @@ impl Engine {
         self.forest.remove_neighbor(now, link);
         self.end_reports(ReportPeer::Link(link));
         self.survey.end_session(Neighbor::Link(link));
+        self.files.end_sessions(|neighbor| neighbor == Neighbor::Link(link));
         self.admission.signal.end_session(link);
         for (log, pending) in self.replicator.end_session(link, self.config.federation.redundancy) {
             self.logs.get_absent_needs(log).union_with(&pending);
@@ -264,6 +286,7 @@ impl Engine {
             self.links.enqueue_record(link, record);
         }
         self.send_receipt_records(now, store);
+        self.review_files(now, store);
         self.forest.delayed_share = self.admission.signal.get_delayed_share();
         self.update_shedding(now);
         self.events.extend(self.hints.take_dropped_count().map(Event::HintsDropped));
@@ -331,6 +354,7 @@ impl Engine {
         let contents =
             self.call_replicator(now, store, |replicator, view| replicator.fill_frame(view, link, &mut frame));
         self.hints.fill_frame(&build_view!(self, now, store), &self.replicator, link, &mut frame);
+        self.files.fill_frame(now, &self.links, link, &mut frame, |other| self.replicator.get_waiting_time(other));
         if contents.catch_up_count >= MIN_BULK_MESSAGES {
             self.links[link].path.record_bulk_frame(now);
         }
@@ -343,7 +367,9 @@ impl Engine {
     }
 
     fn find_next_sender(&self, now: Instant) -> Option<(Instant, LinkId)> {
-        let get_data_time = |link| self.replicator.get_waiting_time(link).min(self.hints.get_due_time(link));
+        let get_data_time = |link| {
+            self.replicator.get_waiting_time(link).min(self.hints.get_due_time(link)).min(self.files.get_due_time(link))
+        };
         self.links.find_next_sender(now, get_data_time, |link| self.replicator.get_urgent_waiting_time(link))
     }
 
@@ -358,6 +384,7 @@ impl Engine {
             .min(self.directory.get_timeout())
             .min(self.collection.review_at)
             .min(self.restore_at)
+            .min(self.files.review_at)
             .max(now)
     }
 }

@@ -17,6 +17,7 @@ use crate::room_set::RoomSet;
 use crate::storage::Store;
 use crate::time::Instant;
 use crate::wire::durability::NET_DURABILITY_KIND;
+use crate::wire::file::NET_FILE_KIND;
 use crate::wire::net_frame::Direction;
 use crate::wire::receipt::decode_net_receipt;
 
@@ -75,12 +76,14 @@ impl Engine {
                 NetEvent::ParentChanged { net, parent } => {
                     self.broadcaster.set_parent(&view, net, parent);
                     self.end_reports(ReportPeer::NetParent(net));
+                    self.end_parent_file_session(net);
                     if let Some(station) = parent {
                         self.durability.start_session(now, self.config.nets[net.0].stations[station].server);
                     }
                 }
                 NetEvent::ChildJoined { net, station } => {
                     self.broadcaster.add_child(&view, net, station);
+                    self.files.end_sessions(|neighbor| neighbor == Neighbor::Net(NetPeer { net, station }));
                     self.durability.start_session(now, self.config.nets[net.0].stations[station].server);
                     self.reachability.repeat_report(ReportPeer::NetChildren(net));
                     self.backlog_reports.repeat_report(ReportPeer::NetChildren(net));
@@ -94,6 +97,7 @@ impl Engine {
                         self.forest.record_child_absence(now, child, &servers);
                     }
                     self.broadcaster.remove_child(net, station);
+                    self.files.end_sessions(|neighbor| neighbor == Neighbor::Net(NetPeer { net, station }));
                     self.end_reports(ReportPeer::NetChild(NetPeer { net, station }));
                 }
                 NetEvent::CatchUpRestarted { net } => self.broadcaster.restart_bulk_reader(net),
@@ -167,6 +171,10 @@ impl Engine {
                 // A malformed record is ignored, since its length is known and no decision depends on it.
                 Action::Optional { peer, kind: NET_DURABILITY_KIND, body } => {
                     self.handle_durability_record(now, store, Neighbor::Net(peer), &body).ok();
+                }
+                Action::Optional { peer, kind: NET_FILE_KIND, body }
+                | Action::Announcement { peer, kind: NET_FILE_KIND, body, .. } => {
+                    self.handle_file_record(now, store, Neighbor::Net(peer), &body).ok();
                 }
                 Action::Optional { peer, kind, body } => {
                     self.handle_survey_record(now, Neighbor::Net(peer), kind, &body).ok();

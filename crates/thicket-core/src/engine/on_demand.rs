@@ -12,7 +12,7 @@ impl Engine {
         self.call_replicator(now, store, |replicator, view| replicator.discard_exhausted_scans(view, link));
         let (data_at, urgent_at) =
             (self.replicator.get_waiting_time(link), self.replicator.get_urgent_waiting_time(link));
-        self.links.get_demand(now, link, data_at, urgent_at)
+        self.links.get_demand(now, link, data_at.min(self.files.get_due_time(link)), urgent_at)
     }
 
     pub fn poll_link_transmit(&mut self, now: Instant, store: &mut Store, link: LinkId) -> Option<Transmit> {

@@ -12,6 +12,7 @@ use crate::wire::bits::{BitReader, DecodeResult};
 use crate::wire::control::{Record, TreeRecord};
 use crate::wire::durability::LINK_DURABILITY_KIND;
 use crate::wire::expiry::{EXPIRY_KIND, decode_expiry};
+use crate::wire::file::{Chunk, FileRecord, LINK_FILE_KIND};
 use crate::wire::link_name::{LINK_NAME_KIND, LinkName};
 use crate::wire::vouched::VOUCHED_KIND;
 
@@ -80,6 +81,7 @@ impl Engine {
             self.call_replicator(now, store, |replicator, view| {
                 replicator.handle_outcomes(view, link, &summary.outcomes)
             });
+            self.files.handle_outcomes(link, &summary.outcomes);
         }
         for body in &summary.bodies {
             for batch in &body.batches {
@@ -112,6 +114,10 @@ impl Engine {
         data: &Payload,
         arrivals: &mut Vec<MessageId>,
     ) -> DecodeResult<()> {
+        if let Some(chunk) = Chunk::decode_section(data)? {
+            self.files.handle_record(now, store, Neighbor::Link(link), FileRecord::Chunk(chunk));
+            return Ok(());
+        }
         let (Some(session), mut reader) = (self.replicator.get_session_mut(link), BitReader::new(data)) else {
             return Ok(());
         };
@@ -138,6 +144,9 @@ impl Engine {
             }
             (Record::Optional { kind: LINK_DURABILITY_KIND, body }, _) => {
                 self.handle_durability_record(now, store, Neighbor::Link(link), &body)?
+            }
+            (Record::Optional { kind: LINK_FILE_KIND, body }, _) => {
+                self.handle_file_record(now, store, Neighbor::Link(link), &body)?
             }
             (Record::Optional { kind: VOUCHED_KIND, body }, _) => self.handle_vouched_record(&body)?,
             (Record::Optional { kind: LINK_NAME_KIND, body }, _) => {

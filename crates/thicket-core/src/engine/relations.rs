@@ -44,6 +44,9 @@ impl Engine {
     /// Applies the newly `stored` message without waiting for its turn, since it may be held for hours or only relayed.
     /// Returns it, or its tombstone.
     pub(super) fn apply_stored_message(&mut self, store: &mut Store, stored: &Arc<Message>) -> Arc<Message> {
+        if stored.kind == MessageKind::TOMBSTONE {
+            self.files.erase_files(store, stored.id);
+        }
         let is_indexed = matches!(stored.kind, MessageKind::CORRECTION | MessageKind::WITHDRAWAL);
         let plaintext = is_indexed.then(|| self.directory.preview_message(stored)).flatten();
         self.apply_relations(store, stored, plaintext.as_deref()).unwrap_or_else(|| stored.clone())
@@ -122,7 +125,10 @@ impl Engine {
         let enclosures = list_relations(store, id, MessageKind::ROOM_HISTORY).into_iter();
         self.outdated_enclosures
             .extend(enclosures.filter(|other| other.room == room).map(|other| (other.message, room)));
-        let stored = store.read_message(id)?;
+        let Some(stored) = store.read_message(id) else {
+            self.files.erase_files(store, id);
+            return None;
+        };
         if !stored.kind.has_text() {
             return (stored.kind == MessageKind::TOMBSTONE).then_some(stored);
         }
@@ -132,6 +138,7 @@ impl Engine {
     fn replace_with_tombstone(&mut self, store: &mut Store, stored: &Message, room: RoomId) -> Option<Arc<Message>> {
         let tombstone = Arc::new(self.directory.build_tombstone(stored, room)?);
         store.run_operation(|storage| storage.replace_with_tombstone(&tombstone));
+        self.files.erase_files(store, stored.id);
         Some(tombstone)
     }
 

@@ -36,6 +36,7 @@ struct FrameFill {
     has_content: bool,
     /// No typical message would have fitted, so more are likely to be waiting.
     is_full: bool,
+    is_background: bool,
 }
 
 pub struct Link {
@@ -466,7 +467,11 @@ impl Link {
         // An alternating peer takes its turn only if it has something to answer.
         let is_request = is_request || frame.has_content() && self.turns.is_alternating(now);
         let is_full = frame.body.get_bit_count() + TYPICAL_MESSAGE_BITS > frame.target_bits;
-        self.last_fill = FrameFill { has_content: frame.has_content(), is_full: is_full && frame.has_content() };
+        self.last_fill = FrameFill {
+            has_content: frame.has_content(),
+            is_full: is_full && frame.has_content(),
+            is_background: frame.is_background,
+        };
         let (datagram, bit_counts) =
             session.finish_frame(&self.path, self.turns.get_start_time(&self.path, now), frame, is_request);
         self.counters.sent_bits.add_counts(&bit_counts);
@@ -499,7 +504,7 @@ impl Link {
         let modem_pacer = modem.as_mut().map(|modem| (modem_s, &mut modem.pacer));
         for (airtime_s, pacer) in std::iter::once((link_s, &mut self.pacer)).chain(modem_pacer) {
             pacer.record_offer(now, wire_bytes, airtime_s);
-            if self.last_fill.has_content {
+            if self.last_fill.has_content && !self.last_fill.is_background {
                 pacer.record_content(now, airtime_s);
             }
         }

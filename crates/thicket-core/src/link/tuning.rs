@@ -438,3 +438,6 @@ pub const MIN_RELAY_BPS: f64 = 1000.0;
 pub const MAX_EXTRA_PEERS: usize = 3;
 /// A node releases slow peers only for this long after its start. A later session may be the peer's only way in.
 pub const RELEASE_PERIOD_S: f64 = 600.0;
+
+/// From this loss on, the recovery of lost frames decides the 99th percentile of latency, so background frames wait for it.
+pub const MIN_NOTICEABLE_LOSS: f64 = 0.005;

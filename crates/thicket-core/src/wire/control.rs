@@ -45,7 +45,8 @@ pub enum Record {
 impl Record {
     /// Returns whether no message waits for the record, so that its loss need not be detected quickly.
     pub fn is_advisory(&self) -> bool {
-        matches!(self, Self::Modem(_) | Self::Load(_) | Self::Optional { .. } | Self::Tree(_, TreeRecord::Summary(_)))
+        matches!(self, Self::Modem(_) | Self::Load(_) | Self::Tree(_, TreeRecord::Summary(_)))
+            || matches!(self, Self::Optional { kind, .. } if *kind != super::file::LINK_FILE_KIND)
     }
 }
 

@@ -8,6 +8,7 @@ pub mod descriptor;
 pub mod destination;
 pub mod durability;
 pub mod expiry;
+pub mod file;
 #[cfg(test)]
 mod fixtures;
 pub mod frame;
@@ -35,7 +36,7 @@ pub mod user_table;
 pub mod vouched;
 pub mod window_code;
 
-pub use thicket_base::wire::{bits, field_model, fields, relation, user_code};
+pub use thicket_base::wire::{attachment, bits, field_model, fields, relation, user_code};
 
 /// Sent in the first control record of each session. The handshake, the frame header and the start of that record
 /// are the same in all versions, so that a mismatch can be reported.

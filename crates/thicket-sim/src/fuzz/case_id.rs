@@ -34,6 +34,8 @@ pub enum GeneratorVersion {
     LargeRooms,
     /// Adds scoped logs, which otherwise need hundreds of servers.
     Scopes,
+    /// Adds files.
+    Files,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,11 +48,18 @@ pub struct CaseId {
 impl CaseId {
     /// Uses the latest version of the generator.
     pub fn new(seed: u64, mode: FuzzMode) -> Self {
-        Self { seed, mode, version: GeneratorVersion::Scopes }
+        Self { seed, mode, version: GeneratorVersion::Files }
     }
 
     pub(super) fn has_room_changes(self) -> bool {
         self.mode == FuzzMode::Rooms || self.seed % 4 == 3
+    }
+
+    /// No such case changes rooms or the roster.
+    pub(super) fn has_files(self) -> bool {
+        self.version >= GeneratorVersion::Files
+            && self.seed % 4 == 1
+            && matches!(self.mode, FuzzMode::Faults | FuzzMode::Nets | FuzzMode::Fades)
     }
 
     pub(super) fn has_status_checks(self) -> bool {

@@ -8,6 +8,7 @@ mod convergence;
 mod copies;
 mod fades;
 mod faults;
+mod files;
 mod history_checks;
 mod random;
 mod relation_checks;
@@ -64,6 +65,8 @@ pub enum FuzzFailure {
     Rooms(String),
     #[error("roster changes: {0}")]
     Roster(String),
+    #[error("files: {0}")]
+    Files(String),
     #[error("out of scope: {0}")]
     OutOfScope(String),
     #[error("panic: {0}")]
@@ -158,6 +161,9 @@ impl FuzzCase {
             }
             if self.id.has_roster_changes() {
                 roster::run_roster_changes(&mut simulator, self.options.seed)?;
+            }
+            if self.id.has_files() {
+                files::run_file_transfers(&mut simulator, self.options.seed)?;
             }
             match self.id.mode {
                 FuzzMode::Faults | FuzzMode::Rooms | FuzzMode::Nets | FuzzMode::Fades => {

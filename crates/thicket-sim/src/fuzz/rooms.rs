@@ -98,6 +98,24 @@ pub(super) fn run_room_changes(simulator: &mut Simulator, case: CaseId) -> Resul
     driver.checker.check_history(driver.simulator, &driver.relations.list_withdrawn_ids()).map_err(FuzzFailure::Rooms)
 }
 
+/// Returns `None` unless `operation` has succeeded and is durable, and otherwise its result and the last message that it has stored.
+pub(super) fn commit_operation<T>(
+    simulator: &mut Simulator,
+    node: usize,
+    operation: impl FnOnce(&mut Node<Disk>, Instant) -> Result<T, SendError>,
+) -> Result<Option<(T, Option<MessageId>)>, SimulationError> {
+    let result = simulator.call_node(node, |core, now| {
+        let output = operation(core, now).ok()?;
+        let last_id = core.get_storage().contents.get_last_uncommitted_message();
+        core.commit(now).ok().map(|()| (output, last_id))
+    });
+    let result = result?.flatten();
+    if let Some((_, Some(id))) = result {
+        simulator.record_log_use(id);
+    }
+    Ok(result)
+}
+
 impl RoomDriver<'_, '_> {
     fn advance_time(&mut self, interval_us: u64) -> Result<(), FuzzFailure> {
         self.simulator.run_until_time(self.simulator.get_time_us() + interval_us)?;
@@ -137,16 +155,7 @@ impl RoomDriver<'_, '_> {
         node: usize,
         operation: impl FnOnce(&mut Node<Disk>, Instant) -> Result<T, SendError>,
     ) -> Result<Option<(T, Option<MessageId>)>, SimulationError> {
-        let result = self.simulator.call_node(node, |core, now| {
-            let output = operation(core, now).ok()?;
-            let last_id = core.get_storage().contents.get_last_uncommitted_message();
-            core.commit(now).ok().map(|()| (output, last_id))
-        });
-        let result = result?.flatten();
-        if let Some((_, Some(id))) = result {
-            self.simulator.record_log_use(id);
-        }
-        Ok(result)
+        commit_operation(self.simulator, node, operation)
     }
 
     fn draw_user(&mut self) -> UserId {

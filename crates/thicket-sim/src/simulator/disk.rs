@@ -6,8 +6,9 @@ use std::sync::{Arc, Mutex};
 
 use rustc_hash::FxHashMap;
 use thicket_core::{
-    AcknowledgementState, Delivery, Gap, LogId, MemoryStorage, Message, MessageId, MessageKind, Order, RecoveryEvent,
-    RecoveryState, Relation, RoomId, SendOrder, ServerId, StateEntry, Storage, StorageError, StoredAcknowledgement,
+    AcknowledgementState, Delivery, FileId, Gap, LogId, MemoryStorage, Message, MessageId, MessageKind, Order,
+    RecoveryEvent, RecoveryState, Relation, RoomId, SendOrder, ServerId, StateEntry, Storage, StorageError,
+    StoredAcknowledgement, StoredChunk,
 };
 
 use super::gaps::SEARCH_PERIOD_US;
@@ -190,6 +191,26 @@ impl Storage for Disk {
 
     fn find_restored_message(&mut self, logs: RangeInclusive<LogId>) -> Result<Option<MessageId>, StorageError> {
         self.contents.find_restored_message(logs)
+    }
+
+    fn put_file_chunk(&mut self, file: FileId, chunk: &StoredChunk) -> Result<(), StorageError> {
+        self.contents.put_file_chunk(file, chunk)
+    }
+
+    fn read_file_chunks(&mut self, file: FileId) -> Result<Vec<StoredChunk>, StorageError> {
+        self.contents.read_file_chunks(file)
+    }
+
+    fn delete_file(&mut self, file: FileId) -> Result<(), StorageError> {
+        self.contents.delete_file(file)
+    }
+
+    fn delete_cached_files(&mut self, id: MessageId) -> Result<(), StorageError> {
+        self.contents.delete_cached_files(id)
+    }
+
+    fn trim_file_cache(&mut self, max_bytes: u64) -> Result<(), StorageError> {
+        self.contents.trim_file_cache(max_bytes)
     }
 
     fn commit(&mut self) -> Result<(), StorageError> {

@@ -10,6 +10,7 @@ mod defective_nodes;
 mod disk_loss;
 mod fast_links;
 mod faults;
+mod files;
 mod forms;
 mod forwarding;
 mod freshness;

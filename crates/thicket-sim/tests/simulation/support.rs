@@ -3,9 +3,10 @@
 use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
-use thicket_core::{Event, Gap, LinkStatus, MessageId, TimelineEntry};
+use thicket_core::{Event, Gap, LinkStatus, Message, MessageId, TimelineEntry};
 use thicket_sim::checker::CheckResult;
 use thicket_sim::fuzz::{CaseId, FuzzCase, FuzzMode, GeneratorVersion, run_cases, run_to_convergence};
 use thicket_sim::scenario::{
@@ -192,6 +193,14 @@ impl EventLog {
     pub fn find_shown_id(&self, node: usize) -> Option<MessageId> {
         self.0.borrow().iter().find_map(|entry| match entry {
             (_, other, Event::Shown(message, _)) if *other == node => Some(message.id),
+            _ => None,
+        })
+    }
+
+    /// Returns the plaintext of message `id`, if `node` has shown it.
+    pub fn find_shown_message(&self, node: usize, id: MessageId) -> Option<Arc<Message>> {
+        self.0.borrow().iter().find_map(|entry| match entry {
+            (_, other, Event::Shown(message, _)) if *other == node && message.id == id => Some(message.clone()),
             _ => None,
         })
     }

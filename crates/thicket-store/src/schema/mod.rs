@@ -46,6 +46,7 @@ const MIGRATIONS: [&[&str]; 4] = [
         include_str!("version_5/reactions.sql"),
         include_str!("version_5/alerts.sql"),
         include_str!("version_5/forms.sql"),
+        include_str!("version_5/files.sql"),
         include_str!("version_5/previews.sql"),
     ],
 ];

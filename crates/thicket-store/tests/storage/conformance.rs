@@ -4,7 +4,8 @@ use proptest::prelude::*;
 use proptest::sample::select;
 use thicket_core::AcknowledgementState::{Confirmed, Delegated, Forwarded, Pending};
 use thicket_core::{
-    Acknowledgement, AcknowledgementState, Gap, MemoryStorage, Order, Relation, StoredAcknowledgement, TimelineEntry,
+    Acknowledgement, AcknowledgementState, CHUNK_OVERHEAD_BYTES, FileId, Gap, MemoryStorage, Order, Relation,
+    StoredAcknowledgement, StoredChunk, TimelineEntry,
 };
 use thicket_store::timeline::TimelineItem;
 
@@ -87,6 +88,50 @@ fn rollback_discards_only_uncommitted_writes() {
         assert_eq!(storage.load_state().unwrap(), []);
         assert!(storage.show_message(&create_message(1), Delivery::InOrder).unwrap());
     });
+}
+
+#[test]
+fn file_chunks_leave_the_cache_oldest_first_and_go_with_their_messages() {
+    check_both_stores(|storage| {
+        let files = [4, 3, 2, 1].map(|sequence| FileId {
+            message: MessageId { log: LOG, sequence },
+            byte_count: 99,
+            hash: [7; 12],
+        });
+        let count_chunks = |storage: &mut dyn Storage| files.map(|file| storage.read_file_chunks(file).unwrap().len());
+        for (file, is_cached) in files.into_iter().zip([false, true, true, false]) {
+            storage.insert_message(&create_message(file.message.sequence)).unwrap();
+            let chunks = [50, 0].map(|offset| StoredChunk { offset, bytes: vec![1; 36], is_cached });
+            chunks.iter().for_each(|chunk| storage.put_file_chunk(file, chunk).unwrap());
+            assert!(storage.read_file_chunks(file).unwrap().iter().eq(chunks.iter().rev()));
+        }
+        storage.commit().unwrap();
+        storage.trim_file_cache(3 * (36 + CHUNK_OVERHEAD_BYTES)).unwrap();
+        assert_eq!(count_chunks(storage), [2, 1, 2, 2]);
+        files.iter().for_each(|file| storage.delete_cached_files(file.message).unwrap());
+        assert_eq!(count_chunks(storage), [2, 0, 0, 2]);
+
+        storage.roll_back();
+        storage.delete_file(FileId { hash: [8; 12], ..files[1] }).unwrap();
+        storage.delete_file(files[2]).unwrap();
+        storage.delete_text(LOG, 3).unwrap();
+        let tombstone = Message { kind: MessageKind::TOMBSTONE, ..Message::clone(&create_message(4)) };
+        storage.replace_with_tombstone(&Arc::new(tombstone)).unwrap();
+        assert_eq!(count_chunks(storage), [0, 2, 0, 0]);
+    });
+}
+
+#[test]
+fn chunk_without_a_message_expires_with_the_messages_of_its_time() {
+    let (_directory, mut storage) = create_storage();
+    let files =
+        [0, 8, 9].map(|sequence| FileId { message: MessageId { log: LOG, sequence }, byte_count: 1, hash: [7; 12] });
+    for (sequence, file) in (0..).zip(files) {
+        commit_messages(&mut storage, sequence..sequence + 1);
+        storage.put_file_chunk(file, &StoredChunk { offset: 0, bytes: vec![1], is_cached: true }).unwrap();
+    }
+    storage.write(|connection| thicket_store::files::delete_old_chunks(connection, 2)).unwrap();
+    assert_eq!(files.map(|file| storage.read_file_chunks(file).unwrap().len()), [1, 0, 1]);
 }
 
 #[derive(Clone, Debug)]

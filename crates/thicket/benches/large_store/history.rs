@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use thicket_core::{
-    AcknowledgementState, Config, Delivery, Draft, Gap, Instant, LogId, MemoryStorage, Message, MessageId, MessageKind,
-    Node, Order, Priority, RecoveryEvent, RecoveryState, Relation, RoomId, SendOrder, ServerId, StateEntry, Storage,
-    StorageError, StoredAcknowledgement,
+    AcknowledgementState, Config, Delivery, Draft, FileId, Gap, Instant, LogId, MemoryStorage, Message, MessageId,
+    MessageKind, Node, Order, Priority, RecoveryEvent, RecoveryState, Relation, RoomId, SendOrder, ServerId,
+    StateEntry, Storage, StorageError, StoredAcknowledgement, StoredChunk,
 };
 use thicket_server::keys::generate_secret;
 use thicket_server::roster::Roster;
@@ -187,6 +187,26 @@ impl Storage for OriginStorage {
     }
 
     /// [`write_history`] commits the messages of all origins at once.
+    fn put_file_chunk(&mut self, file: FileId, chunk: &StoredChunk) -> Result<(), StorageError> {
+        self.contents.put_file_chunk(file, chunk)
+    }
+
+    fn read_file_chunks(&mut self, file: FileId) -> Result<Vec<StoredChunk>, StorageError> {
+        self.contents.read_file_chunks(file)
+    }
+
+    fn delete_file(&mut self, file: FileId) -> Result<(), StorageError> {
+        self.contents.delete_file(file)
+    }
+
+    fn delete_cached_files(&mut self, id: MessageId) -> Result<(), StorageError> {
+        self.contents.delete_cached_files(id)
+    }
+
+    fn trim_file_cache(&mut self, max_bytes: u64) -> Result<(), StorageError> {
+        self.contents.trim_file_cache(max_bytes)
+    }
+
     fn commit(&mut self) -> Result<(), StorageError> {
         self.contents.commit()
     }

@@ -101,6 +101,8 @@ pub struct Outgoing {
     pub control: VecDeque<Control>,
     /// Requests and queries, which wait behind live messages.
     pub requests_to_send: VecDeque<NetItem>,
+    /// The chunks of files, which wait behind all else.
+    pub background: VecDeque<NetItem>,
     pub live: BTreeMap<LogIndex, LiveRange>,
     pub requests: BTreeMap<LogIndex, Request>,
     pub queue: LiveQueue,
@@ -291,7 +293,7 @@ impl Outgoing {
                 + self.transfers.iter().map(Transfer::count_remaining_bits).sum::<usize>(),
             catch_up_bits: (name_count + self.requests_to_send.len()) * TYPICAL_ITEM_BITS
                 + self.copies.iter().map(|(_, message)| message.estimate_item_bits()).sum::<usize>()
-                + self.requests_to_send.iter().map(count_body_bits).sum::<usize>()
+                + self.requests_to_send.iter().chain(&self.background).map(count_body_bits).sum::<usize>()
                 + self.count_backlog_bits(view)
                 + self.count_requested_bits(view, !self.bulk.stations),
         }

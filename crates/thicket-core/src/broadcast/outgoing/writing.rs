@@ -37,6 +37,10 @@ impl Outgoing {
                 if std::mem::take(&mut self.catch_up_credit) > 0 || self.resume_deferred_transfer() {
                     continue;
                 }
+                if let Some(item) = self.background.pop_front() {
+                    self.writer.write_item(&item);
+                    continue;
+                }
                 self.writer.pad_symbol();
                 break;
             }

@@ -114,6 +114,11 @@ impl Pacer {
         })
     }
 
+    /// Returns whether a steady budget, if there is one, would waste the tokens that it gains from `now` on.
+    pub fn is_budget_full(&self, now: Instant) -> bool {
+        self.limits.get(1).is_none_or(|budget| budget.bucket.get_deficit_s(now) <= 0.0)
+    }
+
     /// Returns the rate that the line rate and the budget allow in the long run.
     pub fn get_sustained_bps(&self) -> f64 {
         self.limits.iter().map(|limit| limit.bytes_per_s * 8.0).fold(f64::INFINITY, f64::min)

@@ -56,6 +56,8 @@ pub struct Session {
     /// When the last frame with content started.
     content_at: Instant,
     tail_probe: Option<TailProbe>,
+    /// The end of the last frame that a message may be waiting for, or that protects such a frame.
+    critical_end_at: Instant,
     /// The number of frames below [`PADDED_FRAME_BYTES`] that were sent, or `None` once one has arrived.
     short_frame_count: Option<u32>,
     /// When a frame of the peer was last declared lost.
@@ -91,6 +93,7 @@ impl Session {
             needs_answer: false,
             content_at: now,
             tail_probe: None,
+            critical_end_at: now,
             short_frame_count: Some(0),
             declared_loss_at: None,
             next_widening_at: now,
@@ -184,6 +187,17 @@ impl Session {
 
     pub fn get_acknowledgement_time(&self) -> Instant {
         self.acknowledge_at
+    }
+
+    /// Returns whether the loss of a recent frame in either direction may yet need a probe, a report or a resend.
+    pub fn may_need_recovery(&self, path: &PathEstimate, now: Instant) -> bool {
+        let report_s = 2.0 * path.get_max_latency_s()
+            + path.get_airtime_s(EMPTY_FRAME_BYTES)
+            + path.compute_turn_s(EMPTY_FRAME_BYTES);
+        self.get_optional_frame_time() != Instant::NEVER
+            || now.get_seconds_since(self.critical_end_at) < report_s
+            || path.is_half_duplex()
+                && (!self.hole_timers.is_empty() || self.has_declared_loss(now, path.get_response_timeout_s()))
     }
 
     /// Returns when a frame is due that only speeds up loss recovery.

@@ -28,6 +28,8 @@ pub struct FrameBuilder {
     pub has_waiting_hints: bool,
     /// The data section runs to the end of the frame, so nothing may be appended.
     pub is_closed: bool,
+    /// No message waits for the content, so it gets no parity and no tail probe, and leaves the airtime spare for those of others.
+    pub is_background: bool,
     /// The bits of `body` by class.
     pub bit_counts: BitCounts,
     header: FrameHeader,
@@ -105,6 +107,7 @@ impl Session {
             has_data: false,
             has_waiting_hints: false,
             is_closed: false,
+            is_background: false,
         }
     }
 
@@ -128,7 +131,7 @@ impl Session {
     fn is_time_critical(&self, frame: &FrameBuilder) -> bool {
         let is_advisory =
             !frame.segments.is_empty() && frame.segments.iter().all(|&index| self.control.is_advisory(index));
-        frame.has_content() && (frame.has_data || !is_advisory)
+        frame.has_content() && !frame.is_background && (frame.has_data || !is_advisory)
     }
 
     /// Returns whether a frame that is sent anyway should carry a request that would soon need a frame of its own.
@@ -252,6 +255,9 @@ impl Session {
         ends_at: Instant,
         is_time_critical: bool,
     ) {
+        if is_time_critical || header.parity_mask != 0 || self.tail_probe.is_some() {
+            self.critical_end_at = ends_at;
+        }
         let first_undetectable = if starts_hole_timer(path, header) { number } else { self.sent.get_first_unexposed() };
         if header.parity_mask == 0 {
             self.tail_probe.take_if(|probe| probe.record_frame(path, first_undetectable, ends_at));
