@@ -61,6 +61,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [accounts.md](accounts.md) | Importing staff, devices, and passwords after a restore |
 | [survey.md](survey.md) | The view of all camps, and its cost |
 | [alerts.md](alerts.md) | Waking a phone through ntfy: topics, stored alerts, refills and their speed |
+| [files.md](files.md) | Photos and files on request: the codec, routing to the nearest holder, and keeping chunks from delaying text |
 | [forms.md](forms.md) | Definitions, compact encrypted answers, their replacement, and totals without a derived table |
 | [clients.md](clients.md) | Previews, unread messages, tabs, and what people are told about reachability and delay |
 

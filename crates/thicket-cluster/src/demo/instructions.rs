@@ -56,7 +56,7 @@ Or, from other terminals:
 {manifest_path} will list every camp's token, process ID and configuration file.
 ",
             form_instructions =
-                if self.has_form { form::format_instructions(program, &nodes[0], last) } else { String::new() },
+                if self.has_examples { form::format_instructions(program, &nodes[0], last) } else { String::new() },
             camp_count = nodes.len(),
             rates = format_range(|link| link.bps.into()),
             latencies = format_range(|link| f64::from(link.latency_ms) / 1000.0),

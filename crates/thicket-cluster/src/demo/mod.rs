@@ -4,6 +4,8 @@ mod accounts;
 mod federation;
 mod form;
 mod instructions;
+mod phone;
+mod photo;
 mod topology;
 
 use std::fs;
@@ -66,8 +68,10 @@ pub struct Demo {
     manifest: Manifest,
     /// The room that `manifest` names.
     room: RosterRoom,
-    /// Whether the first camp collects a daily count.
-    has_form: bool,
+    /// Whether the demo shows a form, a photo and alerts.
+    has_examples: bool,
+    /// The ntfy topic of the last camp's user.
+    topic_url: Option<String>,
     manifest_path: PathBuf,
     /// `None` after the process has exited.
     processes: Vec<Option<ServerProcess>>,
@@ -128,7 +132,8 @@ impl Demo {
             scenario,
             manifest: Manifest { room: room.name.clone(), link_socket, nodes },
             room,
-            has_form: federation.is_built_in(),
+            has_examples: federation.is_built_in(),
+            topic_url: None,
             manifest_path,
             processes,
             emulator,
@@ -150,8 +155,9 @@ impl Demo {
         Ok(())
     }
 
-    /// Waits until all servers agree on the root of every tree and have joined their net, and then posts the form and writes `demo.json`.
-    pub async fn wait_until_ready(&self) -> Result<()> {
+    /// Waits until all servers agree on the root of every tree and have joined their net, and then posts the examples and writes
+    /// `demo.json`. Returns the instructions for the examples, in which `program` is the path of `thicket`.
+    pub async fn wait_until_ready(&mut self, program: &Path) -> Result<String> {
         let (start_time, http_client) = (Instant::now(), create_http_client()?);
         let are_agreed = |roots: Vec<Option<_>>| roots.iter().all(Option::is_some) && roots.iter().all_equal();
         while !self.fetch_roots(&http_client).await.is_ok_and(are_agreed)
@@ -159,19 +165,33 @@ impl Demo {
         {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-        if self.has_form
-            && let Err(error) = form::post_form(&http_client, &self.manifest.nodes[0]).await
-        {
-            eprintln!("cannot post the demo's form: {error:#}");
-        }
+        let instructions = self.post_examples(&http_client, program).await.unwrap_or_else(|error| {
+            eprintln!("cannot post the demo's examples: {error:#}");
+            String::new()
+        });
         let temporary_path = self.manifest_path.with_added_extension("new");
         ignore_not_found(fs::remove_file(&temporary_path))?;
         create_private_file(&temporary_path, &serde_json::to_string_pretty(&self.manifest)?)?;
-        Ok(fs::rename(temporary_path, &self.manifest_path)?)
+        fs::rename(temporary_path, &self.manifest_path)?;
+        Ok(instructions)
     }
 
-    /// Answers link commands, and calls `report_exit` for each server that exits. Returns only if the emulator fails.
-    pub async fn supervise_servers(&mut self, report_exit: impl Fn(&ManifestNode, anyhow::Error)) -> Result<()> {
+    async fn post_examples(&mut self, http_client: &reqwest::Client, program: &Path) -> Result<String> {
+        let ([first, .., last], true) = (&self.manifest.nodes[..], self.has_examples) else { return Ok(String::new()) };
+        form::post_form(http_client, first).await?;
+        self.topic_url = Some(phone::create_topic(http_client, last).await?);
+        let photo = photo::format_instructions(program, first, last, &photo::post_photo(http_client, first).await?);
+        Ok(format!("\n{photo}\n{}\n", phone::format_instructions(program, &self.manifest.room, first, last)))
+    }
+
+    /// Answers link commands, calls `report_exit` for each server that exits, and `report_alert` with the title and the text of each
+    /// alert of the last camp's user. Returns only if the emulator fails.
+    pub async fn supervise_servers(
+        &mut self,
+        report_exit: impl Fn(&ManifestNode, anyhow::Error),
+        report_alert: impl Fn(&str, &str),
+    ) -> Result<()> {
+        let follow_alerts = phone::follow_alerts(self.topic_url.as_deref().unwrap_or_default(), report_alert);
         let watch_processes = async {
             loop {
                 for (node, process) in self.manifest.nodes.iter().zip(&mut self.processes) {
@@ -185,6 +205,7 @@ impl Demo {
         };
         tokio::select! {
             result = watch_processes => result,
+            () = follow_alerts, if self.topic_url.is_some() => Ok(()),
             result = self.control_socket.serve_commands(&self.scenario, &self.emulator) => result,
         }
     }

@@ -66,7 +66,7 @@ async fn send_message(
 ) -> Result<(StatusCode, Json<MessageReference>)> {
     let content = match reply_to {
         Some(target) => Content::from_relation(MessageKind::REPLY, &target, body, priority)?,
-        None => Content { body, priority, relation: None },
+        None => Content { body, priority, relation: None, file: None },
     };
     save_message(&service, &session, &path.room, &headers, content).await
 }

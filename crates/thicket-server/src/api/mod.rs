@@ -3,6 +3,7 @@
 mod account;
 mod alerts;
 mod events;
+mod files;
 mod forms;
 mod history;
 mod messages;
@@ -56,6 +57,7 @@ pub(crate) fn build_router(service: Arc<Service>) -> Router {
         messages::list_routes(),
         relations::list_routes(),
         forms::list_routes(),
+        files::list_routes(),
         history::list_routes(),
         search::list_routes(),
         events::list_routes(),

@@ -81,6 +81,13 @@ pub fn format_entry(session: &Session, room: RoomId, entry: &Entry, has_preview:
     [event].into_iter().chain(edits).chain(redactions).chain(notice).collect()
 }
 
+/// A client would download media unasked, so a file is only described.
+fn format_body(message: &MessageView) -> String {
+    let Some(file) = &message.file else { return message.body.clone() };
+    let caption = if message.body == file.get_default_body() { "" } else { &message.body };
+    format!("[{}: fetch it on this camp's Thicket page] {caption}", file.format_summary()).trim_end().to_owned()
+}
+
 /// Returns an event of its own, since a client would leave the message where the preview is if they shared an ID.
 pub fn format_preview(message: &MessageView) -> Event {
     let is_urgent = message.priority == Priority::Urgent;
@@ -89,7 +96,8 @@ pub fn format_preview(message: &MessageView) -> Event {
     fields.extend(is_urgent.then(|| ("m.mentions".to_owned(), json!({"room": true}))));
     let mark = if is_urgent { "[URGENT] " } else { "" };
     let mark = if message.corrects.is_some() { format!("{mark}[Correction] ") } else { mark.to_owned() };
-    let body = format!("{mark}[Preview: held until earlier messages from {} arrive] {}", message.origin, message.body);
+    let body =
+        format!("{mark}[Preview: held until earlier messages from {} arrive] {}", message.origin, format_body(message));
     Event {
         event_type: "m.room.message",
         event_id: format!("{PREVIEW_ID_PREFIX}{}", message.message_id),
@@ -134,7 +142,7 @@ pub fn format_text(message: &MessageView, is_previewed: bool) -> Event {
         timestamp_ms: message.edit_time_ms.unwrap_or(refine_timestamp_ms(message.sent_at_ms, message.shown_at_ms)),
         content: Content::Message {
             msgtype: if message.undecodable { "m.notice" } else { "m.text" },
-            body: message.body.clone(),
+            body: format_body(message),
             optional_fields: format_marks(message, is_previewed),
         },
         redacts: None,
@@ -161,7 +169,7 @@ fn format_marks(message: &MessageView, is_previewed: bool) -> Map<String, Value>
     if marks.iter().any(|(is_set, _)| *is_set) {
         let markup = maud::html! {
             @for (is_set, label) in marks { @if is_set { strong { "[" (label) "]" } " " } }
-            @for (index, line) in message.body.lines().enumerate() { @if index > 0 { br; } (line) }
+            @for (index, line) in format_body(message).lines().enumerate() { @if index > 0 { br; } (line) }
         };
         fields.insert("format".to_owned(), json!("org.matrix.custom.html"));
         fields.insert("formatted_body".to_owned(), json!(markup.into_string()));

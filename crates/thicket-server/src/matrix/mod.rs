@@ -65,7 +65,10 @@ pub(crate) fn build_router(service: Arc<Service>) -> Router {
 }
 
 fn describe_unsupported(method: Method, uri: OriginalUri) -> Json<Value> {
-    let message = format!("{method} {} is not supported: this server carries only plain text messages", uri.path());
+    let message = format!(
+        "{method} {} is not supported: this server carries only plain text messages for Matrix clients",
+        uri.path()
+    );
     Json(json!({"errcode": "M_UNRECOGNIZED", "error": message}))
 }
 
@@ -92,7 +95,9 @@ fn format_error(error: &Error) -> Value {
 
 /// Returns the error for a Matrix feature that the transport does not carry.
 fn refuse_feature(feature: impl std::fmt::Display) -> Error {
-    Error::Forbidden(format!("{feature} is not supported: this server carries only plain text messages"))
+    Error::Forbidden(format!(
+        "{feature} is not supported: this server carries only plain text messages for Matrix clients"
+    ))
 }
 
 fn build_empty_reply<T>(_: T) -> Json<Value> {

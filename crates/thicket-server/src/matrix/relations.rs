@@ -45,7 +45,7 @@ pub fn parse_message(
         (Some(relation_type), _) => return Err(refuse_feature(format_args!("rel_type {relation_type:?}"))),
         (None, Value::Null) => {
             let (body, priority) = parse_text(content, |body| body)?;
-            return Ok(service::Content { body, priority, relation: None });
+            return Ok(service::Content { body, priority, relation: None, file: None });
         }
         (None, reply) => (MessageKind::REPLY, get_target(reply)?, parse_text(content, remove_reply_fallback)?),
     };

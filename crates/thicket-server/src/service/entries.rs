@@ -8,7 +8,7 @@ use thicket_store::rusqlite::{self, Connection};
 use thicket_store::timeline::{self, GAP_ROOM, TimelineItem, TimelineQuery, TimelineRow};
 
 use super::profiles::find_display_name;
-use super::{Entry, GapView, History, Item, MessageView, Session, ViewCache, WithdrawalView};
+use super::{Entry, FileView, GapView, History, Item, MessageView, Session, ViewCache, WithdrawalView};
 
 pub(super) const MS_PER_MINUTE: u64 = 60_000;
 
@@ -119,6 +119,10 @@ impl History {
     ) -> rusqlite::Result<MessageView> {
         let (body, sent_message) =
             (self.read_body(connection, cache, message, position)?, self.find_sent_message(connection, message.id)?);
+        let file = message.get_attachment().map(FileView::new);
+        let body = body.map(|body| {
+            file.as_ref().filter(|_| body.is_empty()).map_or(body, |file| file.get_default_body().to_owned())
+        });
         let mut view = MessageView {
             message_id: message.id.to_string(),
             room: self.rooms.format_room(message.room),
@@ -134,6 +138,7 @@ impl History {
             history: false,
             order: None,
             previewed: false,
+            file,
             reply_to: None,
             corrects: None,
             corrections: Vec::new(),

@@ -82,6 +82,7 @@ fn list_notes(message: &MessageView) -> Vec<String> {
         (message.undecodable, "undecodable"),
     ];
     let relations = [
+        message.file.as_ref().map(|file| file.format_summary()),
         message.reply_to.as_ref().map(|target| format!("reply to {target}")),
         message.corrects.as_ref().map(|target| format!("corrects {target}")),
         message.corrections.last().map(|correction| format!("corrected by {}", correction.message_id)),

@@ -18,6 +18,7 @@ mod error;
 mod event_stream;
 mod export;
 mod feed;
+mod files;
 mod follower;
 pub(crate) mod forms;
 mod hints;
@@ -64,6 +65,8 @@ pub(crate) use event_stream::{EventStream, StreamCursor};
 pub(crate) use export::export_messages;
 use feed::Feed;
 pub(crate) use feed::{FeedPosition, Notice, Updates};
+use files::Files;
+pub(crate) use files::{FileStatusView, FileView};
 use forms::Forms;
 use hints::Hints;
 use history::History;
@@ -115,6 +118,7 @@ pub(crate) struct Service {
     pub hints: Hints,
     pub sender: Arc<Sender>,
     pub forms: Arc<Forms>,
+    pub files: Files,
     pub deliveries: Deliveries,
     pub acknowledgements: Arc<Acknowledgements>,
     pub alerts: Arc<Alerts>,
@@ -206,6 +210,7 @@ impl Service {
                 feed.clone(),
                 forms.clone(),
             )),
+            files: Files::new(context.node.clone(), authenticator.clone(), history.clone()),
             account_data: AccountData::new(database.clone(), feed.clone()),
             profiles: Profiles::new(context.server_id, database.clone()),
             status,

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::OptionFuture;
 use sha2::{Digest, Sha256};
 use thicket_codec::MAX_TEXT_BYTES;
-use thicket_core::{Draft, MessageId, MessageKind, Payload, Priority, RoomId, SendError};
+use thicket_core::{Draft, FileDraft, MessageId, MessageKind, Payload, Priority, RoomId, SendError};
 use thicket_store::client::messages::{self, SentMessage};
 use thicket_store::timeline;
 
@@ -41,15 +41,18 @@ pub struct Content {
     pub priority: Priority,
     /// The kind and the target of anything but plain text.
     pub relation: Option<(MessageKind, MessageId)>,
+    /// With this, `body` is a caption and may be empty.
+    pub file: Option<FileDraft>,
 }
 
 impl Content {
     pub fn from_relation(kind: MessageKind, target: &str, body: String, priority: Priority) -> Result<Self> {
-        Ok(Self { body, priority, relation: Some((kind, parse_message_id(target)?)) })
+        Ok(Self { body, priority, relation: Some((kind, parse_message_id(target)?)), file: None })
     }
 
     fn get_kind(&self) -> MessageKind {
-        self.relation.map_or(MessageKind::Text, |(kind, _)| kind)
+        let own_kind = if self.file.is_some() { MessageKind::FILE } else { MessageKind::Text };
+        self.relation.map_or(own_kind, |(kind, _)| kind)
     }
 }
 
@@ -75,7 +78,7 @@ pub(super) fn check_idempotency_key(key: Option<&str>) -> Result<()> {
 impl SendRequest {
     fn validate(&self) -> Result<()> {
         match self.content.body.len() {
-            0 if self.content.get_kind().has_text() => {
+            0 if self.content.get_kind().has_text() && self.content.file.is_none() => {
                 Err(Error::Invalid("body is \"\", but must not be empty".to_owned()))
             }
             ..=MAX_TEXT_BYTES => check_idempotency_key(self.idempotency_key.as_deref()),
@@ -87,11 +90,15 @@ impl SendRequest {
     }
 
     fn compute_hash(&self) -> i64 {
-        let Content { body, priority, relation } = &self.content;
+        let Content { body, priority, relation, file } = &self.content;
         let mut hasher = Sha256::new_with_prefix(self.room.0.to_be_bytes());
         // Plain text keeps the hash that earlier releases have stored, in which a 0 or a 1 follows the room.
         if let Some((MessageKind::Extension(number), target)) = relation {
             hasher.update(format!("{number} {target} "));
+        }
+        if let Some(FileDraft { name, content, .. }) = file {
+            hasher.update(format!("file {name:?} {} ", content.len()));
+            hasher.update(content);
         }
         let digest = hasher.chain_update([u8::from(*priority == Priority::Urgent)]).chain_update(body).finalize();
         i64::from_be_bytes(*digest.first_chunk().expect("a digest has 32 bytes"))
@@ -212,11 +219,18 @@ impl Sender {
     /// Returns the earlier message instead if the request's key has been used.
     async fn save_message(&self, session: &Session, request: SendRequest, request_hash: i64) -> Result<SentMessage> {
         let kind = request.content.get_kind();
-        let SendRequest { room, content: Content { body, priority, relation }, key_scope, idempotency_key, key_mode } =
-            request;
+        let SendRequest {
+            room,
+            content: Content { body, priority, relation, file },
+            key_scope,
+            idempotency_key,
+            key_mode,
+        } = request;
         let priority = if self.rooms.describe_joined_room(session, room)?.urgent { Priority::Urgent } else { priority };
         let (user, server_id) = (session.get_user()?.clone(), self.context.server_id);
-        let (is_keyed_text, is_new) = (kind.has_text() && idempotency_key.is_some(), key_mode == KeyMode::New);
+        // A disk that has lost a key has lost the file too, so its retry is saved again.
+        let is_keyed_text = kind.has_text() && file.is_none() && idempotency_key.is_some();
+        let is_new = key_mode == KeyMode::New;
         if (is_keyed_text || key_mode == KeyMode::Confirm)
             && self.find_sent_message(session, &key_scope, idempotency_key.as_deref()).await?.is_none()
         {
@@ -257,9 +271,10 @@ impl Sender {
                 node.get_storage_mut().write(|connection| messages::insert_repeated_key(connection, &sent))?;
                 return Ok(Some(sent));
             }
-            let id = match target {
-                Some(target) => node.send_relation(now, draft, target)?,
-                None => node.send_message(now, draft)?,
+            let id = match (target, file) {
+                (Some(target), _) => node.send_relation(now, draft, target)?,
+                (None, Some(file)) => node.send_file(now, draft, file)?,
+                (None, None) => node.send_message(now, draft)?,
             };
             let sent = SentMessage { id, user, key_scope, idempotency_key, request_hash, is_forwarded: false };
             node.get_storage_mut().write(|connection| {

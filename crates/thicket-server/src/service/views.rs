@@ -9,6 +9,8 @@ use thicket_store::client::messages::SentMessage;
 use thicket_store::timeline::Cursor;
 use utoipa::ToSchema;
 
+use super::FileView;
+
 /// A row of the timeline.
 #[derive(Debug)]
 pub struct Entry {
@@ -87,6 +89,9 @@ pub struct MessageView {
     pub order: Option<String>,
     /// The message was held, and a preview of it came before.
     pub previewed: bool,
+    /// A photo or a small file, which is fetched on request. `body` is its caption, or else `[photo]` or the file's name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub file: Option<FileView>,
     /// The ID of the message that this one answers. That message may arrive later, or never.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reply_to: Option<String>,

@@ -8,7 +8,7 @@ use axum::routing::get;
 pub(crate) use translations::{LANGUAGES, format_text};
 
 /// The page loads only its own files, and only the literal templates of lit-html become markup.
-const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src 'self' blob:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
                                        require-trusted-types-for 'script'; trusted-types lit-html";
 
 /// Pairs the path of each file below `assets/` with its content.
@@ -24,6 +24,7 @@ const ASSETS: &[(&str, &str)] = &include_assets![
     "loader.js",
     "main.js",
     "model/drafts.js",
+    "model/files.js",
     "model/forms.js",
     "model/message_cache.js",
     "model/refresh.js",
@@ -61,6 +62,7 @@ const ASSETS: &[(&str, &str)] = &include_assets![
     "views/composer.js",
     "views/delivery.js",
     "views/dialog.js",
+    "views/files.js",
     "views/forms/answer.js",
     "views/forms/common.js",
     "views/forms/editor.js",

@@ -19,6 +19,7 @@ mod delivery;
 mod delivery_queries;
 mod early_images;
 mod federation;
+mod files;
 mod fixture;
 mod forms;
 mod forwarded;

@@ -7,7 +7,7 @@ use anyhow::Result;
 use thicket_cluster::demo::{Demo, DemoFederation, ManifestNode};
 use thicket_cluster::interrupt::listen_for_interrupt;
 
-use crate::output::print_line;
+use crate::output::{escape_controls, print_line};
 
 #[derive(clap::Args)]
 pub struct Command {
@@ -56,10 +56,12 @@ async fn run_federation(federation: &DemoFederation, directory: Option<&Path>) -
     demo.wait_for_servers().await?;
     print_line!("{}", demo.format_instructions(&program))?;
     print_line!("The camps are connecting. You can sign in already.")?;
-    demo.wait_until_ready().await?;
-    print_line!("Ready after {} s. Press Ctrl-C to stop.", start_time.elapsed().as_secs())?;
+    let examples = demo.wait_until_ready(&program).await?;
+    print_line!("{examples}Ready after {} s. Press Ctrl-C to stop.", start_time.elapsed().as_secs())?;
     let report_exit = |node: &ManifestNode, error| {
         eprintln!("\n{}: {error}\nTo restart it: {}", node.name, node.format_command(&program, "serve"));
     };
-    demo.supervise_servers(report_exit).await
+    let report_alert =
+        |title: &str, text: &str| eprintln!("\nAlert on the phone: {}", escape_controls(&format!("{title}: {text}")));
+    demo.supervise_servers(report_exit, report_alert).await
 }

@@ -26,6 +26,13 @@ fn describe_target(api: &ApiArguments, agent: &Agent, entry: &Value, field: &str
     format!("{user}@{origin} \"{}{ellipsis}\"", String::from_iter(body.chars().take(QUOTATION_LENGTH)))
 }
 
+/// Gives the message's ID too, which `thicket file get` needs.
+fn describe_file(entry: &Value) -> Option<String> {
+    let file = entry.get("file")?;
+    let kind = if file["photo"] == true { "photo".to_owned() } else { format!("file {}", format_field(file, "name")) };
+    Some(format!(" ({kind}, {} bytes, ID {})", file["bytes"], format_field(entry, "message_id")))
+}
+
 fn describe_relations(api: &ApiArguments, agent: &Agent, entry: &Value) -> String {
     let references =
         [("reply_to", "reply to"), ("corrects", "corrects")].into_iter().filter(|(field, _)| entry[field].is_string());
@@ -52,7 +59,7 @@ impl MessageFormatter {
             (entry["undecodable"] == true, " (undecodable)"),
         ];
         let marks: String = marks.into_iter().filter_map(|(is_set, mark)| is_set.then_some(mark)).collect();
-        let marks = marks + &describe_relations(api, agent, entry);
+        let marks = marks + &describe_file(entry).unwrap_or_default() + &describe_relations(api, agent, entry);
         let [user, origin, body] = ["user", "origin", "body"].map(|field| format_field(entry, field));
         let time = format_time(entry["sent_at_ms"].as_i64().unwrap_or(0));
         format!("{time} [{}] {user}@{origin}{marks}: {body}", self.find_room_name(api, agent, &entry["room"]))

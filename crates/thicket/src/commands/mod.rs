@@ -10,6 +10,7 @@ mod codec;
 mod config;
 mod demo;
 mod emulate;
+mod file;
 mod form;
 mod form_lines;
 mod key;
@@ -74,6 +75,9 @@ pub enum Command {
     /// Define forms, answer them, and print their totals
     #[command(subcommand)]
     Form(form::Command),
+    /// Post photos and small files, and fetch them
+    #[command(subcommand)]
+    File(file::Command),
     /// Add, disable and reset users, and manage their tokens
     #[command(subcommand)]
     User(user::Command),
@@ -126,6 +130,7 @@ impl Command {
             Self::Export(command) => command.run(),
             Self::Alert(command) => command.run(),
             Self::Form(command) => command.run(),
+            Self::File(command) => command.run(),
             Self::User(command) => command.run(),
             Self::Room(command) => command.run(),
             Self::Plan(command) => command.run(),

@@ -28,6 +28,14 @@ fn delivers_to_manually_restarted_node_and_keeps_history() {
     wait_until(|| Program::spawn(directory.path(), &form_arguments).expect_success().contains("daily-count"));
     run_printed_command("form answer");
     wait_until(|| run_printed_command("form totals").contains("1 of 2 camps; people 412"));
+    let tail_arguments =
+        format!("tail --url {} --token {} logistics --no-follow", manifest.nodes[1].url, manifest.nodes[1].token);
+    wait_until(|| Program::spawn(directory.path(), &tail_arguments).expect_success().contains("(photo, "));
+    let photo_name = run_printed_command("file get").lines().find(|line| line.ends_with(".webp")).unwrap().to_owned();
+    assert!(std::fs::read(directory.path().join(photo_name)).unwrap().starts_with(b"RIFF"));
+    let order_arguments = find_printed_arguments(&demo, "send --urgent").replace("'Close the north road'", "Evacuate");
+    Program::spawn(directory.path(), &order_arguments).expect_success();
+    wait_until(|| demo.read_output().lines().any(|line| line.starts_with("Alert") && line.ends_with("Evacuate")));
     drop(restarted_node);
 
     demo.send_signal(Signal::SIGINT);

@@ -214,8 +214,12 @@ impl Forms {
         let Some(form) = catalog.find_form(room, name) else { return Ok(()) };
         let (change_id, change_user) = &form.last_change;
         if change_id.log.origin == session.server && change_user == session.get_user()? {
-            let content =
-                Content { body: format_announcement(form, language), priority: Priority::Normal, relation: None };
+            let content = Content {
+                body: format_announcement(form, language),
+                priority: Priority::Normal,
+                relation: None,
+                file: None,
+            };
             let (key_scope, idempotency_key) = (ANNOUNCEMENT_KEY_SCOPE.to_owned(), Some(change_id.to_string()));
             self.sender
                 .send_message(

@@ -6,6 +6,8 @@ import { checkSession, endSession, isSessionCurrent, token } from "./session.js"
 import { getText, hasString } from "./strings.js";
 
 const TIMEOUT_MS = 40_000;
+/** The server allows a request's body 120 s. */
+const UPLOAD_TIMEOUT_MS = 150_000;
 /** The server sends a keep-alive comment after 15 s of silence. */
 const STREAM_TIMEOUT_MS = 18_000;
 const RESTART_REASON = "restart";
@@ -48,19 +50,19 @@ async function sendRequest(path, options) {
 /**
  * @param {string} method
  * @param {string} path Relative to `/v1/`.
- * @param {object} [body]
+ * @param {object} [body] A `Blob` is sent as it is, and anything else as JSON.
  * @param {Record<string, string>} [headers]
  * @returns {Promise<any>}
  */
 export async function callApi(method, path, body, headers) {
   const controller = new AbortController();
-  const timer = setTimeout(() => controller.abort(), TIMEOUT_MS);
+  const timer = setTimeout(() => controller.abort(), body instanceof Blob ? UPLOAD_TIMEOUT_MS : TIMEOUT_MS);
   if (method === "GET") readControllers.add(controller);
   try {
     const response = await sendRequest(path, {
       method,
       headers,
-      body: JSON.stringify(body),
+      body: body instanceof Blob ? body : JSON.stringify(body),
       signal: controller.signal,
     });
     return response.status === 204 ? null : await response.json().catch(throwNoAnswer);
@@ -76,6 +78,16 @@ export async function callApi(method, path, body, headers) {
 /** Repeats the `GET` requests in progress on new connections, since theirs may have died silently. */
 export function restartReads() {
   readControllers.forEach((controller) => controller.abort(RESTART_REASON));
+}
+
+/**
+ * Returns the reply to a `GET` request for a few kilobytes.
+ * @param {string} path
+ */
+export async function fetchContent(path) {
+  const controller = new AbortController();
+  setTimeout(() => controller.abort(), TIMEOUT_MS);
+  return (await sendRequest(path, { signal: controller.signal })).blob().catch(throwNoAnswer);
 }
 
 /**

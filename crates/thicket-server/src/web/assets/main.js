@@ -13,10 +13,12 @@ import { isSessionCurrent, revokeTokens, token } from "./session.js";
 import { playUrgentAlert } from "./sound.js";
 import { followEvents } from "./stream.js";
 import { renderApplication } from "./views/application.js";
+import { refreshVisibleFiles } from "./views/files.js";
 import { renderLogin } from "./views/login.js";
 
 const RETRY_INTERVAL_MS = 2000;
 const STATUS_INTERVAL_MS = 5000;
+const FILE_INTERVAL_MS = 500;
 const PRESENCE_INTERVAL_MS = 300_000;
 
 /** @param {Message} message */
@@ -122,6 +124,7 @@ async function runApplication() {
   // Another tab may have changed or sent a draft.
   addEventListener("storage", requestRender);
   repeatDuringSession(PRESENCE_INTERVAL_MS, rooms.reportPresence);
+  repeatDuringSession(FILE_INTERVAL_MS, refreshVisibleFiles);
   repeatDuringSession(STATUS_INTERVAL_MS, () => {
     if (document.hidden) return;
     rooms.refreshStatus();

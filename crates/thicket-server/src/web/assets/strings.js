@@ -82,3 +82,27 @@ export function formatPeriod(period) {
 export function formatCount(count) {
   return count.toLocaleString("en").replaceAll(",", "\u202f");
 }
+
+/**
+ * @param {number} value
+ * @param {string} unit
+ * @param {"short" | "long"} unitDisplay
+ */
+function formatQuantity(value, unit, unitDisplay) {
+  return value.toLocaleString(locale, { style: "unit", unit, unitDisplay });
+}
+
+/** @param {number} byteCount */
+export function formatKilobytes(byteCount) {
+  return formatQuantity(Math.ceil(byteCount / 100) / 10, "kilobyte", "short");
+}
+
+/**
+ * Rounds up to what an estimate can tell.
+ * @param {number} seconds
+ */
+export function formatDuration(seconds) {
+  if (seconds <= 50) return formatQuantity(Math.ceil(seconds / 10) * 10, "second", "long");
+  if (seconds <= 5400) return formatQuantity(Math.ceil(seconds / 60), "minute", "long");
+  return formatQuantity(Math.ceil(seconds / 3600), "hour", "long");
+}

@@ -79,6 +79,32 @@ interface RoomDetails extends Room {
   members: Member[];
 }
 
+interface MessageFile {
+  photo: boolean;
+  name: string;
+  bytes: number;
+}
+
+interface FileStatus {
+  state: "stored" | "remote" | "fetching" | "paused" | "unreachable" | "missing";
+  received_bytes: number;
+  expected_wait_s: number | null;
+}
+
+/** What the page knows of the file of one rendered message. */
+interface FileEntry {
+  message: Message;
+  status?: FileStatus;
+  /** That of a loaded photo. */
+  url?: string;
+  /** Why the last refresh failed. */
+  error?: string;
+  dueAtMs: number;
+  isLoading: boolean;
+  /** Counts the user's starts and stops of the transfer. */
+  changeCount: number;
+}
+
 interface Message {
   message_id: string;
   room: string;
@@ -96,6 +122,7 @@ interface Message {
   previewed: boolean;
   forwarded?: boolean;
   unread?: boolean;
+  file?: MessageFile;
   reply_to?: string;
   corrects?: string;
   corrections?: { message_id: string; body: string }[];

@@ -6,6 +6,7 @@ import { getText } from "../strings.js";
 import { renderBanners } from "./banners.js";
 import { resizeDraft } from "./composer.js";
 import { renderDialog, showDialog } from "./dialog.js";
+import { refreshVisibleFiles } from "./files.js";
 import { renderLostRoom, renderRoom } from "./room.js";
 import { renderRoomList } from "./room_list.js";
 import { preserveScrollPosition } from "./scrolling.js";
@@ -32,5 +33,6 @@ export function renderApplication(container) {
     resizeDraft();
   });
   showDialog();
+  refreshVisibleFiles();
   document.title = formatTitle();
 }

@@ -8,6 +8,7 @@ import { loadNewMessages } from "../model/timeline.js";
 import { waitForPressEnd } from "../pointer.js";
 import { getText } from "../strings.js";
 import { renderError } from "./common.js";
+import { renderAttachButton } from "./files.js";
 import { renderReplyTarget } from "./relations.js";
 import { scrollToMessage } from "./scrolling.js";
 
@@ -93,6 +94,7 @@ export function renderComposer(room) {
         />
         ${getText("composer.urgent")}
       </label>
+      ${renderAttachButton(room, actionName, draft.isUrgent)}
       <textarea
         id="draft"
         rows="1"

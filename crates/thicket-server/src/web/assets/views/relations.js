@@ -19,6 +19,7 @@ import { getText } from "../strings.js";
 import { openAcknowledgementsDialog } from "./acknowledgements.js";
 import { renderError } from "./common.js";
 import { Dialog } from "./dialog.js";
+import { hasCaption, renderFile } from "./files.js";
 import { scrollToMessage } from "./scrolling.js";
 
 /** A message lists only this many of its latest corrections. */
@@ -108,7 +109,8 @@ export function renderBody(message) {
   return [
     replyTo ? renderReplyTarget(replyTo) : nothing,
     corrects ? renderQuotation(corrects, (target) => renderReplacedText(target, message)) : nothing,
-    renderTexts(message),
+    renderFile(message),
+    hasCaption(message) ? renderTexts(message) : nothing,
   ];
 }
 

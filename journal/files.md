@@ -1,0 +1,42 @@
+# Photos and files on request
+
+Staff pasted base64 into rooms, which costs 29% more than the file and goes to every camp of the room. A usable photo is 3 kB, or 120 messages.
+[The manual](../docs/manual/files.md) describes the result, and [the protocol](../docs/protocol/files.md) its records.
+
+## Choices
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Where a file is | In its origin's log, where it would hold that origin's later messages. A log for each file, which every server would have to name | Outside the logs, with a request of its own |
+| The message | A kind apart from text, which would need its own withdrawal, history, signature, search and alerts | A text kind with 121 bits before its caption. All of those then work unchanged |
+| Codec | AVIF by ravif, which an earlier study found 2% smaller at 320 pixels. Its encoder is a large build, and the crate `image` decodes it only with a system library | WebP. `image` reads uploads in Rust, and the bundled libwebp, built by the C compiler that SQLite needs, sees only pixels |
+| Where a photo is shrunk | In the browser, which would leave the API and the command line without it, and trust each client to remove the location | In the server, by the content's signature and not its name |
+| Finding a holder | Announcing or flooding who has what, which grows with the federation | The path toward the origin, and one hop of probes beside it |
+| A chunk on a link | A control record, whose resend would go ahead of text and block later records. A part of a frame with text, which would delay that text | A frame of its own, resent when it is reported lost |
+| Naming a chunk's file | A handle for each session, which stations that only overhear would lack | 24 bits of the hash |
+| Bad chunks | A hash for each chunk, which adds 8 bytes to 80. Links already authenticate frames, and the database has checksums, so only a faulty server sends one | One hash. A mismatch costs the whole file again |
+| A private room's key | The room's key, which an invitee's history and a change of keys would complicate | 128 bits in the encrypted message, which its tombstone erases |
+| Stations that overhear a file | Dropping it, so that the next reader costs the net again | They cache it. It is the one case in which a camp stores a file that it neither requested nor relayed |
+| The expected wait | Asking the path, which takes a round trip for each message on a screen | The slower of the reader's first hop and 6 bits of the origin's rate. A slow link in the middle is missed until chunks arrive |
+
+## Text beside a file
+
+Ranking chunks last was not enough. The table has the rise of the text's p99 in the simulator, with 1,000 messages in both directions and a transfer that never pauses,
+as the mean of seeds 501 to 503, and the file's rate.
+
+| Step | 100 bps, frame of 8 s | The same with 5% loss | 1,200 bps with 5% loss, 1.6 s | Half duplex at 300 bps, 7 s |
+|---|---|---|---|---|
+| Chunks only when nothing waits | 6.8 s, 72 bps | 13.0 s, 67 bps | 2.6 s, 989 bps | 36.1 s, 191 bps |
+| On lossy links, none while a message may need recovery. Half duplex pauses half of the time | The same | 9.4 s, 48 bps | 1.9 s, 766 bps | 8.7 s, 81 bps |
+
+My first guess was that a message waits for one chunk at most. A lost message waited for two: the chunk took the place of the short parity frame or probe that exposes
+the loss, and the resend then waited for another. On a half-duplex link the peer's probe, the report and the resend each waited for one.
+
+## Open
+
+- A file has no second copy until somebody fetches it, and a camp that is about to close is not warned of files that only it has. Bundles do not carry files.
+- The bound on text is for each hop. A message that shares several thin links with a file can wait for a frame at each.
+- A net carries one chunk a cycle, about 95 bps of 1,200, even when it is idle. More would lengthen the cycle of a message that arrives meanwhile.
+- A holder two hops from the path is not found.
+- A relay that cannot read a private withdrawal keeps the ciphertext until it expires, as it does the message with the key.
+- No real phone has been tried, and no native speaker has read the translations.
