@@ -53,9 +53,19 @@ fn form_is_posted_answered_totalled_and_exported() {
 
     run_command("post ops --template ics-213").unwrap();
     let record = run_command("answer ops ics-213 to=Kofi from=Amina subject=Fuel message=a=\u{1b}[2J").unwrap();
-    run_command(&format!("state ops ics-213 {record} replied --note Tomorrow")).unwrap();
+    let read_reference = || run_command("show ops ics-213").unwrap().split(' ').next().unwrap().to_owned();
+    let first_reference = read_reference();
+    run_command(&format!(
+        "answer ops ics-213 to=Kofi from=Amina subject=Gas message=a=\u{1b}[2J --record {first_reference}"
+    ))
+    .unwrap();
+    let error = run_command(&format!("state ops ics-213 {first_reference} replied")).unwrap_err();
+    assert!(error.contains("present values"), "{error}");
+    let reference = read_reference();
+    assert!(reference.starts_with(&format!("{record}@")), "{reference}");
+    run_command(&format!("state ops ics-213 {reference} replied --note Tomorrow")).unwrap();
     let report = run_command("show ops ics-213 --state replied").unwrap();
-    assert!(report.starts_with(&format!("{record} amina@hq replied")) && !report.contains('\u{1b}'), "{report}");
+    assert!(report.starts_with(&format!("{reference} amina@hq replied")) && !report.contains('\u{1b}'), "{report}");
     assert!(report.contains("> replied by amina@hq Tomorrow\n1 of 1 records"), "{report}");
     assert!(run_command("list").unwrap().starts_with("ops daily-count: closed"));
 }

@@ -344,6 +344,20 @@ async fn form_of_a_fast_clock_takes_answers_once_it_is_posted_again() {
 }
 
 #[tokio::test]
+async fn export_names_the_answers_that_are_later_than_its_clock() {
+    let deployment = create_deployment(SINGLE_CAMP);
+    let hq = deployment.start_server("hq").await;
+    let amina = Client::add_user(&hq, "amina");
+    post_form(&amina, build_stock_form()).await;
+    let (_, reply) = send_answer(&amina, json!({"water": 4121})).await;
+    let period = reply["period"].as_str().unwrap();
+    inject_faults(&hq, InjectedFaults { clock_offset_s: -3.0 * 86_400.0, ..Default::default() }).await;
+    let text = amina.build_request(&format!("GET {STOCK}/export")).send().await.unwrap().text().await.unwrap();
+    assert_contains(&text, &["incomplete: a clock is wrong", period]);
+    assert_contains(fetch_export(&amina, &format!("{STOCK}/export?until={period}")).await.last().unwrap(), &["4121"]);
+}
+
+#[tokio::test]
 async fn name_that_is_posted_again_with_another_period_and_a_slow_clock_hides_no_answer() {
     for is_disk_lost in [true, false] {
         let federation_text = build_chain("")
@@ -457,7 +471,10 @@ async fn texts_of_answers_are_stored_on_arrival_and_are_not_searched() {
     let count_texts =
         || hq.get_context().readers.read(|connection| connection.query_row(sql, [], |row| row.get::<_, u32>(0)));
     wait_until("the stored texts", async || count_texts().unwrap() == 2).await;
-    assert_contains(&fetch_export(&amina, &format!("{REQUESTS}/export")).await[1], &[",received,received,tents,10,"]);
+    assert_contains(
+        &fetch_export(&amina, &format!("{REQUESTS}/export")).await[1],
+        &[",received,received: received,tents,10,"],
+    );
     let reply = amina.fetch_json("/v1/search?query=tents").await;
     assert_eq!((&reply["messages"], &reply["unsearched_count"]), (&json!([]), &json!(0)));
 }
@@ -520,6 +537,7 @@ async fn each_request_is_a_record_whose_state_both_ends_set() {
     );
     let (_, refusal) = jean.send_request(&format!("PUT {first}"), build_body("family tents")).await;
     assert_eq!(refusal["reason"], "record_has_state");
+    assert_eq!(jean.send_request(&format!("DELETE {first}"), json!({})).await.1["reason"], "record_has_state");
     jean.call_api(&format!("POST {first}/states"), json!({"state": "requested"})).await;
     jean.call_api(&format!("PUT {first}"), build_body("family tents")).await;
     jean.call_api(&format!("POST {first}/states"), json!({"state": "received"})).await;
@@ -531,7 +549,9 @@ async fn each_request_is_a_record_whose_state_both_ends_set() {
     );
     assert_contains(
         &fetch_export(&amina, &format!("{REQUESTS}/export")).await[1],
-        &[",field,received,Truck 4, at 14:00,family tents,40,today,,,,jean,"],
+        &[
+            ",field,received,dispatched (for earlier values): Truck 4, at 14:00\nrequested (for earlier values)\nreceived,family tents,40,today,,,,jean,",
+        ],
     );
     assert_eq!(amina.fetch_json(&format!("{REQUESTS}/records?state=requested")).await["records"], json!([]));
     assert_eq!(amina.fetch_status_code(&format!("DELETE {first}")).await, 403);

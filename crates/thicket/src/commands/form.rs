@@ -83,14 +83,12 @@ pub enum Command {
     State {
         #[command(flatten)]
         form: FormArguments,
+        /// As `show` has printed it. It is refused if the record has been corrected since
         record: String,
         state: String,
         /// Such as a reply, or the reason for a refusal
         #[arg(long, default_value = "")]
         note: String,
-        /// Refuse if the record has been corrected since `show --json` printed this ID for it
-        #[arg(long, value_name = "ID")]
-        message_id: Option<String>,
     },
     /// Print the current answers as CSV, with a column for each field
     Export {
@@ -214,7 +212,7 @@ impl SlotArguments {
         let method = if values.is_some() { Method::PUT } else { Method::DELETE };
         let (method, segments) = match (&self.period, &self.record) {
             (Some(period), _) => (method, vec!["periods", period]),
-            (_, Some(record)) => (method, vec!["records", record]),
+            (_, Some(record)) => (method, vec!["records", form_lines::parse_record_reference(record).0]),
             _ if !self.form.fetch_json(&[], [])?["period_hours"].is_null() => (method, vec!["periods", CURRENT_PERIOD]),
             _ if values.is_some() => (Method::POST, vec!["records"]),
             _ => bail!("--record is required for a form without periods"),
@@ -274,9 +272,10 @@ impl Command {
                 let reply = form.send_json(Method::POST, &["periods", &period, "reminders"], None)?;
                 Ok(print_line!("Camps reminded: {}", reply["camp_count"])?)
             }
-            Self::State { form, record, state, note, message_id } => {
+            Self::State { form, record, state, note } => {
+                let (record, message_id) = form_lines::parse_record_reference(&record);
                 let body = json!({"state": state, "note": note, "message_id": message_id});
-                form.send_json(Method::POST, &["records", &record, "states"], Some(body)).map(drop)
+                form.send_json(Method::POST, &["records", record, "states"], Some(body)).map(drop)
             }
             Self::Export { form, since, until, semicolons } => {
                 let parameters =

@@ -118,6 +118,11 @@ pub fn format_series(form: &Value, reply: &Value) -> String {
     String::from_iter(list_elements(&reply["periods"]).map(format_summary)) + format_warning(reply)
 }
 
+/// Returns the record's ID and, if `text` is as [`format_records`] prints it, the message of the values that were printed.
+pub fn parse_record_reference(text: &str) -> (&str, Option<&str>) {
+    text.split_once('@').map_or((text, None), |(record, message_id)| (record, Some(message_id)))
+}
+
 pub fn format_records(form: &Value, reply: &Value) -> String {
     let format_author = |entry: &Value| format!("{}@{}", format_field(entry, "user"), format_field(entry, "camp"));
     let format_record = |record: &Value| {
@@ -133,7 +138,8 @@ pub fn format_records(form: &Value, reply: &Value) -> String {
             .to_owned()
                 + "\n"
         });
-        let heading = [format_field(record, "record"), format_author(record), format_field(record, "state")].join(" ");
+        let reference = format!("{}@{}", format_field(record, "record"), format_field(record, "message_id"));
+        let heading = format!("{reference} {} {}", format_author(record), format_field(record, "state"));
         format!("{}\n{}{}", heading.trim_end(), format_answer(form, record), String::from_iter(changes))
     };
     let records = Vec::from_iter(list_elements(&reply["records"]).map(format_record));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
-use thicket_forms::{FieldKind, Form, PeriodSummary, Received, Record, Schedule, Value};
+use thicket_forms::{FieldKind, Form, Key, PeriodSummary, Received, Record, Schedule, Value};
 
 use super::periods::CONCURRENT_PERIOD_COUNT;
 use super::records::RecordId;
@@ -18,7 +18,7 @@ use crate::spreadsheet::{BYTE_ORDER_MARK, Delimiter, escape_text, format_rows};
 
 /// The columns before those of the fields. The first is a period's or a record's.
 const PERIOD_COLUMNS: [&str; 3] = ["period", "camp", "status"];
-const RECORD_COLUMNS: [&str; 4] = ["record", "camp", "state", "state_notes"];
+const RECORD_COLUMNS: [&str; 4] = ["record", "camp", "state", "state_changes"];
 /// The columns after them.
 const LAST_COLUMNS: [&str; 3] = ["user", "sent_utc", "message_id"];
 const RECORD_BATCH_COUNT: usize = 512;
@@ -140,13 +140,17 @@ impl Export {
         let build_rows = move |export: &Self| {
             let roster = export.forms.context.node.get_roster();
             let build_row = |record: &Record| {
-                let notes =
-                    record.changes.iter().map(|change| get_text(&texts, change)).filter(|note| !note.is_empty());
+                let format_change = |change: &Received| {
+                    let state = change.get_state(&export.access.form).map_or("", |state| state.name.as_str());
+                    let scope = if record.is_for_present_values(change) { "" } else { " (for earlier values)" };
+                    let note = get_text(&texts, change);
+                    format!("{state}{scope}{}{note}", if note.is_empty() { "" } else { ": " })
+                };
                 let cells: [&str; RECORD_COLUMNS.len()] = [
                     &RecordId::from_values(&record.values).to_string(),
                     &roster.get_server_name(record.values.get_origin()),
                     record.get_state(&export.access.form).map_or("", |state| state.name.as_str()),
-                    &Vec::from_iter(notes).join("\n"),
+                    &Vec::from_iter(record.changes.iter().map(format_change)).join("\n"),
                 ];
                 export.complete_row(cells.map(|cell| escape_text(cell).into_owned()).into(), &record.values, &texts)
             };
@@ -175,6 +179,15 @@ impl Forms {
         );
         let chunks = if let Some(schedule) = schedule {
             let range = self.find_period_range(form, schedule).await?;
+            let later_periods = self.list_answered_limits(form, range.end() + 1..=Key::MAX_PERIOD).await?;
+            if let Some(&period) = later_periods.iter().max().filter(|_| until.is_none() && export.access.is_collector)
+            {
+                let period = schedule.format_period(period);
+                let note = format!(
+                    "incomplete: a clock is wrong, since answers exist until {period}; export with that as until"
+                );
+                notes.push(export.build_short_row(["", "", &note]));
+            }
             let parse_limit =
                 |text: Option<String>, default| text.map_or(Ok(default), |text| self.parse_period(schedule, &text));
             let (first, last) = (parse_limit(since, *range.start())?, parse_limit(until, *range.end())?);

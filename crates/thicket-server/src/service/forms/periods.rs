@@ -60,16 +60,28 @@ impl Forms {
 
     /// Returns the periods from the first one with a stored answer until now, or until the form's closing.
     pub(super) async fn find_period_range(&self, form: &Arc<Form>, schedule: Schedule) -> Result<RangeInclusive<u32>> {
-        let mut periods = vec![schedule.get_period(form.closed_minute.unwrap_or(self.get_minute()))];
-        let (answerable, form) = (self.get_answerable_periods(form, schedule), form.clone());
+        let mut periods = self.list_answered_limits(form, self.get_answerable_periods(form, schedule)).await?;
+        periods.push(schedule.get_period(form.closed_minute.unwrap_or(self.get_minute())));
+        periods.sort_unstable();
+        Ok(periods[0]..=periods[periods.len() - 1])
+    }
+
+    /// Returns for each version the first and the last of `periods` that has a stored answer.
+    pub(super) async fn list_answered_limits(
+        &self,
+        form: &Arc<Form>,
+        periods: RangeInclusive<u32>,
+    ) -> Result<Vec<u32>> {
+        if periods.is_empty() {
+            return Ok(Vec::new());
+        }
+        let form = form.clone();
         let query = move |connection: &Connection| {
-            let ranges = list_prefixes(&form, answerable).map(|prefixes| find_answered_range(connection, prefixes));
+            let ranges = list_prefixes(&form, periods).map(|prefixes| find_answered_range(connection, prefixes));
             ranges.collect::<rusqlite::Result<Vec<_>>>()
         };
         let prefixes = self.database.read(query).await?.into_iter().flatten().flatten();
-        periods.extend(prefixes.filter_map(|prefix| Key::decode(&prefix)).map(|key| key.period));
-        periods.sort_unstable();
-        Ok(periods[0]..=periods[periods.len() - 1])
+        Ok(prefixes.filter_map(|prefix| Key::decode(&prefix)).map(|key| key.period).collect())
     }
 
     pub(super) async fn load_summary(self: &Arc<Self>, form: &Arc<Form>, period: u32) -> Result<Arc<PeriodSummary>> {

@@ -94,11 +94,12 @@ fn check_open(form: &Form) -> Result<()> {
         .map_or(Ok(()), |_| Err(Error::Conflict(format!("form {:?} is closed", form.name)).with_reason("closed_form")))
 }
 
-/// A correction returns `record` to the first state, which must not happen without its author knowing.
+/// A correction or a withdrawal removes the state of `record`, which must not happen without its author knowing.
 fn check_first_state(form: &Form, record: &Record) -> Result<()> {
     match (record.get_state(form), form.get_definition().states.first()) {
         (Some(Choice { name, .. }), Some(Choice { name: first_name, .. })) if name != first_name => {
-            let message = format!("the record's state is {name:?}; set it to {first_name:?} before a correction");
+            let message =
+                format!("the record's state is {name:?}; set it to {first_name:?} before a correction or withdrawal");
             Err(Error::Conflict(message).with_reason("record_has_state"))
         }
         _ => Ok(()),
@@ -337,9 +338,8 @@ impl Forms {
                 if record.values.get_origin() != session.server {
                     let message = format!("only the camp of record {text:?} may correct or withdraw it");
                     return Err(Error::Forbidden(message).with_reason("not_author"));
-                } else if body != Body::Withdrawal {
-                    check_first_state(form, &record)?;
                 }
+                check_first_state(form, &record)?;
                 (record.values.answer.slot, body, Some(record.values.id))
             }
             (AnswerTarget::Record(text), Entry::State { state, note, values_id }) => {
