@@ -71,8 +71,11 @@ pub fn check_wire_round_trips(input: &[u8]) {
     let station_count = 2 + input.len() % 31;
     if let Ok(mut frame) = NetFrame::decode(&mut BitReader::new(&payload), station_count) {
         // The decoder accepts a `window_length` without `repairs`, which the encoder omits.
-        let segments =
-            [frame.segment.as_mut().map(|entry| &mut entry.1), frame.forwarded.as_mut().map(|entry| &mut entry.1)];
+        let segments = [
+            frame.segment.as_mut().map(|entry| &mut entry.1),
+            frame.forwarded.as_mut().map(|entry| &mut entry.1),
+            frame.catch_up_segment.as_mut(),
+        ];
         for segment in segments.into_iter().flatten().filter(|segment| segment.repairs.is_empty()) {
             segment.window_length = 0;
         }

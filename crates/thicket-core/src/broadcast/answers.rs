@@ -98,8 +98,9 @@ impl LiveRange {
         self.flush_end = ends.fold(self.flush_end, u32::max);
     }
 
-    /// Makes the filtered numbers unresolved again, since a receiver may now need some of them.
-    pub fn reconsider_filtered(&mut self) {
+    /// Makes the filtered numbers and the backlog unresolved again, since the receivers may now need other rooms.
+    pub fn reconsider_unsent(&mut self) {
+        self.unresolved.union_with(&std::mem::take(&mut self.backlog));
         self.unresolved.union_with(&std::mem::take(&mut self.filtered));
     }
 

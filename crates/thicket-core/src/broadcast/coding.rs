@@ -6,6 +6,7 @@ use std::sync::Arc;
 use indexmap::{IndexMap, IndexSet};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use super::catalog::Catalog;
 use crate::federation::Federation;
 use crate::log::Log;
 use crate::message::{LogId, Message, MessageId, Payload, RoomId};
@@ -23,6 +24,8 @@ use crate::wire::user_table::{UserKey, UserTable};
 /// Further rooms are sent in full each time. A stream that names more logs is malformed.
 const MAX_TABLE_LENGTH: usize = 1 << 14;
 const MAX_LOG_COUNT: usize = 1 << 18;
+/// A reference is the highest clock so far, unless a clock is lower by this much. A disk loss makes its rooms' clocks jump.
+const MAX_CLOCK_LAG: u32 = 1024;
 /// The longest item, which bounds what a sender can make its receivers buffer.
 const MAX_ITEM_BITS: usize = 1 << 20;
 
@@ -30,19 +33,31 @@ const MAX_ITEM_BITS: usize = 1 << 20;
 struct NamedLog {
     text_model: u32,
     is_live: bool,
+    /// A catalog has given the log its index. Its first live answer then stands for a name with the catalog's end.
+    is_listed: bool,
     /// The end of the highest live answer.
     live_end: u32,
     /// The origin's wall clock minus the sender's, in minutes. Camps' clocks may differ by hours.
     minute_offset: u32,
 }
 
+/// What the code of a message is relative to.
+#[derive(Clone, Copy, Default)]
+struct Prediction {
+    minute: u32,
+    /// The message is backlog, requested or overtaken, so its room's clock is behind that of the new ones.
+    is_old: bool,
+}
+
 #[derive(Default)]
 struct Tables {
     logs: IndexMap<LogId, NamedLog, FxBuildHasher>,
+    /// The number of the last catalog that has added logs.
+    catalog_number: Option<u32>,
     users: UserTable,
     rooms: IndexSet<RoomId, FxBuildHasher>,
-    /// The highest clock of each room so far.
-    room_clocks: FxHashMap<RoomId, u32>,
+    /// The reference for the clocks of each room: that of new messages, and with `true` that of the others.
+    room_clocks: FxHashMap<(RoomId, bool), u32>,
     minute: u32,
     audience: u32,
     is_backlog: bool,
@@ -55,8 +70,24 @@ impl Tables {
     fn name_log(&mut self, id: LogId, text_model: u32, live_start: Option<u32>) {
         let log = self.logs.entry(id).or_insert(NamedLog { text_model, ..NamedLog::default() });
         if let Some(start) = live_start {
-            (log.is_live, log.live_end) = (true, start);
+            (log.is_live, log.is_listed, log.live_end) = (true, false, start);
         }
+    }
+
+    fn add_catalog(&mut self, catalog: &Catalog, get_text_model: impl Fn(LogId) -> u32) {
+        self.catalog_number = Some(catalog.number);
+        for &(id, live_end) in &catalog.logs {
+            let build_log =
+                || NamedLog { text_model: get_text_model(id), is_listed: true, live_end, ..NamedLog::default() };
+            self.logs.entry(id).or_insert_with(build_log);
+        }
+    }
+
+    /// Makes the log at `index` live if it is only listed, and then returns its ID and its start.
+    fn start_listed_log(&mut self, index: usize) -> Option<(LogId, u32)> {
+        let (&id, log) = self.logs.get_index_mut(index).filter(|(_, log)| log.is_listed)?;
+        (log.is_live, log.is_listed) = (true, false);
+        Some((id, log.live_end))
     }
 
     /// Returns the ID and the text model of message `sequence` of the log with `index`.
@@ -65,16 +96,20 @@ impl Tables {
         (MessageId { log, sequence }, named.text_model)
     }
 
-    fn predict_minute(&self, index: usize, is_continued: bool) -> u32 {
-        if is_continued { self.requested_minute } else { self.minute.wrapping_add(self.logs[index].minute_offset) }
+    /// Returns what is expected of the message in the answer of log `index` that ends at `end`.
+    fn predict_message(&self, index: usize, (is_live, is_continued): (bool, bool), end: u32) -> Prediction {
+        let minute = self.minute.wrapping_add(self.logs[index].minute_offset);
+        let is_old = !is_live || self.is_backlog || end < self.logs[index].live_end;
+        Prediction { minute: if is_continued { self.requested_minute } else { minute }, is_old }
     }
 
-    fn get_clock_reference(&self, room: RoomId) -> u32 {
-        self.room_clocks.get(&room).copied().unwrap_or(0)
+    fn get_clock_reference(&self, room: RoomId, is_old: bool) -> u32 {
+        self.room_clocks.get(&(room, is_old)).or(self.room_clocks.get(&(room, !is_old))).copied().unwrap_or(0)
     }
 
     fn record_answer(&mut self, index: usize, is_live: bool, end: u32, message: Option<&Message>) {
         let is_newest = is_live && end >= self.logs[index].live_end;
+        let is_old = self.predict_message(index, (is_live, false), end).is_old;
         if is_newest {
             self.logs[index].live_end = end;
         } else {
@@ -83,7 +118,10 @@ impl Tables {
         if let Some(message) =
             message.filter(|message| is_clock_reference(message) && self.room_clocks.len() < MAX_TABLE_LENGTH)
         {
-            self.room_clocks.insert(message.room, message.room_clock.max(self.get_clock_reference(message.room)));
+            let reference = self.room_clocks.entry((message.room, is_old)).or_default();
+            if !(1..MAX_CLOCK_LAG).contains(&reference.wrapping_sub(message.room_clock)) {
+                *reference = message.room_clock;
+            }
         }
         let Some(message) = message.filter(|message| message.sent_minute != 0) else { return };
         if is_newest {
@@ -97,18 +135,18 @@ impl Tables {
         }
     }
 
-    fn encode_body(&self, federation: &Federation, message: &Message, base_minute: u32) -> Body {
+    fn encode_body(&self, federation: &Federation, message: &Message, prediction: Prediction) -> Body {
         let encode_room = |room| RoomCode::from_room(federation, room, |room| self.rooms.get_index_of(&room));
         let encode_user = |name: &Arc<str>| match self.users.find_index(message.id.log.origin, name) {
             Some(index) => UserCode::Index(index),
             None => UserCode::Literal { name: name.clone(), new_index: None },
         };
-        let reference = self.get_clock_reference(message.room);
+        let reference = self.get_clock_reference(message.room, prediction.is_old);
         let clock_code = ClockCode::from_clock(message.room_clock, reference..=reference);
         let mut body = Body::from_message(message, encode_room, encode_user, clock_code);
         body.envelope
             .iter_mut()
-            .for_each(|envelope| envelope.sent_minute = envelope.sent_minute.wrapping_sub(base_minute));
+            .for_each(|envelope| envelope.sent_minute = envelope.sent_minute.wrapping_sub(prediction.minute));
         body
     }
 
@@ -117,11 +155,11 @@ impl Tables {
         federation: &Federation,
         mut body: Body,
         (id, text_model): (MessageId, u32),
-        base_minute: u32,
+        prediction: Prediction,
     ) -> DecodeResult<Arc<Message>> {
         body.envelope
             .iter_mut()
-            .for_each(|envelope| envelope.sent_minute = envelope.sent_minute.wrapping_add(base_minute));
+            .for_each(|envelope| envelope.sent_minute = envelope.sent_minute.wrapping_add(prediction.minute));
         let decode_room = |code: RoomCode| code.resolve(federation, |index| self.rooms.get_index(index).copied());
         let decode_user = |code| match code {
             UserCode::Literal { name, .. } => Ok(name),
@@ -130,7 +168,10 @@ impl Tables {
                 name.ok_or(DecodeError::InvalidValue { field: "user index", value: index.into() })
             }
         };
-        body.into_message(id, text_model, decode_room, decode_user, |room| self.get_clock_reference(room)).map(Arc::new)
+        body.into_message(id, text_model, decode_room, decode_user, |room| {
+            self.get_clock_reference(room, prediction.is_old)
+        })
+        .map(Arc::new)
     }
 }
 
@@ -161,7 +202,14 @@ impl ItemWriter {
     }
 
     pub fn write_item(&mut self, item: &NetItem) {
+        let position = self.get_position();
         self.coder.encode_item(item, self.tables.logs.len() as u32, self.position, &mut self.bits);
+        let bit_count = self.get_position() - position;
+        match item {
+            NetItem::Answer(_) => tracing::trace!("wrote bits={bit_count} Answer"),
+            NetItem::Part { .. } => tracing::trace!("wrote bits={bit_count} Part"),
+            _ => tracing::trace!("wrote bits={bit_count} {item:?}"),
+        }
     }
 
     pub fn is_aligned(&self) -> bool {
@@ -190,6 +238,28 @@ impl ItemWriter {
 
     pub fn forget_announcement(&mut self, id: LogId) {
         self.tables.logs.get_mut(&id).into_iter().for_each(|log| log.is_live = false);
+    }
+
+    /// Returns whether a live answer of log `id` tells the receivers that its live answers start at `start`.
+    pub fn is_listed(&self, id: LogId, start: u32) -> bool {
+        self.tables.logs.get(&id).is_some_and(|log| log.is_listed && log.live_end == start)
+    }
+
+    /// Returns the index of log `id` if the receivers know that its live answers have reached `end`.
+    pub fn find_answered_log(&self, id: LogId, end: u32) -> Option<u32> {
+        let (index, _, log) = self.tables.logs.get_full(&id)?;
+        (log.live_end == end).then_some(index as u32)
+    }
+
+    /// Returns the number of the last catalog that has been written since the tables were empty.
+    pub fn get_catalog_number(&self) -> Option<u32> {
+        self.tables.catalog_number
+    }
+
+    pub fn write_catalog(&mut self, catalog: &Catalog) {
+        self.write_item(&NetItem::Catalog(catalog.number));
+        // Only a receiver needs the text models.
+        self.tables.add_catalog(catalog, |_| 0);
     }
 
     pub fn write_name(&mut self, log: &Log, end: u32, is_live: bool) {
@@ -222,6 +292,9 @@ impl ItemWriter {
         audience: Option<u32>,
     ) {
         let (index, is_live) = (self.find_or_name_log(log) as usize, audience.is_none());
+        if is_live {
+            self.tables.start_listed_log(index);
+        }
         if let Some(audience) = audience.filter(|&audience| audience != self.tables.audience) {
             self.tables.audience = audience;
             self.write_item(&NetItem::Audience(audience));
@@ -232,13 +305,18 @@ impl ItemWriter {
         }
         let is_continued = self.tables.requested_end == Some((index, sequences.start, is_live));
         let is_adjacent = is_continued || is_live && self.tables.logs[index].live_end == sequences.start;
-        let base_minute = self.tables.predict_minute(index, is_continued);
+        let prediction = self.tables.predict_message(index, (is_live, is_continued), sequences.end);
+        tracing::trace!(
+            "answering {:?} {sequences:?} audience={audience:?} {:?}",
+            log.id,
+            message.map(|message| (message.kind, message.payload.bit_count))
+        );
         self.write_item(&NetItem::Answer(Answer {
             is_live: is_live && !is_continued,
             log: (!is_continued).then_some(index as u32),
             start: (!is_adjacent).then_some(sequences.start),
             skipped_count: sequences.len() as u32 - u32::from(message.is_some()),
-            body: message.map(|message| self.tables.encode_body(federation, message, base_minute)),
+            body: message.map(|message| self.tables.encode_body(federation, message, prediction)),
         }));
         self.tables.record_answer(index, is_live, sequences.end, message);
     }
@@ -247,7 +325,7 @@ impl ItemWriter {
 /// Returns the body of a message that is sent in parts. It uses no table, since those change between the parts.
 pub fn encode_long_body(federation: &Federation, message: &Message) -> Payload {
     let mut writer = BitWriter::default();
-    let mut body = Tables::default().encode_body(federation, message, 0);
+    let mut body = Tables::default().encode_body(federation, message, Prediction::default());
     let clock_codes = body.envelope.iter_mut().filter_map(|envelope| envelope.room_clock.as_mut());
     clock_codes.for_each(|code| *code = ClockCode::from_absolute(message.room_clock));
     body.encode(0, &mut writer);
@@ -269,6 +347,16 @@ pub enum Statement {
         log: LogId,
         sequences: RangeSet,
     },
+    /// The sender answers all of `log` from `start` on without a request.
+    LiveStart {
+        log: LogId,
+        start: u32,
+    },
+    /// The position of `log` is closed at `end`.
+    Closed {
+        log: LogId,
+        end: u32,
+    },
     /// An item that refers to no table.
     Item(NetItem),
 }
@@ -284,17 +372,30 @@ pub struct ItemReader {
 }
 
 impl ItemReader {
+    /// Stops after a [`NetItem::Catalog`]. The caller then calls [`Self::add_catalog`], and this again.
     pub fn read_statements(&mut self, federation: &Federation, bytes: Vec<u8>) -> DecodeResult<Vec<Statement>> {
         let mut input = BitWriter::default();
         input.write_payload(&self.unread);
         input.write_payload(&bytes.into());
         let (mut reader, mut statements) = (BitReader::new(input.as_payload()), Vec::new());
         while let Some(item) = self.coder.decode_item(&mut reader, self.tables.logs.len() as u32)? {
+            let is_catalog = matches!(item, NetItem::Catalog(_));
+            if let NetItem::Answer(Answer { is_live: true, log: Some(index), .. }) = item {
+                let started = self.tables.start_listed_log(index as usize);
+                statements.extend(started.map(|(log, start)| Statement::LiveStart { log, start }));
+            }
             statements.extend(self.resolve_item(federation, item)?);
+            if is_catalog {
+                break;
+            }
         }
         let bit_count = check_below("item length", reader.get_remaining_bits() as u64, MAX_ITEM_BITS)?;
         self.unread = reader.read_payload(bit_count as usize)?;
         Ok(statements)
+    }
+
+    pub fn add_catalog(&mut self, catalog: &Catalog, get_text_model: impl Fn(LogId) -> u32) {
+        self.tables.add_catalog(catalog, get_text_model);
     }
 
     fn get_log(&self, index: usize) -> LogId {
@@ -313,6 +414,10 @@ impl ItemReader {
             NetItem::Unavailable { log, sequences } => {
                 check_below("end of unavailable sequences", sequences.get_span().end, OPEN_END as usize)?;
                 return Ok(Some(Statement::Unavailable { log: self.get_log(log as usize), sequences }));
+            }
+            NetItem::Closed(index) => {
+                let (log, end) = (self.get_log(index as usize), self.tables.logs[index as usize].live_end);
+                return Ok(Some(Statement::Closed { log, end }));
             }
             NetItem::Name { log, descriptor, end, is_live } => {
                 check_below("log count", self.tables.logs.len() as u64, MAX_LOG_COUNT)?;
@@ -335,10 +440,10 @@ impl ItemReader {
         let start = start.unwrap_or(default_start);
         let end = u64::from(start) + u64::from(skipped_count) + u64::from(body.is_some());
         let end = check_below("end of answer", end, OPEN_END as usize - 1)?;
-        let base_minute = self.tables.predict_minute(index, log.is_none());
+        let prediction = self.tables.predict_message(index, (is_live, log.is_none()), end);
         let message = body
             .map(|body| {
-                self.tables.decode_body(federation, body, self.tables.identify_message(index, end - 1), base_minute)
+                self.tables.decode_body(federation, body, self.tables.identify_message(index, end - 1), prediction)
             })
             .transpose()?;
         self.tables.record_answer(index, is_live, end, message.as_deref());
@@ -366,7 +471,7 @@ impl ItemReader {
         }
         let (key, body) = (*key, Body::decode(&mut BitReader::new(body.as_payload()), 0)?);
         self.long_message = None;
-        let message = Some(self.tables.decode_body(federation, body, key, 0)?);
+        let message = Some(self.tables.decode_body(federation, body, key, Prediction::default())?);
         let (MessageId { log, sequence }, _) = key;
         Ok(Some(Statement::Answer {
             log,

@@ -114,6 +114,8 @@ pub struct Downstream {
     pub position_request: Option<PositionRequest>,
     /// The frontier's clock when this stream started, or last adopted the positions of another.
     pub merged_clock: u32,
+    /// The clock before this stream's first change.
+    pub inherited_clock: u32,
     /// Set until the caller has been told to review all logs.
     pub needs_review: bool,
     sent_queries: BTreeMap<LogIndex, (RangeSet, Instant)>,
@@ -127,6 +129,7 @@ impl Downstream {
     pub fn new(frontier: Frontier, net_bps: f64) -> Self {
         Self {
             merged_clock: frontier.get_clock(),
+            inherited_clock: frontier.get_clock(),
             outgoing: Outgoing::from_frontier(frontier, net_bps),
             children: Children::default(),
             prices: Some(Prices::default()),
@@ -145,6 +148,8 @@ impl Downstream {
         self.children.by_station.insert(station, Child { entry, ..Child::default() });
         // The stream is reset before the child enters it.
         self.outgoing.get_frontier_mut().named_logs.clear();
+        self.outgoing.checkpoints.await_confirmation(station);
+        self.outgoing.held_stations.values_mut().for_each(|stations| *stations &= !(1 << station));
         self.has_new_child = true;
         self.prices.take_if(|prices| *prices != Prices::default());
         self.children.update_rooms();
@@ -159,6 +164,7 @@ impl Downstream {
         self.outgoing.forget_own_messages(first_entry.unwrap_or(u64::MAX));
         self.outgoing.remove_requests_of_station(station);
         self.outgoing.bulk.stations &= !(1 << station);
+        self.outgoing.checkpoints.record_confirmation(station, u32::MAX);
         self.outgoing.control.retain(|control| match control {
             Control::Item(
                 NetItem::Subscribed { station: other, count: 1.. }
@@ -218,7 +224,7 @@ impl Downstream {
                 .push_back(NetItem::Subscribed { station, count: child.subscription_count });
         }
         self.children.update_rooms();
-        self.reconsider_filtered();
+        self.reconsider_rooms();
         self.needs_review = true;
     }
 
@@ -228,6 +234,7 @@ impl Downstream {
             self.outgoing.bulk = Default::default();
         }
         let stations = self.outgoing.choose_bulk_stations(view, children, members);
+        self.outgoing.bulk.receivers = stations | members;
         let previous = std::mem::replace(&mut self.outgoing.bulk.stations, stations);
         for station in list_stations(stations & !(previous & members)) {
             let count = self.children.by_station.get(&station).map_or(0, |child| child.subscription_count);
@@ -236,9 +243,11 @@ impl Downstream {
         stations
     }
 
-    /// Call it when the rooms of live answers may have grown.
-    pub fn reconsider_filtered(&mut self) {
-        self.outgoing.live.values_mut().for_each(|live| live.reconsider_filtered());
+    /// Call it when the rooms of live answers may have changed.
+    pub fn reconsider_rooms(&mut self) {
+        self.outgoing.reconsider_live(|message| {
+            self.children.find_rooms_for_origin(message.id.log.origin).is_some_and(|rooms| rooms.matches(message))
+        });
         self.announced_ends.clear();
     }
 

@@ -3,13 +3,17 @@
 //! A parent and its children apply the same items to their frontiers, so a digest proves that they agree. Each change is stamped with
 //! a logical clock, so those who disagree exchange only the logs that have changed since.
 
+use std::collections::BTreeMap;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
+use super::catalog::Catalog;
 use crate::log::Logs;
-use crate::message::{LogId, NetId};
+use crate::message::{LogId, NetId, ServerId};
 use crate::storage::{StateKey, StorageError, Store, StoredState};
 use crate::wire::net_frame::Direction;
+use crate::wire::net_lists::{PositionChange, count_low_bits};
 
 /// The stamp of a change that was applied while the sender's clock was unknown.
 const PENDING_STAMP: u32 = u32::MAX;
@@ -22,11 +26,17 @@ pub struct Position {
     pub is_closed: bool,
     /// The clock at the last change.
     pub stamp: u32,
+    /// The clock at the first change. A frontier that has been verified since then has the log, unless that is closed.
+    pub first_stamp: u32,
 }
 
 impl Position {
     pub fn is_open(self) -> bool {
         self.end > 0 && !self.is_closed
+    }
+
+    fn clamp_stamps(self, clock: u32) -> Self {
+        Self { stamp: self.stamp.min(clock), first_stamp: self.first_stamp.min(clock), ..self }
     }
 
     fn compute_hash(self, log: LogId) -> u64 {
@@ -38,9 +48,15 @@ impl Position {
     }
 }
 
+fn get_low_bits(log: LogId, is_closed: bool) -> u32 {
+    log.incarnation % (1 << count_low_bits(is_closed))
+}
+
 #[derive(Default)]
 pub struct Frontier {
-    positions: FxHashMap<LogId, Position>,
+    positions: BTreeMap<LogId, Position>,
+    /// The changes that the sender has listed. Each may be meant for another log, so they count only once a digest matches.
+    proposals: FxHashMap<LogId, Position>,
     /// The number of changes in the history of this frontier, those of earlier parents included.
     clock: u32,
     /// Set from the start of a session until a digest has matched. The clock does not advance meanwhile.
@@ -66,19 +82,27 @@ impl Frontier {
         self.change_position(log, end, is_closed);
     }
 
+    /// Call it when a session with a parent starts.
+    pub fn start_session(&mut self) {
+        self.named_logs.clear();
+        self.proposals.clear();
+    }
+
     /// Applies a live answer that ends at `end`.
     pub fn record_answer(&mut self, log: LogId, end: u32) {
-        if end > self.get_position(log).end {
+        if end > self.proposals.get(&log).copied().unwrap_or_else(|| self.get_position(log)).end {
             self.change_position(log, end, false);
         }
     }
 
     fn change_position(&mut self, log: LogId, end: u32, is_closed: bool) {
+        self.proposals.remove(&log);
         let previous = self.get_position(log);
         if (previous.end, previous.is_closed) != (end, is_closed) {
             self.clock = self.clock.saturating_add(u32::from(!self.is_unverified));
             let stamp = if self.is_unverified { PENDING_STAMP } else { self.clock };
-            self.insert_position(log, Position { end, is_closed, stamp });
+            let first_stamp = if previous.is_open() { previous.first_stamp } else { stamp };
+            self.insert_position(log, Position { end, is_closed, stamp, first_stamp });
         }
     }
 
@@ -87,11 +111,62 @@ impl Frontier {
         self.unsaved_logs.insert(log);
     }
 
+    fn list_origin_positions(&self, origin: ServerId) -> impl Iterator<Item = (LogId, Position)> {
+        let logs = LogId { origin, incarnation: 0 }..=LogId { origin, incarnation: u32::MAX };
+        self.positions.range(logs).map(|(&log, &position)| (log, position))
+    }
+
+    /// Returns the position of `log` in its short form, unless a frontier at `clock` lacks the log or could confuse it.
+    pub fn describe_change(&self, log: LogId, clock: u32) -> Option<PositionChange> {
+        let may_be_open = |position: Position| position.is_open() || position.stamp > clock;
+        let others =
+            self.list_origin_positions(log.origin).filter(|&(other, position)| other != log && may_be_open(position));
+        let Position { end, is_closed, first_stamp, .. } = self.get_position(log);
+        let other_bits = Vec::from_iter(others.map(|(other, _)| get_low_bits(other, is_closed)));
+        let own_bits = get_low_bits(log, is_closed);
+        let low_bits = (is_closed || !other_bits.is_empty()).then_some(own_bits);
+        (first_stamp <= clock && !other_bits.contains(&own_bits)).then_some(PositionChange {
+            origin: log.origin,
+            low_bits,
+            end,
+            is_closed,
+        })
+    }
+
+    pub fn propose_change(&mut self, change: PositionChange) {
+        let is_meant = |&(log, position): &(LogId, Position)| {
+            position.is_open() && change.low_bits.is_none_or(|low_bits| low_bits == get_low_bits(log, change.is_closed))
+        };
+        let meant = self.list_origin_positions(change.origin).find(is_meant);
+        self.proposals.extend(meant.map(|(log, position)| {
+            (log, Position { end: change.end, is_closed: change.is_closed, stamp: PENDING_STAMP, ..position })
+        }));
+    }
+
+    /// Adopts the proposed changes and returns them, if the frontier then has `digest`. Otherwise it drops them.
+    pub fn adopt_proposals(&mut self, digest: u64) -> Vec<(LogId, Position)> {
+        let mut proposals = Vec::from_iter(self.proposals.drain());
+        let add_change = |digest: u64, &(log, position): &(LogId, Position)| {
+            digest ^ self.get_position(log).compute_hash(log) ^ position.compute_hash(log)
+        };
+        if proposals.iter().fold(self.compute_digest(), add_change) != digest {
+            return Vec::new();
+        }
+        proposals.sort_unstable_by_key(|&(log, _)| log);
+        proposals.iter().for_each(|&(log, position)| self.insert_position(log, position));
+        proposals
+    }
+
+    /// Returns the catalog for the checkpoint with `number`.
+    pub fn build_catalog(&self, number: u32) -> Catalog {
+        let open = self.positions.iter().filter(|(_, position)| position.is_open());
+        Catalog { number, logs: open.map(|(&log, position)| (log, position.end)).collect() }
+    }
+
     /// Returns the positions in ascending order of their stamps, none of which exceeds the clock.
     pub fn list_positions(&self) -> Vec<(LogId, Position)> {
-        let clamp_stamp =
-            |(&log, &position): (_, &Position)| (log, Position { stamp: position.stamp.min(self.clock), ..position });
-        let mut positions = Vec::from_iter(self.positions.iter().map(clamp_stamp));
+        let clamp_stamps = |(&log, position): (_, &Position)| (log, position.clamp_stamps(self.clock));
+        let mut positions = Vec::from_iter(self.positions.iter().map(clamp_stamps));
         positions.sort_unstable_by_key(|&(log, position)| (position.stamp, log));
         positions
     }
@@ -103,7 +178,10 @@ impl Frontier {
             (position.end, position.is_closed) > (previous.end, previous.is_closed)
         });
         for &(log, position) in &positions {
-            self.insert_position(log, position);
+            let known = Some(self.get_position(log)).filter(|previous| previous.is_open());
+            let first_stamp =
+                known.map_or(position.first_stamp, |previous| previous.first_stamp.min(position.first_stamp));
+            self.insert_position(log, Position { first_stamp, ..position });
             self.named_logs.remove(&log);
         }
         self.clock = self.clock.max(clock);
@@ -126,11 +204,11 @@ impl Frontier {
             if digest != self.compute_partial_digest(|log| self.named_logs.contains(log)) {
                 return false;
             }
-            let dropped = self.positions.extract_if(|log, _| !self.named_logs.contains(log));
+            let dropped = self.positions.extract_if(.., |log, _| !self.named_logs.contains(log));
             self.unsaved_logs.extend(dropped.map(|(log, _)| log));
         }
         for (&log, position) in self.positions.iter_mut().filter(|(_, position)| position.stamp > clock) {
-            position.stamp = clock;
+            *position = position.clamp_stamps(clock);
             self.unsaved_logs.insert(log);
         }
         (self.clock, self.is_unverified) = (clock, false);
@@ -138,7 +216,12 @@ impl Frontier {
     }
 
     /// Loads the frontier of the stream that this station receives as a child on `net`, for [`Direction::Up`], or else sends.
-    pub fn load((net, direction): (NetId, Direction), stored: &StoredState, logs: &Logs) -> Result<Self, StorageError> {
+    pub fn load(
+        (net, direction): (NetId, Direction),
+        stored: &StoredState,
+        logs: &mut Logs,
+        store: &mut Store,
+    ) -> Result<Self, StorageError> {
         let is_sent = direction == Direction::Down;
         let clock = stored.get_value(StateKey::NetClock(net.0, is_sent))?.unwrap_or_default();
         let mut frontier = Self { clock, saved_clock: clock, ..Self::default() };
@@ -146,9 +229,13 @@ impl Frontier {
             if let StateKey::NetPosition(key_net, key_is_sent, log) = key
                 && (key_net, key_is_sent) == (net.0, is_sent)
             {
-                // The log may have been archived, or shortened by a repair.
-                let known_end = logs.find_log(log).map_or(0, |index| logs[index].state.known_end);
-                match stored.get_value::<Position>(key)?.filter(|position| (1..=known_end).contains(&position.end)) {
+                let position = stored.get_value::<Position>(key)?;
+                // The other stations' digests still have an open log that this server has archived.
+                let is_open = position.is_some_and(Position::is_open);
+                let index = if is_open { logs.find_or_load_log(store, log) } else { logs.find_log(log) };
+                // A repair may have shortened the log.
+                let known_end = index.map_or(0, |index| logs[index].state.known_end);
+                match position.filter(|position| (1..=known_end).contains(&position.end)) {
                     Some(position) => frontier.positions.extend([(log, position)]),
                     None => frontier.unsaved_logs.extend([log]),
                 }
@@ -210,6 +297,31 @@ mod tests {
         child.record_name(make_log(1), 3, false);
         assert!(child.verify_digest(1, parent.compute_digest()));
         assert_eq!(child.get_position(make_log(2)), Position::default());
+    }
+
+    #[test]
+    fn short_changes_are_adopted_only_if_digest_then_matches() {
+        let parent = build_frontier(&[(1, 3), (2, 5), (2, 9), (3, 1)]);
+        assert_eq!(parent.describe_change(make_log(3), 2), None);
+        let change = parent.describe_change(make_log(2), 2).unwrap();
+        // The second child knows only another log of that origin.
+        for (incarnation, expected_end) in [(7, 9), (8, 5)] {
+            let (mut child, log) = (build_frontier(&[(1, 3), (3, 1)]), LogId { origin: ServerId(2), incarnation });
+            child.record_answer(log, 5);
+            child.propose_change(change);
+            assert_eq!(child.get_position(log).end, 5);
+            child.adopt_proposals(parent.compute_digest());
+            assert_eq!(child.get_position(log).end, expected_end, "incarnation={incarnation}");
+        }
+    }
+
+    #[test]
+    fn change_tells_logs_of_one_origin_apart_or_has_no_short_form() {
+        let mut frontier = build_frontier(&[(1, 3)]);
+        frontier.record_answer(LogId { incarnation: 8, ..make_log(1) }, 1);
+        assert_eq!(frontier.describe_change(make_log(1), 2).unwrap().low_bits, Some(7));
+        frontier.record_answer(LogId { incarnation: 7 + (1 << count_low_bits(false)), ..make_log(1) }, 1);
+        assert_eq!(frontier.describe_change(make_log(1), 3), None);
     }
 
     #[test]

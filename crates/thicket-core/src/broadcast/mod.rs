@@ -6,6 +6,7 @@
 //! wrong guess about a start costs airtime and never a message.
 
 mod answers;
+mod catalog;
 mod coding;
 mod congestion;
 mod downstream;
@@ -270,25 +271,18 @@ impl Broadcaster {
     /// Requests those of `needs` that are not on their way, from the station that supplies log `log`.
     pub fn request_needs(&mut self, view: &View, log: LogIndex, find_needs: impl Fn() -> RangeSet) {
         let (origin, origin_requests) = (view.logs[log].id.origin, self.find_origin_requests(view, log));
-        let mut request = |incoming: &mut Incoming, outgoing: &mut Outgoing, station, needs: &RangeSet| {
+        let mut request = |incoming: &mut Incoming, needs: &RangeSet| {
             let unrequested = incoming.find_unrequested(&view.logs[log], needs);
             let sequences = view.find_unstored(log, &unrequested);
             if sequences != unrequested {
                 self.actions.push(Action::CoverStored(log, unrequested.get_difference(&sequences)));
             }
-            if !sequences.is_empty() {
-                let log = incoming.record_request(&view.logs[log], &sequences);
-                let item = NetItem::Want { station, log, sequences };
-                // What a parent lacks holds back its origin's later messages at every server.
-                match station {
-                    Some(_) => outgoing.control.push_back(Control::Item(item)),
-                    None => outgoing.requests_to_send.push_back(item),
-                }
-            }
+            (!sequences.is_empty()).then(|| (incoming.record_request(&view.logs[log], &sequences), sequences))
         };
         for NetState { upstream, downstream, .. } in &mut self.nets {
             if let Some(upstream) =
                 upstream.as_mut().filter(|upstream| upstream.is_subscribed() && upstream.is_confirmed)
+                && (!upstream.awaits_checkpoint || upstream.supplies_origin(origin))
             {
                 // The parent waits for what this station supplies.
                 if upstream.supplies_origin(origin) {
@@ -297,13 +291,18 @@ impl Broadcaster {
                 let is_supplied = view.logs[log].is_own || !upstream.supplies_origin(origin);
                 let mut needs = if is_supplied { find_needs() } else { origin_requests.clone() };
                 needs.union_with(&upstream.take_lost_sequences(log));
-                request(&mut upstream.incoming, &mut upstream.outgoing, None, &needs);
+                if let Some((reference, sequences)) = request(&mut upstream.incoming, &needs) {
+                    upstream.queue_request((view.logs[log].id, reference), sequences);
+                }
             }
             if let Some(Downstream { outgoing, children, .. }) = downstream
                 && let Some((&station, child)) =
                     children.by_station.iter_mut().find(|(_, child)| child.interest.contains_server(origin))
+                && let Some((log, sequences)) =
+                    request(&mut child.incoming, &find_needs().get_difference(&origin_requests))
             {
-                request(&mut child.incoming, outgoing, Some(station), &find_needs().get_difference(&origin_requests));
+                // What a parent lacks holds back its origin's later messages at every server.
+                outgoing.control.push_back(Control::Item(NetItem::Want { station: Some(station), log, sequences }));
             }
         }
     }

@@ -109,9 +109,9 @@ impl Broadcaster {
         }
     }
 
-    /// Returns whether `stream` exists, and has sent all records of [`Self::enqueue_background`].
+    /// Returns whether `stream` exists, has sent all records of [`Self::enqueue_background`], and shares no time with a long catch-up.
     pub fn has_background_space(&self, stream: StreamId) -> bool {
-        self.get_outgoing(stream).is_some_and(|outgoing| outgoing.background.is_empty())
+        self.get_outgoing(stream).is_some_and(|outgoing| outgoing.background.is_empty() && outgoing.bulk.stations == 0)
     }
 
     /// Like [`Self::enqueue_announcement`], but behind everything else.

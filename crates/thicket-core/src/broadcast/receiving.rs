@@ -1,9 +1,10 @@
 //! Handles the events of the nets: sessions that start and end, and the items of incoming streams.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::coding::Statement;
+use super::coding::{ItemReader, Statement};
 use super::congestion::{DELAYS_KIND, PRICE_KIND, Prices, decode_delayed_servers};
 use super::downstream::Downstream;
 use super::hints::HINT_KIND;
@@ -17,10 +18,11 @@ use crate::net::StreamId;
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::replication::View;
 use crate::room_set::RoomSet;
-use crate::wire::bits::DecodeResult;
+use crate::wire::bits::{DecodeError, DecodeResult};
 use crate::wire::expiry::{EXPIRY_KIND, decode_expiry};
 use crate::wire::net_frame::Direction;
 use crate::wire::net_item::{LogReference, NetItem};
+use crate::wire::net_lists::ListedRange;
 
 /// A `Want` or a `Query`, from `station` on the incoming `stream`.
 pub struct ReceivedRequest {
@@ -51,7 +53,7 @@ impl Broadcaster {
         let net = &mut self.nets[id.0];
         if let Some(downstream) = &mut net.downstream {
             downstream.remove_child(station);
-            downstream.reconsider_filtered();
+            downstream.reconsider_rooms();
         }
         if let Some(mut downstream) = net.downstream.take_if(|downstream| downstream.children.by_station.is_empty()) {
             net.sent = std::mem::take(downstream.outgoing.get_frontier_mut());
@@ -61,7 +63,10 @@ impl Broadcaster {
         self.actions.push(Action::ReviewAll);
     }
 
-    pub fn handle_acknowledgement(&mut self, stream: StreamId, symbols: Range<u64>) {
+    pub fn handle_acknowledgement(&mut self, stream: StreamId, station: usize, symbols: Range<u64>) {
+        if let Some(outgoing) = self.get_outgoing_mut(stream).filter(|_| stream.direction == Direction::Down) {
+            outgoing.checkpoints.record_acknowledgement(station, symbols.end);
+        }
         let take_forwarded = |outgoing: &mut Outgoing| match stream.direction {
             Direction::CatchUp => outgoing.use_bulk_stream(|outgoing| outgoing.take_forwarded(symbols)),
             _ => outgoing.take_forwarded(symbols),
@@ -85,15 +90,79 @@ impl Broadcaster {
     }
 
     /// Reads the next `bytes` of the incoming `stream` from `station`.
-    pub fn read_stream(&mut self, view: &View, stream: StreamId, station: usize, bytes: Vec<u8>) -> DecodeResult<()> {
+    pub fn read_stream(
+        &mut self,
+        view: &View,
+        stream: StreamId,
+        station: usize,
+        mut bytes: Vec<u8>,
+    ) -> DecodeResult<()> {
         self.nets[stream.net.0].record_traffic(view, stream.net, 8 * bytes.len());
-        let reader = match stream.direction {
+        while let Some(reader) = self.get_reader(stream, station) {
+            let statements = reader.read_statements(&view.config.federation, std::mem::take(&mut bytes))?;
+            let has_stopped = matches!(statements.last(), Some(Statement::Item(NetItem::Catalog(_))));
+            for statement in statements {
+                match statement {
+                    Statement::Item(NetItem::Catalog(number)) => self.apply_catalog(view, stream, number)?,
+                    Statement::Item(NetItem::WantListed { number, ranges }) => {
+                        self.add_listed_requests(view, (stream, station), number, ranges)?
+                    }
+                    statement => self.handle_statement(view, stream, station, statement),
+                }
+            }
+            if !has_stopped {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn get_reader(&mut self, stream: StreamId, station: usize) -> Option<&mut ItemReader> {
+        match stream.direction {
             Direction::CatchUp => self.nets[stream.net.0].upstream.as_mut().map(|upstream| &mut upstream.bulk_reader),
             _ => self.get_incoming(stream, station).map(|incoming| &mut incoming.reader),
+        }
+    }
+
+    /// Adds the logs of the catalog with `number` to the tables of the incoming `stream` from the parent.
+    fn apply_catalog(&mut self, view: &View, stream: StreamId, number: u32) -> DecodeResult<()> {
+        let upstream = self.nets[stream.net.0].upstream.as_mut().filter(|_| stream.direction != Direction::Up);
+        let Some(Upstream { catalogs, incoming, bulk_reader, .. }) = upstream else {
+            return Err(DecodeError::InvalidValue { field: "catalog from a child", value: number.into() });
         };
-        let Some(reader) = reader else { return Ok(()) };
-        for statement in reader.read_statements(&view.config.federation, bytes)? {
-            self.handle_statement(view, stream, station, statement);
+        // The frontier has only logs that the node has, or that the items just before this one have named.
+        let get_text_model = |id| {
+            let find_named = |action: &Action| match *action {
+                Action::AddLog(log, descriptor, _) if log == id => Some(descriptor.text_model),
+                _ => None,
+            };
+            let stored = view.logs.find_log(id).map(|log| view.logs[log].state.text_model);
+            stored.or_else(|| self.actions.iter().find_map(find_named)).unwrap_or_default()
+        };
+        let reader = if stream.direction == Direction::CatchUp { bulk_reader } else { &mut incoming.reader };
+        reader.add_catalog(catalogs.find_catalog(number)?, get_text_model);
+        Ok(())
+    }
+
+    /// Handles a [`NetItem::WantListed`] from the child `station`.
+    fn add_listed_requests(
+        &mut self,
+        view: &View,
+        (stream, station): (StreamId, usize),
+        number: u32,
+        ranges: BTreeSet<ListedRange>,
+    ) -> DecodeResult<()> {
+        let downstream = self.nets[stream.net.0].downstream.as_mut().filter(|_| stream.direction == Direction::Up);
+        let Some(checkpoints) = downstream.map(|downstream| &mut downstream.outgoing.checkpoints) else {
+            return Ok(());
+        };
+        checkpoints.record_confirmation(station, number);
+        for range in ranges {
+            let (id, sequences) = checkpoints.catalogs.find_catalog(number)?.decode_range(range)?;
+            let log = view.logs.find_log(id).map(|log| LogReference::Full(id, view.logs[log].get_descriptor()));
+            let build_request =
+                |log| ReceivedRequest { stream, station, log, sequences: sequences.into(), is_query: false };
+            self.received_requests.extend(log.map(build_request));
         }
         Ok(())
     }
@@ -114,6 +183,16 @@ impl Broadcaster {
                     self.actions.push(Action::MarkUnavailable(log, sequences));
                 }
             }
+            Statement::LiveStart { log, start } => {
+                self.get_incoming(stream, station)
+                    .into_iter()
+                    .for_each(|incoming| incoming.record_name(log, start, true));
+                self.nets[stream.net.0].heard.record_name(log, start, false);
+            }
+            Statement::Closed { log, end } if stream.direction == Direction::Down => {
+                self.get_incoming(stream, station).into_iter().for_each(|incoming| incoming.record_position(log, end));
+                self.nets[stream.net.0].heard.record_name(log, end, true);
+            }
             Statement::Item(NetItem::Name { log, descriptor, end, is_live }) => {
                 self.get_incoming(stream, station)
                     .into_iter()
@@ -124,7 +203,10 @@ impl Broadcaster {
                 self.actions.push(Action::AddLog(log, descriptor, end));
             }
             Statement::Item(
-                item @ (NetItem::Position { .. } | NetItem::Resume { .. } | NetItem::Checkpoint { .. }),
+                item @ (NetItem::Position { .. }
+                | NetItem::Resume { .. }
+                | NetItem::Changes { .. }
+                | NetItem::Checkpoint { .. }),
             ) => {
                 if let NetItem::Position { log, descriptor, end, .. } = item {
                     self.actions.push(Action::AddLog(log, descriptor, end));
@@ -132,7 +214,7 @@ impl Broadcaster {
                 match stream.direction {
                     Direction::Up => self.nets[stream.net.0].handle_child_position(view, station, &item),
                     Direction::Down | Direction::CatchUp => {
-                        self.nets[stream.net.0].handle_parent_position(view, stream.net, &item)
+                        self.nets[stream.net.0].handle_parent_position(view, stream.net, &item, &mut self.actions)
                     }
                 }
             }
@@ -196,7 +278,7 @@ impl Broadcaster {
             Statement::Item(NetItem::Optional { kind, bits }) => {
                 self.handle_optional(view, stream, station, kind, &bits)
             }
-            Statement::Item(_) => {}
+            Statement::Item(_) | Statement::Closed { .. } => {}
         }
     }
 

@@ -1,8 +1,10 @@
 //! Continues a net's frontier in a new session, at a cost that depends only on what either end has missed.
 //!
 //! A child states its clock. If that is ahead, the parent asks it for the positions that have changed, and continues from those.
-//! The parent then names the logs that have changed since the child's clock, and sends a digest. A child that finds a difference
-//! states its clock again, and gets the names of four times as many logs.
+//! The parent then lists the positions that have changed since the child's clock, and sends a digest. A child that finds a difference
+//! states its clock again and gets names, each time of four times as many logs. One that finds none confirms the `catalog`.
+
+use std::collections::BTreeSet;
 
 use super::downstream::Downstream;
 use super::frontier::{Frontier, Position};
@@ -24,7 +26,7 @@ pub struct ChildFrontier {
     has_stated_clock: bool,
     /// The child's clock, while it waits for names and a digest.
     clock: Option<u32>,
-    /// The number of logs that its earlier digests followed, if it has had any.
+    /// The number of names that its earlier digests followed, if it has had any.
     named_count: Option<usize>,
     was_asked: bool,
 }
@@ -46,6 +48,7 @@ impl Downstream {
         }
         if let Some(child) = self.children.by_station.get_mut(&station) {
             (child.frontier.has_stated_clock, child.frontier.clock) = (true, Some(clock));
+            self.outgoing.checkpoints.await_confirmation(station);
         }
     }
 
@@ -53,7 +56,13 @@ impl Downstream {
         let previous_clock = self.outgoing.get_frontier().get_clock();
         self.outgoing.merge_positions(view, positions, clock);
         self.merged_clock = self.outgoing.get_frontier().get_clock();
-        for child in self.children.by_station.values_mut().filter(|child| child.frontier.has_stated_clock) {
+        if self.inherited_clock == previous_clock {
+            self.inherited_clock = self.merged_clock;
+        }
+        for (&station, child) in
+            self.children.by_station.iter_mut().filter(|(_, child)| child.frontier.has_stated_clock)
+        {
+            self.outgoing.checkpoints.await_confirmation(station);
             child.frontier.clock.get_or_insert(previous_clock);
             child.frontier.named_count = None;
         }
@@ -88,8 +97,16 @@ impl Downstream {
                 confirmed_stations.push(station);
             }
             if let Some(clock) = child.frontier.clock.take_if(|_| self.position_request.is_none()) {
-                let min_count = child.frontier.named_count.map_or(0, |count| MIN_WIDENED_NAMES.max(3 * count));
-                *child.frontier.named_count.get_or_insert(0) += self.outgoing.queue_names(station, clock, min_count);
+                // The clock of another stream counts other changes from where this one has started.
+                let is_own_clock = self.outgoing.checkpoints.first_clock.is_some_and(|first| first <= clock);
+                let clock = if is_own_clock { clock } else { clock.min(self.inherited_clock) };
+                match &mut child.frontier.named_count {
+                    Some(count) => {
+                        *count += self.outgoing.queue_names(station, clock, MIN_WIDENED_NAMES.max(3 * *count))
+                    }
+                    None => self.outgoing.queue_changes(station, clock),
+                }
+                child.frontier.named_count.get_or_insert(0);
             }
         }
         confirmed_stations.into_iter().for_each(|station| self.confirm_subscription(station));
@@ -117,6 +134,7 @@ impl Upstream {
         }
         self.outgoing.requests_to_send.push_back(NetItem::Checkpoint {
             stations: 0,
+            number: 0,
             clock: heard.get_clock(),
             digest: 0,
         });
@@ -131,12 +149,13 @@ impl NetState {
         if sent.get_clock() > self.heard.get_clock() {
             self.heard.merge_positions(sent.list_positions(), sent.get_clock());
         }
-        self.heard.named_logs.clear();
+        self.heard.start_session();
+        upstream.awaits_checkpoint = true;
         upstream.state_clock(&mut self.heard);
     }
 
-    /// Handles a `Resume`, a `Position` or a `Checkpoint` from the parent on net `id`.
-    pub(super) fn handle_parent_position(&mut self, view: &View, id: NetId, item: &NetItem) {
+    /// Handles a `Resume`, a `Position`, `Changes` or a `Checkpoint` from the parent on net `id`.
+    pub(super) fn handle_parent_position(&mut self, view: &View, id: NetId, item: &NetItem, actions: &mut Vec<Action>) {
         let own = view.config.find_own_station(id);
         let Some(upstream) = &mut self.upstream else { return };
         match *item {
@@ -147,11 +166,25 @@ impl NetState {
                 self.heard.record_name(log, end, is_closed);
                 upstream.incoming.record_position(log, end);
             }
-            NetItem::Checkpoint { stations, clock, digest } if stations >> own & 1 == 1 => {
-                match self.heard.verify_digest(clock, digest) {
-                    true => upstream.audit_station_logs(view, &self.heard, &view.config.nets[id.0].stations),
-                    false => upstream.state_clock(&mut self.heard),
+            NetItem::Changes { stations, ref changes } if stations >> own & 1 == 1 => {
+                changes.iter().for_each(|&change| self.heard.propose_change(change));
+            }
+            NetItem::Checkpoint { stations, number, clock, digest } if stations >> own & 1 == 1 => {
+                actions.extend(std::mem::take(&mut upstream.awaits_checkpoint).then_some(Action::ReviewAll));
+                for (log, position) in self.heard.adopt_proposals(digest) {
+                    upstream.incoming.record_position(log, position.end);
+                    let descriptor = view.logs.find_log(log).map(|index| view.logs[index].get_descriptor());
+                    actions.extend(descriptor.map(|descriptor| Action::AddLog(log, descriptor, position.end)));
                 }
+                if !self.heard.verify_digest(clock, digest) {
+                    return upstream.state_clock(&mut self.heard);
+                }
+                upstream.audit_station_logs(view, &self.heard, &view.config.nets[id.0].stations);
+                upstream.catalogs.add_catalog(self.heard.build_catalog(number));
+                upstream.outgoing.requests_to_send.push_front(NetItem::WantListed { number, ranges: BTreeSet::new() });
+            }
+            NetItem::Checkpoint { number, digest, .. } if digest == self.heard.compute_digest() => {
+                upstream.catalogs.add_catalog(self.heard.build_catalog(number));
             }
             _ => {}
         }
@@ -165,7 +198,9 @@ impl NetState {
             (&NetItem::Resume { clock, .. }, _) => downstream.handle_clock(view, station, clock, &self.heard),
             (&NetItem::Position { log, end, is_closed, stamp_distance, .. }, Some(request)) => {
                 (request.stamp, request.progress_at) = (request.stamp.saturating_add(stamp_distance), view.now);
-                request.positions.push((log, Position { end, is_closed, stamp: request.stamp }));
+                request
+                    .positions
+                    .push((log, Position { end, is_closed, stamp: request.stamp, first_stamp: request.stamp }));
             }
             (&NetItem::Checkpoint { clock, .. }, Some(request)) => {
                 let positions = std::mem::take(&mut request.positions);
@@ -178,11 +213,16 @@ impl NetState {
 }
 
 impl Broadcaster {
-    pub fn load(net_count: usize, stored: &StoredState, logs: &Logs) -> Result<Self, StorageError> {
+    pub fn load(
+        net_count: usize,
+        stored: &StoredState,
+        logs: &mut Logs,
+        store: &mut Store,
+    ) -> Result<Self, StorageError> {
         let mut broadcaster = Self::new(net_count);
         for (index, net) in broadcaster.nets.iter_mut().enumerate() {
-            net.heard = Frontier::load((NetId(index), Direction::Up), stored, logs)?;
-            net.sent = Frontier::load((NetId(index), Direction::Down), stored, logs)?;
+            net.heard = Frontier::load((NetId(index), Direction::Up), stored, logs, store)?;
+            net.sent = Frontier::load((NetId(index), Direction::Down), stored, logs, store)?;
         }
         Ok(broadcaster)
     }

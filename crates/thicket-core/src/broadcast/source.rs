@@ -19,6 +19,11 @@ impl StreamSource for BroadcastSource<'_> {
         self.broadcaster.nets[net.0].downstream.as_ref().is_some_and(|downstream| downstream.children.has_subscribers())
     }
 
+    fn find_awaited_stations(&self, net: NetId) -> u32 {
+        let downstream = self.broadcaster.nets[net.0].downstream.as_ref();
+        downstream.map_or(0, |downstream| downstream.outgoing.checkpoints.get_unconfirmed_stations())
+    }
+
     fn get_backlog(&self, stream: StreamId) -> Backlog {
         let get_backlog =
             if stream.direction == Direction::CatchUp { Outgoing::get_bulk_backlog } else { Outgoing::get_backlog };
@@ -32,6 +37,13 @@ impl StreamSource for BroadcastSource<'_> {
 
     fn take_bits(&mut self, stream: StreamId, min_bits: usize) -> Payload {
         let (net, view) = (&mut self.broadcaster.nets[stream.net.0], &self.view);
+        tracing::trace!(
+            "t_ms={} server={} net={} writing {:?}",
+            view.now.as_micros() / 1000,
+            view.config.server.0,
+            view.config.nets[stream.net.0].name,
+            stream.direction
+        );
         let bits = match (stream.direction, &mut net.upstream, &mut net.downstream) {
             (Direction::Up, Some(upstream), _) => {
                 upstream.outgoing.take_bits(view, &|_, _| RoomSet::get_universal().clone(), min_bits)

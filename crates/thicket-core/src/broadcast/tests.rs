@@ -155,7 +155,10 @@ fn overlapping_requests_of_two_stations_get_one_answer() {
     stream.store_message(2, OTHER_ROOM, Priority::Normal, 8);
     stream.outgoing.add_request(stream.log, &(1..4).into(), 0b010);
     stream.outgoing.add_request(stream.log, &(3..4).into(), 0b100);
-    assert_eq!(stream.receive_answers(), [(1..2, true, Some(0b010)), (2..4, true, Some(0b110))]);
+    assert_eq!(
+        stream.receive_answers(),
+        [(3..4, true, Some(0b110)), (1..2, true, Some(0b010)), (2..3, false, Some(0b010))]
+    );
     assert!(stream.outgoing.requests.is_empty());
 }
 
@@ -366,6 +369,65 @@ fn short_request_does_not_wait_for_long_one_of_another_station() {
     assert!(sequences.iter().position(|&sequence| sequence == 199) < Some(30), "{sequences:?}");
     assert_eq!(RangeSet::from_iter(sequences.iter().copied()), (1..200).into());
     assert_eq!(sequences.len(), 199);
+}
+
+#[test]
+fn station_that_lacks_least_gets_most_answers() {
+    let mut stream = Stream::new(400);
+    stream.store_normal_messages(1..400);
+    stream.outgoing.add_request(stream.log, &(1..300).into(), 0b010);
+    stream.outgoing.add_request(stream.log, &(300..400).into(), 0b100);
+    let sequences = stream.receive_sequences();
+    let index = sequences.iter().position(|&sequence| sequence == 399).unwrap();
+    assert!((105..135).contains(&index), "index={index}");
+}
+
+#[test]
+fn waiting_messages_are_filtered_once_no_receiver_needs_their_room() {
+    let mut stream = Stream::new(1);
+    stream.outgoing = Outgoing::from_frontier(Frontier::default(), 1200.0);
+    stream.outgoing.start_live(&stream.node.get_view(), stream.log, 1);
+    let remaining_rooms = std::mem::replace(&mut stream.rooms, RoomSet::get_universal().clone());
+    // The first three are live, and the others are backlog.
+    (1..10).for_each(|sequence| stream.store_message(sequence, OTHER_ROOM, Priority::Normal, 8));
+    stream.outgoing.reconsider_live(|message| remaining_rooms.matches(message));
+    stream.rooms = remaining_rooms;
+    stream.store_normal_messages([10]);
+    assert_eq!(stream.receive_answers(), [(1..11, true, None)]);
+}
+
+#[test]
+fn jump_of_room_clock_does_not_lengthen_requested_messages() {
+    let [short_count, long_count] = [0, 1 << 16].map(|jump| {
+        let (mut node, mut writer) = (Node::new(), super::coding::ItemWriter::default());
+        let log = node.logs.find_or_add_log(&mut node.store, LOG, LogDescriptor::default());
+        for sequence in 1..40 {
+            for (sequence, room_clock, audience) in
+                [(100 + sequence, 100_100 + jump, None), (sequence, 100_000, Some(1))]
+            {
+                let draft = Draft {
+                    room: SHARED_ROOM,
+                    kind: MessageKind::Text,
+                    priority: Priority::Normal,
+                    user: "amina".into(),
+                    payload: vec![0].into(),
+                };
+                let message = Message {
+                    room_clock,
+                    ..draft.into_message(MessageId { log: LOG, sequence }, MINUTE, BUILTIN_TEXT_MODEL)
+                };
+                writer.write_answer(
+                    (&node.config.federation, MINUTE),
+                    &node.logs[log],
+                    sequence..sequence + 1,
+                    Some(&message),
+                    audience,
+                );
+            }
+        }
+        writer.get_position()
+    });
+    assert!(long_count < short_count + 100, "short_count={short_count} long_count={long_count}");
 }
 
 #[test]

@@ -17,6 +17,8 @@ pub const FRONTIER_SAVE_INTERVAL_S: f64 = 5.0;
 pub const MIN_BULK_LENGTH: u32 = 64;
 /// The requested answers that one station gets before the next.
 pub const STATION_TURN_BITS: usize = 1024;
+/// One in this many such turns goes round, and the others go to the station that lacks least.
+pub const ROUND_TURN_INTERVAL: usize = 4;
 /// The most live messages that wait in memory for one stream.
 pub const MAX_QUEUE_LENGTH: usize = 2048;
 /// A run of filtered sequence numbers of this length is reported without waiting for the next message.
@@ -35,6 +37,8 @@ pub const LIVE_BITS_PER_CATCH_UP_BIT: usize = 4;
 /// The assumed lengths of an item without a message, and of the answer to one requested sequence number.
 pub const TYPICAL_ITEM_BITS: usize = 48;
 pub const TYPICAL_REQUESTED_BITS: usize = 64;
+/// The same for an entry of a list of changes or of requests.
+pub const TYPICAL_LISTED_BITS: usize = 12;
 /// The headers and the ends of logs whose origins have no message for a net get this share of its rate, in a token bucket of the
 /// size below. One restart of an origin costs about the last number.
 pub const HEADER_RATE_SHARE: f64 = 0.02;

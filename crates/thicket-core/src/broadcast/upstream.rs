@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::catalog::Catalogs;
 use super::coding::ItemReader;
 use super::congestion::Prices;
 use super::frontier::Frontier;
@@ -13,7 +14,7 @@ use super::tuning::QUERY_GAP_DELAY_S;
 use super::{SentEnds, find_first_unsent};
 use crate::config::Station;
 use crate::log::LogIndex;
-use crate::message::ServerId;
+use crate::message::{LogId, ServerId};
 use crate::range_set::RangeSet;
 use crate::replication::View;
 use crate::room_set::RoomSet;
@@ -21,7 +22,8 @@ use crate::time::Instant;
 use crate::tree::Interest;
 use crate::wire::congestion::LevelChanges;
 use crate::wire::control::TreeRecord;
-use crate::wire::net_item::NetItem;
+use crate::wire::net_item::{LogReference, NetItem};
+use crate::wire::net_lists::MAX_LIST_LENGTH;
 
 /// A log with at most this many messages is new, so the parent is assumed to have none of it.
 const NEW_LOG_LENGTH: u32 = 4;
@@ -30,6 +32,9 @@ pub struct Upstream {
     pub parent: ServerId,
     pub outgoing: Outgoing,
     pub incoming: Incoming,
+    pub catalogs: Catalogs,
+    /// Set until the session's first checkpoint. The requests for other origins wait for it, since its catalog makes them short.
+    pub awaits_checkpoint: bool,
     /// The reader of the catch-up stream, and the number of subscriptions for which its answers hold.
     pub bulk_reader: ItemReader,
     pub bulk_subscription_count: u32,
@@ -63,6 +68,8 @@ impl Upstream {
             parent_delays: Vec::new(),
             outgoing: Outgoing::default(),
             incoming: Incoming::default(),
+            catalogs: Catalogs::default(),
+            awaits_checkpoint: false,
             bulk_reader: ItemReader::default(),
             bulk_subscription_count: 0,
             interest: Interest::default(),
@@ -157,6 +164,30 @@ impl Upstream {
         }
         self.outgoing.update_live(view, log, RoomSet::get_universal(), &RangeSet::default());
         self.outgoing.schedule_request(log);
+    }
+
+    /// Queues a request for `sequences` of `log`, which the parent knows as `reference`. What the last catalog has joins a list.
+    pub fn queue_request(&mut self, (log, reference): (LogId, LogReference), sequences: RangeSet) {
+        let queue = &mut self.outgoing.requests_to_send;
+        let listed = self.catalogs.get_latest().and_then(|catalog| {
+            let ranges: Option<Vec<_>> = sequences.iter().map(|range| catalog.encode_range(log, range)).collect();
+            Some((catalog.number, ranges?))
+        });
+        let Some((number, listed_ranges)) = listed else {
+            return queue.push_back(NetItem::Want { station: None, log: reference, sequences });
+        };
+        for range in listed_ranges {
+            let list = queue.iter_mut().find_map(|item| match item {
+                NetItem::WantListed { number: other, ranges } if *other == number && ranges.len() < MAX_LIST_LENGTH => {
+                    Some(ranges)
+                }
+                _ => None,
+            });
+            match list {
+                Some(ranges) => ranges.extend([range]),
+                None => queue.push_back(NetItem::WantListed { number, ranges: [range].into() }),
+            }
+        }
     }
 
     /// Tells the parent which of the messages of `log` that it waits for are unavailable, unless it is their origin.

@@ -180,7 +180,7 @@ impl Engine {
             nets: Nets::load(now, &config, forest.get_local_path(), &stored)?,
             replicator: Replicator::load(&config, &stored, store)?,
             durability: Durability::load(now, &config, &stored, &logs, store)?,
-            broadcaster: Broadcaster::load(config.nets.len(), &stored, &logs)?,
+            broadcaster: Broadcaster::load(config.nets.len(), &stored, &mut logs, store)?,
             directory: Directory::load(now, &config, store, ChaCha12Rng::from_rng(&mut rng))?,
             admission: Admission::load(now, &config, &logs, store),
             start_recovery: StartRecovery::new(now),

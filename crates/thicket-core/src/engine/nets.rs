@@ -101,8 +101,8 @@ impl Engine {
                     self.end_reports(ReportPeer::NetChild(NetPeer { net, station }));
                 }
                 NetEvent::CatchUpRestarted { net } => self.broadcaster.restart_bulk_reader(net),
-                NetEvent::Acknowledged { stream, symbols, .. } => {
-                    self.broadcaster.handle_acknowledgement(stream, symbols)
+                NetEvent::Acknowledged { stream, station, symbols } => {
+                    self.broadcaster.handle_acknowledgement(stream, station, symbols)
                 }
                 NetEvent::Received { stream, station, bytes } => {
                     if let Err(error) = self.broadcaster.read_stream(&view, stream, station, bytes) {

@@ -58,6 +58,10 @@ impl CatchUpSender {
         }
     }
 
+    pub fn count_members(&self) -> usize {
+        self.members.len()
+    }
+
     pub fn remove_member(&mut self, station: usize) {
         self.members.remove(&station);
         self.outbound.iter_mut().for_each(|outbound| outbound.sender.remove_receiver(station));
@@ -130,7 +134,7 @@ impl CatchUpReceiver {
     }
 
     pub fn handle_segment(&mut self, net: NetId, frame: &NetFrame, events: &mut Vec<NetEvent>) {
-        if let (Some((inbound, _)), Some((Direction::CatchUp, segment))) = (&mut self.inbound, &frame.segment)
+        if let (Some((inbound, _)), Some(segment)) = (&mut self.inbound, &frame.catch_up_segment)
             && let Some(bytes) = inbound.handle_segment(frame.time, segment)
         {
             self.report_count = 0;

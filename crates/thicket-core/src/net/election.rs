@@ -194,6 +194,11 @@ impl Election {
             || now.get_seconds_since(self.started_at) >= medium.get_heartbeat_interval_s()
     }
 
+    /// Returns the time since this station has started, or has left its last term.
+    pub fn get_listening_s(&self, now: Instant) -> f64 {
+        now.get_seconds_since(self.started_at)
+    }
+
     /// Returns the first turn that ends after `time_s`, unless only the next plan can tell it.
     pub fn find_turn(&self, now: Instant, medium: &Medium, time_s: f64) -> Option<Turn> {
         let schedule = self.schedule.as_ref()?;

@@ -61,6 +61,9 @@ pub trait StreamSource {
     /// Returns whether a child on `net` needs messages from this server.
     fn is_feeding(&self, net: NetId) -> bool;
 
+    /// Returns the bit set of the children on `net` from which this server awaits an answer.
+    fn find_awaited_stations(&self, net: NetId) -> u32;
+
     fn get_backlog(&self, stream: StreamId) -> Backlog;
 
     /// Returns the stream's next bits. If there are fewer than `min_bits`, they end at the end of a symbol.

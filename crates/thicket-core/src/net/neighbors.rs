@@ -3,6 +3,7 @@
 use super::clock::TICKS_PER_S;
 use super::keys::Term;
 use super::medium::Medium;
+use super::tuning::REPORT_INTERVAL_S;
 use crate::time::Instant;
 use crate::wire::net_frame::{NetFrame, Path, Reply, Report};
 
@@ -218,8 +219,14 @@ impl Neighbors {
 
     /// Returns the bit set of the other stations that this one does not hear, or that take their plans from a relay.
     pub fn get_hidden_stations(&self, now: Instant, medium: &Medium) -> u32 {
-        let is_direct =
-            |(_, neighbor): &(usize, &Neighbor)| neighbor.report.as_ref().is_none_or(|report| report.source.is_none());
+        let is_direct = |&(station, neighbor): &(usize, &Neighbor)| {
+            // A station that has lost this one gets no turn before it has a late slot, so only its relay can say so.
+            let is_relayed = |demand: Demand| {
+                demand.relay.is_some() && demand.reported_at.get_seconds_since(neighbor.heard_at) > REPORT_INTERVAL_S
+            };
+            neighbor.report.as_ref().is_none_or(|report| report.source.is_none())
+                && !self.demands[station].is_some_and(is_relayed)
+        };
         let all = self.get_other_stations();
         self.list_present(now, medium).filter(is_direct).fold(all, |stations, (station, _)| stations & !(1 << station))
     }

@@ -13,6 +13,8 @@ use crate::wire::net_frame::{Direction, SYMBOL_BITS};
 pub struct Capacity {
     pub frame: usize,
     pub turn: usize,
+    /// The catch-up stream uses all that this one leaves free.
+    pub is_shared: bool,
 }
 
 pub struct Outbound {
@@ -27,6 +29,8 @@ pub struct Outbound {
     /// Below 1 in a turn that cannot hold both its data and their parity. Repairs on request then use the channel better.
     parity_scale: f64,
     turn_source_count: usize,
+    /// The most source symbols in one frame of this turn.
+    frame_source_count: usize,
     /// The recent live traffic in symbols a second, as of `rate_at`.
     rate: f64,
     /// The same for the parity that the children send each other.
@@ -45,6 +49,7 @@ impl Outbound {
             optional_parity: 0.0,
             parity_scale: 1.0,
             turn_source_count: 0,
+            frame_source_count: 0,
             rate: 0.0,
             peer_rate: 0.0,
             rate_at: now,
@@ -57,15 +62,15 @@ impl Outbound {
         let spare_count = capacity.saturating_sub(self.sender.count_owed() + live_count);
         self.parity_scale = (spare_count as f64 / (self.count_required_parity(medium, live_count) + 1.0)).min(1.0);
         let previous_count = std::mem::take(&mut self.turn_source_count) as f64;
-        self.required_parity = 0.0;
+        (self.required_parity, self.frame_source_count) = (0.0, 0);
         match self.id.direction {
             Direction::Up => {
                 self.optional_parity = 0.0;
                 self.sender.assume_loss();
             }
-            // A child that lost the whole previous burst does not know it.
             // A child that lost the end of the previous turn does not know it.
             Direction::CatchUp => self.optional_parity = DECODING_MARGIN as f64,
+            // A child that lost the whole previous burst does not know it.
             Direction::Down => {
                 self.optional_parity = CARRIED_PARITY_SHARE * previous_count
                     + if previous_count > 0.0 { DECODING_MARGIN as f64 } else { 0.0 }
@@ -97,11 +102,6 @@ impl Outbound {
         (1.0 - self.peer_rate / (SUFFICIENT_PEER_PARITY * self.rate).max(1e-9)).max(MIN_OWN_PARITY)
     }
 
-    /// Leaves the spare time of this turn to another stream.
-    pub fn drop_optional_parity(&mut self) {
-        self.optional_parity = 0.0;
-    }
-
     /// Returns the symbols that this turn has to carry yet.
     pub fn count_required(&self, source: &dyn StreamSource) -> usize {
         let backlog = if self.is_paused { Backlog::default() } else { source.get_backlog(self.id) };
@@ -111,6 +111,11 @@ impl Outbound {
 
     /// Returns the parity that `source_count` symbols in one turn get in any case.
     fn count_required_parity(&self, medium: &Medium, source_count: usize) -> f64 {
+        self.count_parity(source_count, medium.count_frame_symbols())
+    }
+
+    /// The same if the loss of a frame costs at most `frame_symbols` of them.
+    fn count_parity(&self, source_count: usize, frame_symbols: usize) -> f64 {
         let (share, frame_count) = match self.id.direction {
             Direction::Up => (UP_PARITY_SHARE, 0.0),
             Direction::CatchUp => (CATCH_UP_PARITY_SHARE, 0.0),
@@ -118,7 +123,7 @@ impl Outbound {
                 (self.get_own_parity_share() * DOWN_PARITY_SHARE, self.get_own_parity_share() * DOWN_PARITY_FRAMES)
             }
         };
-        share * source_count as f64 + frame_count * source_count.min(medium.count_frame_symbols()) as f64
+        share * source_count as f64 + frame_count * source_count.min(frame_symbols) as f64
     }
 
     /// Returns the live and the catch-up symbols to plan for, with their parity, if data keeps arriving for `horizon_s`.
@@ -159,7 +164,9 @@ impl Outbound {
         if self.sender.count_unacknowledged() == 0 {
             (self.required_parity, self.optional_parity) = (0.0, 0.0);
         }
-        if self.id.direction == Direction::Down && self.count_required(source) < capacity.turn {
+        if capacity.is_shared {
+            self.optional_parity = 0.0;
+        } else if self.id.direction == Direction::Down && self.count_required(source) < capacity.turn {
             capacity.frame = capacity.frame.min(medium.live_frame_symbols);
         }
         let owed_count = self.sender.count_owed().min(capacity.frame);
@@ -179,18 +186,26 @@ impl Outbound {
             self.sender.count_unacknowledged().min(
                 self.turn_source_count.max(self.optional_parity as usize * usize::from(self.turn_source_count == 0)),
             ) + DECODING_MARGIN;
+        // In frames that are filled anyway, it waits for the end of the turn, and so protects all of that.
+        let is_parity_due = !capacity.is_shared || capacity.turn < 3 * capacity.frame / 2 + reserved_count;
         let parity_count = (self.optional_parity as usize)
-            .max(self.required_parity as usize)
+            .max(self.required_parity as usize * usize::from(is_parity_due))
             .min(capacity.frame - owed_count - source_count)
             .min(useful_count);
-        self.record_frame(medium, source_count, parity_count);
+        self.record_frame(medium, source_count, parity_count, capacity.is_shared);
         SymbolCounts { source: source_count, repair: owed_count + parity_count }
     }
 
-    fn record_frame(&mut self, medium: &Medium, source_count: usize, parity_count: usize) {
-        let previous_parity = self.count_required_parity(medium, self.turn_source_count);
+    fn record_frame(&mut self, medium: &Medium, source_count: usize, parity_count: usize, is_shared: bool) {
+        // A lost frame that has also carried catch-up takes only a few symbols of this stream with it.
+        let count_parity = |this: &Self| match is_shared {
+            true => this.count_parity(this.turn_source_count, this.frame_source_count + DECODING_MARGIN),
+            false => this.count_required_parity(medium, this.turn_source_count),
+        };
+        let previous_parity = count_parity(self);
         self.turn_source_count += source_count;
-        let added_parity = self.count_required_parity(medium, self.turn_source_count) - previous_parity;
+        self.frame_source_count = self.frame_source_count.max(source_count);
+        let added_parity = count_parity(self) - previous_parity;
         self.required_parity = (self.required_parity - parity_count as f64).max(0.0) + self.parity_scale * added_parity;
         self.optional_parity = (self.optional_parity - parity_count as f64).max(0.0);
         if source_count > 0 {

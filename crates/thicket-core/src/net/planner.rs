@@ -21,6 +21,8 @@ pub struct BurstDemand {
     /// Including the repair symbols that protect them.
     pub live_symbols: usize,
     pub catch_up_symbols: usize,
+    /// The share of the children whose live messages wait for that catch-up anyway.
+    pub lagging_share: f64,
     /// The live symbols that arrive in a second.
     pub rate: f64,
 }
@@ -138,14 +140,15 @@ fn add_bursts(medium: &Medium, slots_s: &[f64], demand: BurstDemand, burst_s: f6
     let fixed_s = medium.estimate_transmission_s((EXTRA_BURST_FRAMES * medium.count_frame_symbols() as f64) as usize);
     let live_s = (fixed_s + load * slots_s / group_count) / (1.0 - load);
     // The bursts share the catch-up.
-    let catch_up_s = (demand.catch_up_symbols as f64 * medium.get_symbol_s()).min(get_max_catch_up_s(medium));
+    let catch_up_s = (demand.catch_up_symbols as f64 * medium.get_symbol_s()).min(get_max_catch_up_s(medium, demand));
     let [first_s, extra_s] =
         [first_s.max(live_s), live_s].map(|live_s| round_up_to_unit(live_s + catch_up_s / group_count));
     (first_s, group_count as u8 - 1, if group_count > 1.0 { extra_s } else { 0.0 })
 }
 
-fn get_max_catch_up_s(medium: &Medium) -> f64 {
-    MAX_CATCH_UP_S.max(medium.get_airtime_s(medium.max_datagram_bytes))
+/// A longer cycle spends less on slots, and delays the stations that are not catching up.
+fn get_max_catch_up_s(medium: &Medium, demand: BurstDemand) -> f64 {
+    (MAX_CATCH_UP_S + LAGGING_CATCH_UP_S * demand.lagging_share).max(medium.get_airtime_s(medium.max_datagram_bytes))
 }
 
 /// The first slot starts only when its station can have received the plan. A burst without data is as long as a slot, since the
@@ -154,7 +157,9 @@ fn choose_burst_s(medium: &Medium, demand: BurstDemand) -> f64 {
     let frame_s = medium.get_airtime_s(medium.max_datagram_bytes);
     let live_s = medium.estimate_transmission_s(demand.live_symbols);
     let all_s = medium.estimate_transmission_s(demand.live_symbols + demand.catch_up_symbols);
-    let data_s = all_s.min(live_s + get_max_catch_up_s(medium)).min(get_max_burst_s(medium));
+    let max_burst_s = get_max_burst_s(medium);
+    let lagging_s = (all_s - live_s).min(LAGGING_CATCH_UP_S * demand.lagging_share);
+    let data_s = all_s.min(live_s + get_max_catch_up_s(medium, demand)).min(max_burst_s + lagging_s);
     let plan_s = data_s
         .max(medium.estimate_transmission_s(medium.count_slot_symbols(0)))
         .min(medium.preamble_s + PLAN_FRAMES * frame_s);

@@ -191,6 +191,14 @@ impl Router {
             }
             (Some(_), _) => PARENT_CHANGE_DELAY_S,
             (None, _) if self.has_links && self.route.is_none() => LINKED_ATTACH_DELAY_S,
+            // A faster net may offer a parent soon. This server's rooms may be far more than the slower one carries.
+            (None, Some((better, _)))
+                if stations
+                    .iter()
+                    .any(|station| station.medium.config.bps as u64 > better.bps && is_starting(now, station)) =>
+            {
+                f64::INFINITY
+            }
             // The station that passes the plans on is a relay already.
             (None, Some((better, parent)))
                 if better.is_feeding && stations[parent.net.0].election.get_relay() == Some(parent.station) =>
@@ -342,6 +350,13 @@ fn has_listened(now: Instant, station: &NetStation) -> bool {
         .term
         .is_some_and(|term| station.neighbors.get(term.coordinator).is_some() || station.election.is_coordinator())
         || station.election.has_listened(now, &station.medium)
+}
+
+/// Returns whether `station` has started too recently to have heard a coordinator that is in a fade.
+fn is_starting(now: Instant, station: &NetStation) -> bool {
+    station.election.term.is_none()
+        && !station.medium.config.is_mobile
+        && station.election.get_listening_s(now) < FASTER_NET_TIMEOUT_S
 }
 
 fn is_silent(now: Instant, stations: &[NetStation], parent: Parent, timeout_count: f64) -> bool {

@@ -44,8 +44,9 @@ pub const MAX_BURST_S: f64 = 45.0;
 /// If a relay needs more, the burst shrinks to this share of the relay's slot, but not below this many frames.
 pub const RELAYED_SLOT_SHARE: f64 = 0.4;
 pub const MIN_BURST_FRAMES: usize = 2;
-/// The longest that catch-up extends a burst by.
+/// The longest that catch-up extends a cycle by, and how much longer if all children wait for it.
 pub const MAX_CATCH_UP_S: f64 = 30.0;
+pub const LAGGING_CATCH_UP_S: f64 = 50.0;
 /// The time constant of the average traffic of a parent's stream, and of a child's, which has few messages.
 pub const TRAFFIC_MEMORY_S: f64 = 80.0;
 pub const CHILD_TRAFFIC_MEMORY_S: f64 = 400.0;
@@ -90,6 +91,8 @@ pub const FADE_TIMEOUT_COUNT: f64 = 6.0;
 pub const PATH_ANSWER_INTERVALS: f64 = 16.0;
 /// A better parent replaces a working one after it has been better for this long.
 pub const PARENT_CHANGE_DELAY_S: f64 = 60.0;
+/// After its start, a server takes no parent for this long while it has heard no plan on a faster net.
+pub const FASTER_NET_TIMEOUT_S: f64 = 60.0;
 /// A relay with an equal path also has to be better for this many cycles.
 pub const RELAY_CHANGE_CYCLES: f64 = 2.5;
 /// A server with links takes a parent on a net only after this long, since its trees are probably just being repaired.

@@ -23,6 +23,7 @@ pub mod log_list;
 mod modelled_bits;
 pub mod net_frame;
 pub mod net_item;
+pub mod net_lists;
 pub mod payload_length;
 mod range_coder;
 pub mod receipt;

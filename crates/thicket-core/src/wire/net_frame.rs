@@ -210,7 +210,9 @@ pub struct NetFrame {
     pub replies: Vec<(usize, Reply)>,
     /// Each child that enters the sender's catch-up stream, with the position, or that has left it.
     pub catch_up_notices: Vec<(usize, Option<u32>)>,
+    /// Of the stream to the parent or of that to all children.
     pub segment: Option<(Direction, Segment)>,
+    pub catch_up_segment: Option<Segment>,
     /// The state of the sender's end of its parent's catch-up stream.
     pub catch_up_acknowledgement: Option<Acknowledgement>,
     /// Source symbols that another child of the sender's parent has sent to that parent.
@@ -425,8 +427,7 @@ impl Segment {
         let segment = Self { source_offset: unacknowledged_count as u32, window_length, ..Self::default() };
         let mut writer = BitWriter::default();
         segment.encode_header([symbol_count; 2], &mut writer);
-        writer.write_bounded(Direction::CatchUp as u32, 3);
-        writer.get_bit_count()
+        writer.get_bit_count() + 1
     }
 
     fn encode_header(&self, [source_count, repair_count]: [usize; 2], writer: &mut BitWriter) {
@@ -490,9 +491,10 @@ impl NetFrame {
             write_option(entry, &mut writer, |entry, writer| writer.write_bits(entry, 32));
         }
         write_option(self.segment.as_ref(), &mut writer, |(direction, segment), writer| {
-            writer.write_bounded(*direction as u32, 3);
+            writer.write_flag(*direction == Direction::Down);
             segment.encode(writer);
         });
+        write_option(self.catch_up_segment.as_ref(), &mut writer, Segment::encode);
         if matches!(self.session, Some((_, SessionState::Joined(_)))) {
             write_option(self.catch_up_acknowledgement, &mut writer, Acknowledgement::encode);
             write_option(self.forwarded.as_ref(), &mut writer, |(station, segment), writer| {
@@ -514,9 +516,8 @@ impl NetFrame {
             true => Ok(SessionState::Joining(reader.read_bits(32)?)),
             false => Ok(SessionState::Joined(Acknowledgement::decode(reader)?)),
         };
-        let read_direction = |reader: &mut BitReader| {
-            Ok([Direction::Up, Direction::Down, Direction::CatchUp][reader.read_bounded(3)? as usize])
-        };
+        let read_direction =
+            |reader: &mut BitReader| Ok(if reader.read_flag()? { Direction::Down } else { Direction::Up });
         let mut frame = Self {
             sender: read_station(reader)?,
             time: reader.read_bits(16)? as u16,
@@ -531,6 +532,7 @@ impl NetFrame {
                 Ok((read_station(reader)?, read_option(reader, |reader| reader.read_bits(32))?))
             })?,
             segment: read_option(reader, |reader| Ok((read_direction(reader)?, Segment::decode(reader)?)))?,
+            catch_up_segment: read_option(reader, Segment::decode)?,
             catch_up_acknowledgement: None,
             forwarded: None,
             peer_parity: None,

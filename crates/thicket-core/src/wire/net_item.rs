@@ -1,5 +1,7 @@
 //! The items of a stream on a net. A stream arrives whole and in order, so items refer to tables that earlier ones built.
 
+use std::collections::BTreeSet;
+
 use super::bits::{BitSink, BitSource, DecodeResult, Reader, Writer, check_below};
 use super::body::Body;
 use super::descriptor::LogDescriptor;
@@ -7,6 +9,9 @@ use super::field_model::Field;
 use super::fields::{
     read_created_room, read_ranges, read_sequence, read_server, read_servers, write_created_room, write_ranges,
     write_server, write_servers,
+};
+use super::net_lists::{
+    ListedRange, PositionChange, read_changes, read_listed_ranges, write_changes, write_listed_ranges,
 };
 use crate::config::MAX_NET_STATIONS;
 use crate::message::{LogId, Payload, RoomId, ServerId};
@@ -113,9 +118,25 @@ pub enum NetItem {
     /// From a parent: the bit set `stations` has been sent all positions that it seems to lack. From a child: the end of its positions.
     Checkpoint {
         stations: u32,
+        /// Counts the checkpoints of a parent's stream.
+        number: u32,
         clock: u32,
         digest: u64,
     },
+    /// From a parent: positions that hold for the bit set `stations` if the digest of their next checkpoint then matches.
+    Changes {
+        stations: u32,
+        changes: BTreeSet<PositionChange>,
+    },
+    /// From a child: it has the catalog of the checkpoint with `number`, and requests `ranges` of its logs.
+    WantListed {
+        number: u32,
+        ranges: BTreeSet<ListedRange>,
+    },
+    /// Gives an index to each log without one in the catalog of the checkpoint with this number.
+    Catalog(u32),
+    /// Closes the position of the log with this index, at the end of its live answers.
+    Closed(u32),
     /// Says whether the following live answers are backlog.
     Backlog(bool),
     /// A receiver skips a `kind` that it does not know.
@@ -296,15 +317,34 @@ impl NetItem {
                 write_addressee(station, writer);
                 writer.write_golomb(clock, CLOCK_ORDER);
             }
-            &Self::Checkpoint { stations, clock, digest } => {
+            &Self::Checkpoint { stations, number, clock, digest } => {
                 write_extended_type(22, writer);
                 writer.write_golomb(stations, 6);
+                writer.write_golomb(number, 3);
                 writer.write_golomb(clock, CLOCK_ORDER);
                 [digest >> 32, digest].into_iter().for_each(|half| writer.write_bits(half as u32, 32));
             }
             &Self::Backlog(is_backlog) => {
                 write_extended_type(23, writer);
                 writer.write_flag(is_backlog);
+            }
+            Self::Changes { stations, changes } => {
+                write_extended_type(32, writer);
+                writer.write_golomb(*stations, 6);
+                write_changes(changes, writer);
+            }
+            Self::WantListed { number, ranges } => {
+                write_extended_type(33, writer);
+                writer.write_golomb(*number, 3);
+                write_listed_ranges(ranges, writer);
+            }
+            &Self::Catalog(number) => {
+                write_extended_type(34, writer);
+                writer.write_golomb(number, 3);
+            }
+            &Self::Closed(log) => {
+                write_extended_type(35, writer);
+                writer.write_bounded(log, log_count);
             }
             Self::Optional { kind, bits } => {
                 write_extended_type(11 + kind, writer);
@@ -371,10 +411,15 @@ impl NetItem {
             21 => Self::Resume { station: read_addressee(reader)?, clock: reader.read_golomb(CLOCK_ORDER)? },
             22 => Self::Checkpoint {
                 stations: reader.read_golomb(6)?,
+                number: reader.read_golomb(3)?,
                 clock: reader.read_golomb(CLOCK_ORDER)?,
                 digest: u64::from(reader.read_bits(32)?) << 32 | u64::from(reader.read_bits(32)?),
             },
             23 => Self::Backlog(reader.read_flag()?),
+            32 => Self::Changes { stations: reader.read_golomb(6)?, changes: read_changes(reader)? },
+            33 => Self::WantListed { number: reader.read_golomb(3)?, ranges: read_listed_ranges(reader)? },
+            34 => Self::Catalog(reader.read_golomb(3)?),
+            35 => Self::Closed(reader.read_bounded(log_count)?),
             code => Self::Optional { kind: code - 11, bits: read_part(reader)? },
         })
     }

@@ -37,8 +37,11 @@ impl Outgoing {
         item_count * TYPICAL_MESSAGE_BITS + (paced_count * TYPICAL_RESTART_BITS).min(self.count_header_credit(view))
     }
 
-    /// Returns the bits that the origins without a message for the net may have now.
+    /// Returns the bits that the origins without a message for the net may have now. They wait for a long catch-up.
     fn count_header_credit(&self, view: &View) -> usize {
+        if self.bulk.stations != 0 {
+            return 0;
+        }
         let spent_bits = self.header_bucket.get_deficit_s(view.now) * self.header_bps;
         // Smaller amounts would each cost a frame.
         Some(MAX_HEADER_CREDIT_BITS.saturating_sub(spent_bits as usize))

@@ -15,6 +15,8 @@ use crate::wire::net_item::NetItem;
 pub struct Bulk {
     /// The bit set of the stations whose requests are answered in the catch-up stream.
     pub stations: u32,
+    /// Those, and the stations that still read the stream.
+    pub receivers: u32,
     /// Set while that stream's state has taken the place of the main one's in [`Outgoing`].
     pub(super) is_writing: bool,
     /// The two streams overtake each other, so each says for which subscription of a station its answers hold.
@@ -26,14 +28,7 @@ pub struct Bulk {
 impl Outgoing {
     /// Returns those of the bit set `children` that have a long catch-up, or that are `members` of the stream and have some left.
     pub fn choose_bulk_stations(&self, view: &View, children: u32, members: u32) -> u32 {
-        let mut counts = [0u32; u32::BITS as usize];
-        for (&log, request) in self.requested_logs.iter().filter_map(|log| Some((log, self.requests.get(log)?))) {
-            for station in list_stations(request.ready_stations) {
-                let sequences = request.get_sequences(station).into_iter();
-                let count: u32 = sequences.map(|sequences| sequences.count_below(view.logs[log].state.known_end)).sum();
-                counts[station] = counts[station].saturating_add(count);
-            }
-        }
+        let counts = self.count_requested_sequences(view);
         let get_min_count = |station: usize| if members >> station & 1 == 1 { 1 } else { MIN_BULK_LENGTH };
         let stations = list_stations(children).filter(|&station| counts[station] >= get_min_count(station));
         stations.fold(0, |stations, station| stations | 1 << station)
@@ -60,6 +55,7 @@ impl Outgoing {
     pub fn take_bulk_bits(&mut self, view: &View, find_rooms: FindRooms, min_bits: usize) -> Payload {
         self.scan_requests(view, find_rooms);
         self.use_bulk_stream(|outgoing| {
+            outgoing.write_due_catalog();
             while outgoing.writer.count_pending_bits() < min_bits {
                 if let Some(item) = outgoing.bulk.subscriptions.pop_front() {
                     outgoing.writer.write_item(&item);

@@ -16,17 +16,17 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bulk::Bulk;
-use indexmap::IndexSet;
+use positions::Checkpoints;
 use queue::LiveQueue;
-use requests::Request;
-use rustc_hash::FxBuildHasher;
+use requests::{Request, Turn};
+use rustc_hash::FxHashMap;
 
 use super::answers::LiveRange;
 use super::coding::ItemWriter;
 use super::frontier::Frontier;
 use super::tuning::*;
 use crate::log::LogIndex;
-use crate::message::{LogId, Message, MessageId, Payload, Priority, ServerId, TYPICAL_MESSAGE_BITS};
+use crate::message::{Message, MessageId, Payload, Priority, ServerId, TYPICAL_MESSAGE_BITS};
 use crate::net::{Backlog, list_stations};
 use crate::range_set::RangeSet;
 use crate::replication::View;
@@ -89,9 +89,9 @@ pub struct Outgoing {
     /// Set for a stream to children. Only that has a frontier and a backlog.
     is_shared: bool,
     frontier: Frontier,
-    /// The logs whose position a child lacks, and the bit set of the children that get a checkpoint after the last.
-    unnamed_logs: IndexSet<LogId, FxBuildHasher>,
-    checkpoint_stations: u32,
+    pub checkpoints: Checkpoints,
+    /// For each origin: the bit set of the children that have joined before one of its live messages, which their backlog may hold.
+    pub held_stations: FxHashMap<ServerId, u32>,
     /// The origins that have a backlog, each with whether that holds back a message which has been sent.
     backlog_origins: BTreeMap<ServerId, bool>,
     /// Paces the headers and the ends of the origins without a message for the net, at this rate.
@@ -111,8 +111,8 @@ pub struct Outgoing {
     due_logs: BTreeSet<LogIndex>,
     /// The logs that may have a requested answer.
     requested_logs: BTreeSet<LogIndex>,
-    /// For the main stream and the catch-up stream: the station whose requests are answered next, and the bits of its turn so far.
-    turns: [(usize, usize); 2],
+    /// For the main stream and the catch-up stream.
+    turns: [Turn; 2],
     /// The logs that may have requested messages to search for urgent ones, and those in which some were found.
     unscanned_logs: BTreeSet<LogIndex>,
     urgent_logs: BTreeSet<LogIndex>,
@@ -122,6 +122,8 @@ pub struct Outgoing {
     pub postponed_logs: BTreeSet<LogIndex>,
     /// The bits that catch-up may send ahead of live messages.
     catch_up_credit: isize,
+    /// The same for the positions that a child lacks. They get as many bits as all else, since the logs need names until it has them.
+    position_credit: isize,
     /// Advances by the bits of catch-up. Each [`PART_BITS`] of it are the turn of one class.
     catch_up_bits: usize,
     pub reported_unavailable: BTreeMap<LogIndex, RangeSet>,
@@ -156,7 +158,7 @@ impl Outgoing {
         self.schedule_request(log);
         let Some(live) = self.live.remove(&log) else { return };
         if !live.queued.is_empty() {
-            self.queue.remove_log(log);
+            self.queue.retain_messages(|other, _| other != log);
             self.transfers.retain(|transfer| transfer.log != log || !transfer.is_live);
         }
         // The receivers do not request overtaken numbers until they know that the live range has ended.
@@ -205,6 +207,18 @@ impl Outgoing {
         if live.is_length_due || live.find_due_range(view, log).is_some() {
             self.due_logs.insert(log);
         }
+    }
+
+    /// Call it when the rooms of live answers have changed. The caller then updates all logs. The queued messages that are still
+    /// `is_needed` keep their order.
+    pub fn reconsider_live(&mut self, is_needed: impl Fn(&Message) -> bool) {
+        self.live.values_mut().for_each(LiveRange::reconsider_unsent);
+        self.queue.retain_messages(|log, message| {
+            let Some(live) = self.live.get_mut(&log).filter(|_| !is_needed(message)) else { return true };
+            live.queued.remove(message.id.sequence..message.id.sequence + 1);
+            live.unresolved.insert(message.id.sequence..message.id.sequence + 1);
+            false
+        });
     }
 
     pub fn has_queue_space(&self) -> bool {
@@ -283,15 +297,17 @@ impl Outgoing {
 
     pub fn get_backlog(&self, view: &View) -> Backlog {
         let item_count = self.control.len() + self.due_logs.len() + usize::from(!self.writer.is_aligned());
-        let count_body_bits =
-            |item: &NetItem| if let NetItem::Optional { bits, .. } = item { bits.bit_count } else { 0 };
-        let name_count =
-            self.unannounced_logs.len() + self.unnamed_logs.len() + usize::from(self.checkpoint_stations != 0);
+        let count_body_bits = |item: &NetItem| match item {
+            NetItem::Optional { bits, .. } => bits.bit_count,
+            NetItem::WantListed { ranges, .. } => ranges.len() * TYPICAL_LISTED_BITS,
+            _ => 0,
+        };
         Backlog {
             live_bits: self.queue.count_bits()
                 + item_count * TYPICAL_ITEM_BITS
                 + self.transfers.iter().map(Transfer::count_remaining_bits).sum::<usize>(),
-            catch_up_bits: (name_count + self.requests_to_send.len()) * TYPICAL_ITEM_BITS
+            catch_up_bits: (self.unannounced_logs.len() + self.requests_to_send.len()) * TYPICAL_ITEM_BITS
+                + self.checkpoints.count_waiting_bits()
                 + self.copies.iter().map(|(_, message)| message.estimate_item_bits()).sum::<usize>()
                 + self.requests_to_send.iter().chain(&self.background).map(count_body_bits).sum::<usize>()
                 + self.count_backlog_bits(view)

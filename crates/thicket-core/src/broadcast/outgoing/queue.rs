@@ -49,9 +49,9 @@ impl LiveQueue {
         queue.push_back(Queued { log, message, queued_at: now, is_old });
     }
 
-    pub fn remove_log(&mut self, log: LogIndex) {
-        self.urgent.retain(|queued| queued.log != log);
-        self.normal.retain(|queued| queued.log != log);
+    pub fn retain_messages(&mut self, mut is_kept: impl FnMut(LogIndex, &Message) -> bool) {
+        self.urgent.retain(|queued| is_kept(queued.log, &queued.message));
+        self.normal.retain(|queued| is_kept(queued.log, &queued.message));
         self.bit_count = self.urgent.iter().chain(&self.normal).map(|queued| queued.message.estimate_item_bits()).sum();
     }
 

@@ -7,11 +7,23 @@ use std::sync::Arc;
 use super::{FindRooms, Outgoing, Transfer};
 use crate::broadcast::answers::{LiveRange, find_requested_answer};
 use crate::broadcast::tuning::*;
+use crate::config::MAX_NET_STATIONS;
 use crate::log::LogIndex;
 use crate::message::Message;
 use crate::net::{find_next_station, list_stations};
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::replication::View;
+
+/// Whose requests one stream answers.
+#[derive(Clone, Copy, Default)]
+pub struct Turn {
+    station: usize,
+    /// The bits of this turn so far, and the number of turns.
+    bit_count: usize,
+    count: usize,
+    /// The station that has had the last of the turns that go round.
+    round_station: usize,
+}
 
 /// What receivers have requested of one log.
 #[derive(Default)]
@@ -29,6 +41,8 @@ pub struct Request {
     /// The numbers that have been searched for urgent messages, and those that were found and are not sent yet.
     pub(super) scanned: RangeSet,
     pub(super) urgent: RangeSet,
+    /// The numbers at which that search has found messages other than lineage records.
+    pub(super) messages: RangeSet,
 }
 
 impl Request {
@@ -110,29 +124,64 @@ impl Outgoing {
         if stations == 0 {
             return false;
         }
-        let stream_index = usize::from(self.bulk.is_writing);
-        let (station, served_bits) = &mut self.turns[stream_index];
-        if *served_bits >= STATION_TURN_BITS || stations >> *station & 1 == 0 {
-            (*station, *served_bits) = (find_next_station(stations, *station + 1), 0);
-        }
-        let (station, position) = (*station, self.writer.get_position());
+        let position = self.writer.get_position();
+        let station = self.choose_station(view, stations);
         if !self.write_requested_urgent(view, find_rooms, Some(station))
             && let Some(log) = self.choose_requested_log(view, station)
         {
             self.write_next_answer(view, find_rooms, log, 1 << station);
         }
-        self.turns[stream_index].1 += (self.writer.get_position() - position) as usize;
+        self.turns[usize::from(self.bulk.is_writing)].bit_count += (self.writer.get_position() - position) as usize;
         true
     }
 
-    /// A receiver shows an origin's new messages only after all older ones, so one log is finished before the next. Those that
-    /// hold back a live message go first, and among them the shortest.
+    /// Returns whose turn it is among the bit set `stations`. Most turns go to one that lacks urgent messages, or else to the one
+    /// that lacks least, whose answers mostly serve the others too. The rest go round.
+    fn choose_station(&mut self, view: &View, stations: u32) -> usize {
+        let mut turn = self.turns[usize::from(self.bulk.is_writing)];
+        if turn.bit_count >= STATION_TURN_BITS || stations >> turn.station & 1 == 0 {
+            (turn.count, turn.bit_count) = (turn.count + 1, 0);
+            if turn.count.is_multiple_of(ROUND_TURN_INTERVAL) {
+                turn.station = find_next_station(stations, turn.round_station + 1);
+                turn.round_station = turn.station;
+            } else {
+                let counts = self.count_requested_sequences(view);
+                let get_rank =
+                    |&station: &usize| (self.find_requested_urgent(Some(station)).is_none(), counts[station]);
+                turn.station = list_stations(stations).min_by_key(get_rank).unwrap_or_default();
+            }
+        }
+        self.turns[usize::from(self.bulk.is_writing)] = turn;
+        turn.station
+    }
+
+    /// Returns for each station how many sequence numbers it has requested that may have an answer.
+    pub(super) fn count_requested_sequences(&self, view: &View) -> [u32; MAX_NET_STATIONS] {
+        let mut counts = [0u32; MAX_NET_STATIONS];
+        for (&log, request) in self.requested_logs.iter().filter_map(|log| Some((log, self.requests.get(log)?))) {
+            for station in list_stations(request.ready_stations) {
+                let sequences = request.get_sequences(station).into_iter();
+                let count: u32 = sequences.map(|sequences| sequences.count_below(view.logs[log].state.known_end)).sum();
+                counts[station] = counts[station].saturating_add(count);
+            }
+        }
+        counts
+    }
+
+    /// A receiver shows an origin's new messages only after all older ones, so one log is finished before the next. The origins that
+    /// hold back a live message go first, and those without a message last. Within each class the shortest log goes first.
     fn choose_requested_log(&self, view: &View, station: usize) -> Option<LogIndex> {
+        let has_messages = |log: &LogIndex| {
+            let request = self.requests.get(log);
+            let requested = request.and_then(|request| Some((request.get_sequences(station)?, &request.messages)));
+            requested.is_some_and(|(sequences, messages)| !sequences.get_intersection(messages).is_empty())
+        };
         let get_rank = |&log: &LogIndex| {
             let request = self.requests.get(&log).filter(|request| request.ready_stations >> station & 1 == 1)?;
-            let sequences = request.get_sequences(station)?;
-            let is_idle = self.live.get(&log).map_or(0, |live| live.sent_end) <= sequences.get_span().end;
-            Some((is_idle, sequences.count_below(view.logs[log].state.known_end), log))
+            let (sequences, origin) = (request.get_sequences(station)?, view.logs[log].id.origin);
+            let is_holding = self.held_stations.get(&origin).is_some_and(|stations| stations >> station & 1 == 1);
+            let is_empty = !is_holding && !view.logs.list_origin_logs(origin).iter().any(has_messages);
+            Some((!is_holding, is_empty, sequences.count_below(view.logs[log].state.known_end), log))
         };
         self.requested_logs.iter().filter_map(get_rank).min().map(|(.., log)| log)
     }

@@ -4,7 +4,7 @@ use super::{FindRooms, Outgoing, Transfer};
 use crate::broadcast::answers::{list_sequences, scan_window};
 use crate::broadcast::tuning::*;
 use crate::log::LogIndex;
-use crate::message::Priority;
+use crate::message::{MessageKind, Priority};
 use crate::range_set::OPEN_END;
 use crate::replication::View;
 
@@ -31,6 +31,8 @@ impl Outgoing {
                     window.start = scanned_end;
                     request.scanned.union_with(&filtered);
                     request.scanned.union_with(&list_sequences(&messages));
+                    messages.retain(|message| message.kind != MessageKind::Lineage);
+                    request.messages.union_with(&list_sequences(&messages));
                     messages.retain(|message| message.priority == Priority::Urgent);
                     request.urgent.union_with(&list_sequences(&messages));
                     self.urgent_logs.extend((!messages.is_empty()).then_some(log));
@@ -46,7 +48,20 @@ impl Outgoing {
         Some(if request.sequences.count_below(start) <= MAX_CURRENT_REQUEST_BACKLOG { 0 } else { start })
     }
 
-    /// Writes one urgent message that `station` has requested, or else a new one that any station has.
+    /// Finds an urgent message that `station` has requested, or else a new one that any station has.
+    pub(super) fn find_requested_urgent(&self, station: Option<usize>) -> Option<(LogIndex, u32)> {
+        let find_first = |&log: &LogIndex| {
+            let request = self.requests.get(&log)?;
+            let urgent = match station {
+                Some(station) => request.urgent.get_intersection(request.get_sequences(station)?),
+                None => request.urgent.get_intersection(&(self.find_new_start(log)?..OPEN_END).into()),
+            };
+            Some((log, urgent.get_first()?.start))
+        };
+        self.urgent_logs.iter().find_map(find_first)
+    }
+
+    /// Writes that message.
     pub(super) fn write_requested_urgent(
         &mut self,
         view: &View,
@@ -54,15 +69,7 @@ impl Outgoing {
         station: Option<usize>,
     ) -> bool {
         self.urgent_logs.retain(|log| self.requests.get(log).is_some_and(|request| !request.urgent.is_empty()));
-        let find_first = |&log: &LogIndex| {
-            let request = &self.requests[&log];
-            let urgent = match station {
-                Some(station) => request.urgent.get_intersection(request.get_sequences(station)?),
-                None => request.urgent.get_intersection(&(self.find_new_start(log)?..OPEN_END).into()),
-            };
-            Some((log, urgent.get_first()?.start))
-        };
-        let Some((log, sequence)) = self.urgent_logs.iter().find_map(find_first) else { return false };
+        let Some((log, sequence)) = self.find_requested_urgent(station) else { return false };
         let stations = station.map_or(u32::MAX, |station| 1 << station);
         let has_answered = self.answer_request(view, find_rooms, log, stations, sequence..sequence + 1);
         // A station of the other stream may have requested it too.

@@ -26,9 +26,14 @@ impl Outgoing {
 
     pub fn take_bits(&mut self, view: &View, find_rooms: FindRooms, min_bits: usize) -> Payload {
         self.scan_requests(view, find_rooms);
+        self.write_due_catalog();
         while self.writer.count_pending_bits() < min_bits {
             let position = self.writer.get_position();
             if self.write_control(view) || self.write_urgent(view, find_rooms) || self.write_due_range(view) {
+                continue;
+            }
+            if self.position_credit > 0 && self.write_next_position(view) {
+                self.position_credit -= (self.writer.get_position() - position) as isize;
                 continue;
             }
             let is_live = self.catch_up_credit <= 0
@@ -46,6 +51,7 @@ impl Outgoing {
             }
             let bit_count = (self.writer.get_position() - position) as isize;
             self.catch_up_credit += if is_live { bit_count / LIVE_BITS_PER_CATCH_UP_BIT as isize } else { -bit_count };
+            self.position_credit = (self.position_credit + bit_count).min(PART_BITS as isize);
             self.catch_up_credit = self.catch_up_credit.max(-(PART_BITS as isize));
         }
         self.writer.take_bits()
@@ -86,9 +92,16 @@ impl Outgoing {
 
     /// Writes what has to precede a live answer: the log's start, and its header if that was deferred.
     pub(super) fn announce_log(&mut self, view: &View, log: LogIndex) {
+        self.announce_start(view, log, false);
+    }
+
+    /// With `is_answer_next`, that answer announces the start itself if a catalog has it.
+    fn announce_start(&mut self, view: &View, log: LogIndex, is_answer_next: bool) {
         let Some(live) = self.live.get_mut(&log) else { return };
         if !self.writer.is_announced(view.logs[log].id) {
-            self.writer.write_name(&view.logs[log], live.sent_end, true);
+            if !(is_answer_next && self.writer.is_listed(view.logs[log].id, live.sent_end)) {
+                self.writer.write_name(&view.logs[log], live.sent_end, true);
+            }
             if self.is_shared {
                 self.frontier.record_name(view.logs[log].id, live.sent_end, false);
             }
@@ -110,9 +123,10 @@ impl Outgoing {
         if message.payload.bit_count > PART_BITS {
             return self.add_transfer(Transfer::new(log, message, true, is_new));
         }
-        self.announce_log(view, log);
+        self.announce_start(view, log, true);
         let sequence = message.id.sequence;
         if message.kind != MessageKind::Lineage {
+            self.held_stations.insert(message.id.log.origin, u32::MAX);
             self.writer.set_backlog(!is_new);
         }
         let sequences = self.live.get(&log).map_or(sequence..sequence + 1, |live| live.find_answer(sequence));
@@ -128,14 +142,14 @@ impl Outgoing {
         let end = view.logs[log].state.known_end;
         // An empty answer overtakes all numbers below it, so the receivers count them as missing and do not request them.
         if self.live.get_mut(&log).is_some_and(|live| std::mem::take(&mut live.is_length_due) && live.sent_end < end) {
-            self.announce_log(view, log);
+            self.announce_start(view, log, true);
             self.write_answer(view, log, end..end, None, None);
         }
         let Some(live) = self.live.get(&log) else { return };
         let range = live.find_due_range(view, log);
         let has_header = live.deferred_header.is_some() && live.flush_end > 0;
         if range.is_some() || has_header || !self.is_shared && (live.sent_end > 0 || live.flush_end > 0) {
-            self.announce_log(view, log);
+            self.announce_start(view, log, range.is_some());
         }
         range.into_iter().for_each(|range| self.write_answer(view, log, range, None, None));
         self.close_position(view, log);

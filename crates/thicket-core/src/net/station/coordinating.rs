@@ -60,6 +60,17 @@ impl NetStation {
         self.counters.term_count += 1;
     }
 
+    /// Returns the share of the children that wait for a long catch-up, in their own stream or in that to all of them.
+    fn estimate_lagging_share(&self, source: &dyn StreamSource) -> f64 {
+        let Some(outbound) = self.children.outbound.as_ref().filter(|_| self.medium.config.budget.is_none()) else {
+            return 0.0;
+        };
+        if source.get_backlog(outbound.id).catch_up_bits as f64 > MAX_CATCH_UP_S * self.medium.config.bps {
+            return 1.0;
+        }
+        self.children.catch_up.count_members() as f64 / self.children.list_children().count() as f64
+    }
+
     /// Plans the cycle that starts at the net time `start_s`.
     fn start_cycle(&mut self, now: Instant, start_s: f64, path: Path, source: &dyn StreamSource, rng: &mut impl Rng) {
         self.offer_key(now, false);
@@ -98,9 +109,11 @@ impl NetStation {
         let demand = BurstDemand {
             delay_s: grant_s + pause_s + budget_s,
             lead_s,
-            standby_stations: self.neighbors.get_standby_stations(now, &self.medium, path),
+            standby_stations: self.neighbors.get_standby_stations(now, &self.medium, path)
+                & !source.find_awaited_stations(self.id),
             live_symbols,
             catch_up_symbols,
+            lagging_share: self.estimate_lagging_share(source),
             rate,
         };
         let start_s = round_up_to_unit(start_s - 1e-3);

@@ -52,6 +52,7 @@ impl NetStation {
             session: self.parent.as_ref().map(|session| (session.parent, session.get_state())),
             replies: Vec::new(),
             segment: None,
+            catch_up_segment: None,
             catch_up_notices: Vec::new(),
             catch_up_acknowledgement: self.parent.as_ref().and_then(|session| session.catch_up.get_acknowledgement()),
             forwarded: None,
@@ -81,21 +82,27 @@ impl NetStation {
         let notice_limit = (spare_bits / MAX_NOTICE_BITS).min(1 + turn_bits / (2 * MAX_NOTICE_BITS));
         frame.catch_up_notices = self.children.catch_up.take_notices(notice_limit);
 
-        let unacknowledged_count = self.list_outbound().map(|outbound| outbound.sender.count_unacknowledged()).max();
-        let header_bits = Segment::count_max_header_bits(spare_bits / SYMBOL_BITS, unacknowledged_count.unwrap_or(0));
-        let segment_limit = self.fit_symbols(&frame, limits.available_bytes, header_bits);
-        let symbol_limit = segment_limit.min(self.fit_symbols(&frame, limits.turn_bytes, TYPICAL_SEGMENT_BITS));
-        let capacity = self.compute_capacity(now, turn, symbol_limit.unwrap_or(0));
-        let is_probe = self.turn_frame_count == 0 && segment_limit.is_some() && self.is_probe_due(now);
-        let choice =
-            self.choose_symbols(now, source, capacity).or(is_probe.then_some((Direction::Up, SymbolCounts::default())));
-
+        let symbol_limit = self.count_segment_symbols(&frame, limits);
+        let catch_up = self.children.catch_up.outbound.as_ref();
+        let is_shared = catch_up.is_some_and(|outbound| outbound.count_required(source) > 0);
+        let capacity = Capacity { is_shared, ..self.compute_capacity(now, turn, symbol_limit.unwrap_or(0)) };
+        let has_segment_space = self.fit_segment(&frame, limits.available_bytes).is_some();
+        let is_probe = self.turn_frame_count == 0 && has_segment_space && self.is_probe_due(now);
+        let mut is_needed = is_shared
+            && self.is_catch_up_first(source, capacity)
+            && self.add_catch_up(now, turn, &mut frame, source, limits);
+        if !is_needed {
+            let choice = self.choose_symbols(now, source, capacity);
+            let choice = choice.or(is_probe.then_some((Direction::Up, SymbolCounts::default())));
+            choice.into_iter().try_for_each(|choice| self.add_segment(now, &mut frame, choice, source, capacity))?;
+            is_needed = self.add_catch_up(now, turn, &mut frame, source, limits) || choice.is_some();
+        }
         let is_stuck = self.children.has_new_replies() && frame.replies.is_empty() && self.turn_frame_count > 0;
-        let is_needed = choice.is_some() || !is_stuck && (is_plan_due || self.has_news(now, &frame));
+        let has_symbols = is_needed;
+        is_needed |= !is_stuck && (is_plan_due || self.has_news(now, &frame));
         // An empty segment tells the children where the stream ends.
-        let has_end = self.children.outbound.is_some() && segment_limit.is_some();
-        if let Some(choice) = choice.or(has_end.then_some((Direction::Down, SymbolCounts::default()))) {
-            self.add_segment(now, &mut frame, choice, source, capacity)?;
+        if !has_symbols && has_segment_space && self.children.outbound.is_some() {
+            self.add_segment(now, &mut frame, (Direction::Down, SymbolCounts::default()), source, capacity)?;
         }
         let spare_count = self.fit_symbols(&frame, limits.available_bytes.min(limits.turn_bytes), 0).unwrap_or(0);
         if self.repairs_peers()
@@ -127,10 +134,31 @@ impl NetStation {
         Some(self.count_spare_bits(frame, byte_count)?.checked_sub(header_bits)? / SYMBOL_BITS)
     }
 
+    /// The same for a segment of any of this station's streams, with its longest header.
+    fn fit_segment(&self, frame: &NetFrame, byte_count: usize) -> Option<usize> {
+        let unacknowledged_count = self.list_outbound().map(|outbound| outbound.sender.count_unacknowledged()).max();
+        let max_count = self.fit_symbols(frame, byte_count, 0)?;
+        self.fit_symbols(
+            frame,
+            byte_count,
+            Segment::count_max_header_bits(max_count, unacknowledged_count.unwrap_or(0)),
+        )
+    }
+
+    /// Returns how many symbols a further segment of `frame` may have.
+    fn count_segment_symbols(&self, frame: &NetFrame, limits: FrameLimits) -> Option<usize> {
+        self.fit_segment(frame, limits.available_bytes).min(self.fit_symbols(
+            frame,
+            limits.turn_bytes,
+            TYPICAL_SEGMENT_BITS,
+        ))
+    }
+
     /// The next frame has space for `symbol_limit` symbols.
     fn compute_capacity(&self, now: Instant, turn: Turn, symbol_limit: usize) -> Capacity {
         let remaining_s = turn.end_s - self.election.clock.get_time_s(self.transmitter.get_frame_start(now));
-        Capacity { frame: symbol_limit, turn: self.medium.estimate_symbol_count(remaining_s).max(symbol_limit) }
+        let turn = self.medium.estimate_symbol_count(remaining_s).max(symbol_limit);
+        Capacity { frame: symbol_limit, turn, is_shared: false }
     }
 
     fn get_outbound(&mut self, direction: Direction) -> Option<&mut Outbound> {
@@ -141,18 +169,29 @@ impl NetStation {
         }
     }
 
-    /// Returns whether the catch-up stream goes first in the next frame. The other streams wait until they can fill most of a frame,
-    /// except at the start and at the end of a turn.
-    fn is_catch_up_next(&self, source: &dyn StreamSource, capacity: Capacity) -> bool {
-        if self.children.catch_up.outbound.as_ref().is_none_or(|outbound| outbound.count_required(source) == 0) {
-            return false;
-        }
+    /// Returns whether the catch-up stream has the next frame to itself, since the other streams would leave it nothing of the turn.
+    fn is_catch_up_first(&self, source: &dyn StreamSource, capacity: Capacity) -> bool {
         let others = self.list_outbound().filter(|outbound| outbound.id.direction != Direction::CatchUp);
-        let required_count: usize = others.map(|outbound| outbound.count_required(source)).sum();
-        let may_wait = self.turn_frame_count > 0 && capacity.turn > capacity.frame + required_count;
-        required_count == 0
-            || may_wait && required_count < capacity.frame * 3 / 4
-            || (self.counters.sent_frames as usize).is_multiple_of(CATCH_UP_FRAME_INTERVAL)
+        (self.counters.sent_frames as usize).is_multiple_of(CATCH_UP_FRAME_INTERVAL)
+            && others.map(|outbound| outbound.count_required(source)).sum::<usize>() > capacity.turn
+    }
+
+    /// Fills the rest of `frame` from the catch-up stream. Returns whether that has added a segment.
+    fn add_catch_up(
+        &mut self,
+        now: Instant,
+        turn: Turn,
+        frame: &mut NetFrame,
+        source: &mut dyn StreamSource,
+        limits: FrameLimits,
+    ) -> bool {
+        let symbol_limit =
+            self.children.catch_up.outbound.as_ref().and_then(|_| self.count_segment_symbols(frame, limits));
+        let capacity = self.compute_capacity(now, turn, symbol_limit.unwrap_or(0));
+        let Some(outbound) = &mut self.children.catch_up.outbound else { return false };
+        let counts = outbound.choose_counts(now, &self.medium, source, capacity);
+        counts.source + counts.repair > 0
+            && self.add_segment(now, frame, (Direction::CatchUp, counts), source, capacity).is_some()
     }
 
     /// Returns the stream that the next frame serves. A station with two alternates between them.
@@ -162,18 +201,11 @@ impl NetStation {
         source: &mut dyn StreamSource,
         capacity: Capacity,
     ) -> Option<(Direction, SymbolCounts)> {
-        let is_catch_up_next = self.is_catch_up_next(source, capacity);
         let mut outbound = Vec::from_iter(
             self.parent.iter_mut().map(|session| &mut session.outbound).chain(&mut self.children.outbound),
         );
         if self.counters.sent_frames.count_ones() % 2 == 1 {
             outbound.reverse();
-        }
-        if let Some(catch_up) = &mut self.children.catch_up.outbound {
-            if catch_up.count_required(source) > 0 {
-                outbound.iter_mut().for_each(|outbound| outbound.drop_optional_parity());
-            }
-            outbound.insert(if is_catch_up_next { 0 } else { outbound.len() }, catch_up);
         }
         outbound.into_iter().find_map(|outbound| {
             let counts = outbound.choose_counts(now, &self.medium, source, capacity);
@@ -190,12 +222,18 @@ impl NetStation {
         source: &dyn StreamSource,
         capacity: Capacity,
     ) -> Option<()> {
+        let earlier_count =
+            frame.segment.as_ref().map_or(0, |(_, segment)| segment.source.len() + segment.repairs.len());
         let symbol_count = counts.source + counts.repair;
         let sent_at = self
             .transmitter
             .get_frame_start(now)
-            .add_seconds(self.medium.estimate_transmission_s(symbol_count) - self.medium.preamble_s);
-        frame.segment = Some((direction, self.get_outbound(direction)?.sender.build_segment(counts, sent_at)));
+            .add_seconds(self.medium.estimate_transmission_s(earlier_count + symbol_count) - self.medium.preamble_s);
+        let segment = self.get_outbound(direction)?.sender.build_segment(counts, sent_at);
+        match direction {
+            Direction::CatchUp => frame.catch_up_segment = Some(segment),
+            _ => frame.segment = Some((direction, segment)),
+        }
         if let Some(report) = &mut frame.report {
             let later_count = capacity.turn.saturating_sub(symbol_count + self.medium.count_slot_symbols(0));
             // A lower class never has a longer code.
@@ -214,6 +252,9 @@ impl NetStation {
         frame.plan = frame.plan.and_then(|_| self.build_plan(now, turn, frame_time_s));
         if let Some((direction, segment)) = &mut frame.segment {
             self.get_outbound(*direction)?.sender.fill_repairs(segment, frame.time);
+        }
+        if let Some(segment) = &mut frame.catch_up_segment {
+            self.get_outbound(Direction::CatchUp)?.sender.fill_repairs(segment, frame.time);
         }
         self.parent.iter().for_each(|session| session.fill_peer_parity(&mut frame));
         self.record_frame(now, &frame);

@@ -127,7 +127,8 @@ impl NetStation {
         let announcement = Announcement::from_frame(frame);
         let (server, time_s) =
             (self.medium.config.stations[frame.sender].server.0, self.election.clock.get_time_s(now));
-        tracing::trace!("net_time_s={time_s:.2} server={server} net={} sent {frame:?}", self.id.0);
+        let (time_ms, net) = (now.as_micros() / 1000, &self.medium.config.name);
+        tracing::trace!("t_ms={time_ms} net_time_s={time_s:.2} server={server} net={net} sent {frame:?}");
         if self.turn_frame_count == 0 {
             self.owed_report_count = self.owed_report_count.saturating_sub(1);
             self.owed_plan_count = self.owed_plan_count.saturating_sub(1);
@@ -146,7 +147,7 @@ impl NetStation {
         self.parent.iter_mut().for_each(|session| session.record_report(now));
         self.counters.repair_symbols += frame.peer_parity.as_ref().map_or(0, |parity| parity.repairs.len() as u64);
         self.counters.repair_symbols += frame.forwarded.as_ref().map_or(0, |(_, segment)| segment.source.len() as u64);
-        if let Some((_, segment)) = &frame.segment {
+        for segment in frame.segment.iter().map(|(_, segment)| segment).chain(&frame.catch_up_segment) {
             self.counters.source_symbols += segment.source.len() as u64;
             self.counters.repair_symbols += segment.repairs.len() as u64;
         }

@@ -36,6 +36,7 @@ fn build_frame(sender: usize, time: u16, demand_class: u8) -> NetFrame {
         session: None,
         replies: Vec::new(),
         segment: None,
+        catch_up_segment: None,
         catch_up_notices: Vec::new(),
         catch_up_acknowledgement: None,
         forwarded: None,

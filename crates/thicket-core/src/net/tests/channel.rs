@@ -36,6 +36,10 @@ impl StreamSource for ByteSource {
         Vec::from_iter(self.bytes.drain(..bit_count / 8)).into()
     }
 
+    fn find_awaited_stations(&self, _: NetId) -> u32 {
+        0
+    }
+
     fn choose_catch_up_stations(&mut self, _: NetId, _: u32, _: u32) -> u32 {
         0
     }

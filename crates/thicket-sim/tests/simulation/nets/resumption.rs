@@ -1,6 +1,6 @@
 //! A fault on a net costs what the stations have missed, and does not stall the others.
 
-use thicket_sim::scenario::{FaultKind, NodeFault, Priority, Scenario};
+use thicket_sim::scenario::{FaultKind, Link, Net, NodeFault, Priority, Scenario};
 use thicket_sim::simulator::Simulator;
 
 use super::fixtures::*;
@@ -20,14 +20,20 @@ fn count_shown(simulator: &Simulator, node: usize) -> usize {
     simulator.get_disk(node).contents.get_timeline().len()
 }
 
-/// Returns the source symbols that all stations send after their gateway has had `fault`, if `origin_count` servers have posted before.
-fn count_resumption_symbols(origin_count: usize, fault: NodeFault) -> u64 {
+/// Returns a net of four stations. The `origin_count` nodes from 5 on have a link to the office, and have each posted once.
+fn build_net_with_origins(origin_count: usize) -> Scenario {
     let mut scenario = build_office_net(&build_direwolf_1200(), 4, &[]);
     let mut backbone = build_network(64_000, (5..5 + origin_count).map(|node| (OFFICE, node)));
     backbone.links.iter_mut().for_each(|link| link.name.insert(0, 'b'));
     backbone.links.append(&mut scenario.links);
     backbone.nets = scenario.nets;
     (5..5 + origin_count).for_each(|node| backbone.add_message(START_S + node as f64, node, "road closed"));
+    backbone
+}
+
+/// Returns the source symbols that all stations send after their gateway has had `fault`, if `origin_count` servers have posted before.
+fn count_resumption_symbols(origin_count: usize, fault: NodeFault) -> u64 {
+    let mut backbone = build_net_with_origins(origin_count);
     backbone.add_node_fault(FAULT_S, Some(30.0), GATEWAY, fault);
     let mut simulator = start_simulator(&backbone);
     let mut count_symbols = |time_s, nodes: std::ops::Range<usize>| -> u64 {
@@ -117,4 +123,74 @@ fn long_catch_up_bypasses_stream_to_other_children() {
     assert_eq!(count_shown(&simulator, 4), 400);
     // A sibling sends parity for all that it decodes, which would be 1,600 symbols.
     assert_at_most((count_repairs(&simulator) - initial_count) as f64, 100.0);
+}
+
+/// Returns the source symbols that the gateway and a station send after the station's return, if each of 40 origins has posted
+/// once in its absence, and posts once more 300 s after it.
+fn count_return_symbols() -> [u64; 2] {
+    let mut scenario = build_net_with_origins(40);
+    scenario.add_node_fault(FAULT_S - 300.0, Some(300.0), 4, NodeFault::Kill);
+    for start_s in [FAULT_S - 200.0, FAULT_S + 300.0] {
+        (5..45).for_each(|node| scenario.add_message(start_s + node as f64, node, "open"));
+    }
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, FAULT_S - 1.0);
+    let initial_count = get_net_status(&simulator, GATEWAY).counters.source_symbols;
+    run_until_second(&mut simulator, FAULT_S + 600.0);
+    let [gateway_count, station_count] =
+        [GATEWAY, 4].map(|node| get_net_status(&simulator, node).counters.source_symbols);
+    assert_convergence(simulator);
+    [gateway_count - initial_count, station_count]
+}
+
+#[test]
+fn logs_that_returning_station_knows_need_no_name_and_no_request_of_their_own() {
+    let [gateway_count, station_count] = count_return_symbols();
+    // A name or a request for each of the 40 logs would take 60 symbols more.
+    assert!(gateway_count < 230 && station_count < 40, "gateway_count={gateway_count} station_count={station_count}");
+}
+
+#[test]
+fn returning_station_of_two_nets_does_not_subscribe_on_slower_one() {
+    // Nodes 2 and 3 also share a slow net with node 4.
+    let mut scenario = build_office_net(&build_direwolf_1200(), 4, &[(1, 4)]);
+    let slow_link = scenario.links[find_link(&scenario, 2, 3)].clone();
+    scenario.links.push(Link { name: "slow".to_owned(), ..slow_link });
+    for link in scenario.links.iter_mut().filter(|link| link.b == 4 || link.name == "slow") {
+        *link = Link {
+            name: link.name.clone(),
+            a: link.a,
+            b: link.b,
+            net: Some("slow".to_owned()),
+            ..build_direwolf_300()
+        };
+    }
+    scenario.nets.push(Net::new("slow".to_owned()));
+    add_messages(&mut scenario, START_S..FAULT_S + 300.0, 10.0, (OFFICE, ALL_NODES_ROOM), Priority::Normal);
+    scenario.add_node_fault(FAULT_S - 300.0, Some(300.0), 3, NodeFault::Kill);
+    let link = find_link(&scenario, GATEWAY, 3);
+    scenario.add_fault(FAULT_S, Some(45.0), FaultKind::CutLink { link, from: None });
+    let link = find_link(&scenario, 2, 3);
+    scenario.add_fault(FAULT_S, Some(45.0), FaultKind::CutLink { link, from: None });
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, FAULT_S + 44.0);
+    let nets = simulator.get_status(3).unwrap().nets;
+    assert!(nets[1].counters.received_frames > 0, "{nets:?}");
+    assert_eq!(count_shown(&simulator, 3), 30);
+    assert_convergence(simulator);
+}
+
+#[test]
+fn station_that_is_cut_from_coordinator_keeps_its_turns_and_takes_relay() {
+    for station in 2..=7 {
+        let mut scenario = build_busy_net(12, &[], 3.0);
+        let link = find_link(&scenario, GATEWAY, station);
+        scenario.add_fault(FAULT_S, Some(3000.0), FaultKind::CutLink { link, from: None });
+        add_messages(&mut scenario, FAULT_S..FAULT_S + 600.0, 60.0, (station, ALL_NODES_ROOM), Priority::Urgent);
+        let events = run_scenario(&scenario).1;
+        for (receiver, priority) in [(OFFICE, Priority::Urgent), (station, Priority::Normal)] {
+            let delay_s = find_max_delay_s(&scenario, &events, receiver, priority);
+            assert!(delay_s <= 300.0, "station={station} receiver={receiver} delay_s={delay_s}");
+        }
+    }
 }
