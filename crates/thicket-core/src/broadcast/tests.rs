@@ -472,6 +472,18 @@ fn optional_record_replaces_queued_one_with_same_kind_and_key() {
 }
 
 #[test]
+fn query_omits_messages_that_were_stored_while_it_waited() {
+    let (mut stream, log) = (Stream::new(3), crate::wire::net_item::LogReference::Full(LOG, LogDescriptor::default()));
+    stream.outgoing.requests_to_send.push_back(NetItem::Query { log, sequences: (1..OPEN_END).into() });
+    stream.store_normal_messages([1, 2]);
+    let view = stream.node.get_view();
+    let bits = stream.outgoing.take_bits(&view, &|_, _| stream.rooms.clone(), usize::MAX);
+    let statements = stream.reader.read_statements(&view.config.federation, bits.bytes).unwrap();
+    let expected = NetItem::Query { log, sequences: (3..OPEN_END).into() };
+    assert!(statements.iter().any(|statement| matches!(statement, Statement::Item(item) if *item == expected)));
+}
+
+#[test]
 fn requested_answer_does_not_wait_for_all_optional_records() {
     let mut stream = Stream::new(2);
     stream.store_normal_messages([1]);

@@ -38,6 +38,8 @@ pub struct ParentSession {
     /// counts half.
     asked_count: f64,
     asked_at: Instant,
+    /// When the parent's last frame arrived, unless it is the coordinator.
+    relay_heard_at: Instant,
     pub peers: PeerRepair,
     pub catch_up: CatchUpReceiver,
     /// When the first data was sent that the parent has not answered, or never.
@@ -60,6 +62,7 @@ impl ParentSession {
             unanswered_count: 0,
             asked_count: 0.0,
             asked_at: now,
+            relay_heard_at: Instant::NEVER,
             peers: PeerRepair::default(),
             catch_up: CatchUpReceiver::default(),
             waiting_since: Instant::NEVER,
@@ -87,7 +90,8 @@ impl ParentSession {
 
     /// Returns whether so many answers are missing that another parent would probably be better.
     pub fn is_suspect(&self, now: Instant) -> bool {
-        self.asked_count > SUSPECT_TURN_COUNT && now.get_seconds_since(self.asked_at) >= MIN_SUSPECT_S
+        let max_count = if self.relay_heard_at < self.asked_at { SILENT_RELAY_TURN_COUNT } else { SUSPECT_TURN_COUNT };
+        self.asked_count > max_count && now.get_seconds_since(self.asked_at) >= MIN_SUSPECT_S
     }
 
     /// Returns whether to ask a parent for an answer that is overdue from `overdue_at` on, or that has left the last turn unanswered.
@@ -177,6 +181,7 @@ impl ParentSession {
         (now, settled_at): (Instant, Instant),
         events: &mut Vec<NetEvent>,
     ) -> bool {
+        self.relay_heard_at = if frame.report.is_some() { now } else { Instant::NEVER };
         self.inbound.iter().for_each(|inbound| self.peers.handle_replies(inbound, frame));
         if self.is_joined() {
             self.catch_up.handle_notices(self.outbound.id.net, own, frame, events);

@@ -169,6 +169,8 @@ pub const FORWARD_CYCLES: f64 = 1.5;
 /// A parent that leaves more than this many turns unanswered, for at least this long, is replaced if another station offers a path.
 pub const SUSPECT_TURN_COUNT: f64 = 5.0;
 pub const MIN_SUSPECT_S: f64 = 60.0;
+/// The same for a parent other than the coordinator that has been silent throughout.
+pub const SILENT_RELAY_TURN_COUNT: f64 = 3.0;
 /// It is then avoided for the first time, or for the second if it shows that it hears the station. Each repetition multiplies both by 4.
 pub const SUSPECT_PENALTY_S: f64 = 3600.0;
 pub const MIN_SUSPECT_PENALTY_S: f64 = 60.0;

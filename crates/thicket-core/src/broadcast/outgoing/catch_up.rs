@@ -5,7 +5,7 @@ use crate::broadcast::coding::encode_long_body;
 use crate::broadcast::tuning::PART_BITS;
 use crate::replication::View;
 use crate::wire::bits::BitReader;
-use crate::wire::net_item::NetItem;
+use crate::wire::net_item::{LogReference, NetItem};
 
 const CATCH_UP_CLASS_COUNT: usize = 4;
 
@@ -15,7 +15,7 @@ impl Outgoing {
         for _ in 0..CATCH_UP_CLASS_COUNT {
             let position = self.writer.get_position();
             let has_written = match self.catch_up_bits / PART_BITS % CATCH_UP_CLASS_COUNT {
-                0 => self.requests_to_send.pop_front().map(|item| self.writer.write_item(&item)).is_some(),
+                0 => self.write_request(view),
                 1 => self.write_next_position(view) || self.announce_next_log(view),
                 2 => self.write_part(view) || self.write_copy(view) || self.write_backlog(view, false),
                 _ => self.write_requested(view, find_rooms),
@@ -28,6 +28,19 @@ impl Outgoing {
         }
         self.catch_up_bits = 0;
         self.write_paced_headers(view)
+    }
+
+    /// A query leaves out what has been stored while it waited. The children may have got that from this very stream, and each of them
+    /// would send it back.
+    fn write_request(&mut self, view: &View) -> bool {
+        let Some(mut item) = self.requests_to_send.pop_front() else { return false };
+        if let NetItem::Query { log: LogReference::Full(id, _), sequences } = &mut item
+            && let Some(log) = view.logs.find_log(*id)
+        {
+            *sequences = view.find_unstored(log, sequences);
+        }
+        self.writer.write_item(&item);
+        true
     }
 
     fn announce_next_log(&mut self, view: &View) -> bool {
