@@ -8,9 +8,21 @@ use super::loads::Loads;
 use super::metric::{DELAY_SCALE, RATE_SCALE, UTILIZATION_SCALE};
 use super::tuning::*;
 use super::{Action, Forest};
+use crate::federation::Federation;
 use crate::message::LinkId;
 use crate::time::Instant;
 use crate::wire::control::{Record, TreeRecord};
+
+fn estimate_tree_log_count(federation: &Federation) -> f64 {
+    federation.get_founder_count().div_ceil(federation.tree_count).max(MIN_MOVED_LOGS) as f64
+}
+
+/// Returns how much more a move costs than in a small federation; see [`REFERENCE_TREE_LOG_COUNT`].
+pub(super) fn compute_size_factor(federation: &Federation) -> f64 {
+    (estimate_tree_log_count(federation) / REFERENCE_TREE_LOG_COUNT)
+        .powf(LOG_COUNT_EXPONENT)
+        .clamp(1.0, MAX_SIZE_FACTOR)
+}
 
 impl Forest {
     /// Updates the estimates, makes the most useful move if there is one, and sends the summaries that are due.
@@ -50,7 +62,7 @@ impl Forest {
             let hold_until = self.trees[index].hold_until;
             let is_due = now.add_seconds(RANK_REQUEST_LEAD_S) >= hold_until && self.may_move(now, index);
             let Some(current) = estimate.filter(|_| is_due) else { continue };
-            let relative_gain = self.get_min_relative_gain() + OVERLOAD_GAIN * self.delayed_share;
+            let relative_gain = MIN_RELATIVE_GAIN + OVERLOAD_GAIN * self.delayed_share;
             let Some(&(gain, link)) = self.list_moves(loads, index, &current, relative_gain).first() else { continue };
             if !self.is_feasible(index, link) {
                 self.request_feasibility(index, link);
@@ -78,22 +90,15 @@ impl Forest {
     }
 
     pub(super) fn estimate_tree_log_count(&self) -> f64 {
-        self.federation.get_founder_count().div_ceil(self.trees.len()).max(MIN_MOVED_LOGS) as f64
+        estimate_tree_log_count(&self.federation)
     }
 
-    /// Returns how much more a move costs than in a small federation; see [`REFERENCE_TREE_LOG_COUNT`].
     pub(super) fn get_size_factor(&self) -> f64 {
-        (self.estimate_tree_log_count() / REFERENCE_TREE_LOG_COUNT).powf(LOG_COUNT_EXPONENT).clamp(1.0, MAX_SIZE_FACTOR)
-    }
-
-    /// Returns the share of the cost that a voluntary move must save.
-    fn get_min_relative_gain(&self) -> f64 {
-        let log_ratio = self.estimate_tree_log_count() / REFERENCE_TREE_LOG_COUNT;
-        (MIN_RELATIVE_GAIN * log_ratio).clamp(MIN_RELATIVE_GAIN, LARGE_TREE_RELATIVE_GAIN)
+        compute_size_factor(&self.federation)
     }
 
     /// Returns the useful moves in tree `index`, the best first, each with what it saves beyond the required gain.
-    /// `relative_gain` is the share of the `current` cost that a move onto a full-duplex link must save.
+    /// `relative_gain` is the share of the `current` cost that a move onto a full-duplex link must save in a small federation.
     pub(super) fn list_moves(
         &self,
         loads: &Loads,
@@ -123,13 +128,15 @@ impl Forest {
             return None;
         }
         let move_bits = MOVE_BITS_PER_LOG * self.estimate_tree_log_count();
-        let relative_gain = if self.links[&link].is_half_duplex {
-            MIN_RADIO_GAIN + RADIO_OVERLOAD_GAIN * self.delayed_share
+        let large_gain = (MIN_RELATIVE_GAIN * self.get_size_factor()).min(LARGE_TREE_RELATIVE_GAIN);
+        let (relative_gain, size_ratio) = if self.links[&link].is_half_duplex {
+            (MIN_RADIO_GAIN + RADIO_OVERLOAD_GAIN * self.delayed_share, 1.0)
         } else {
-            relative_gain
+            (relative_gain, (1.0 - large_gain) / (1.0 - MIN_RELATIVE_GAIN))
         };
         let move_cost = relative_gain * current.cost + move_bits / self.links[&link].sustained_bps;
-        let max_cost = current.cost - move_cost * (1.0 + self.trees[index].move_penalty);
+        // If the penalty multiplied `large_gain`, it would soon exceed the whole cost, and keep the tree on any link however full.
+        let max_cost = size_ratio * (current.cost - move_cost * (1.0 + self.trees[index].move_penalty));
         let min_cost = loads.trees[index].weight * DELAY_SCALE.decode(self.get_summary(index, link).delay);
         let estimate = (min_cost < max_cost).then(|| self.estimate_parent(loads, index, link))?;
         let can_carry = estimate.utilization <= current.utilization.max(MAX_MOVE_UTILIZATION);

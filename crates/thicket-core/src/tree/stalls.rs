@@ -108,7 +108,7 @@ impl Forest {
             let (loads, mut best) = (self.compute_loads(), None);
             for index in stalled {
                 let Some(current) = self.estimate_current_parent(&loads, index) else { continue };
-                let mut moves = self.list_moves(&loads, index, &current, MIN_RELATIVE_GAIN * self.get_size_factor());
+                let mut moves = self.list_moves(&loads, index, &current, MIN_RELATIVE_GAIN);
                 let stall_s = self.trees[index].parent.map_or(0.0, |parent| self.get_stall_s(index, parent));
                 moves.retain(|(_, target)| self.get_stall_s(index, *target) < MAX_STALL_RATIO * stall_s);
                 let parent = self.trees[index].parent.map(|parent| &self.neighbors[&parent]);

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
+use super::balance::compute_size_factor;
 use super::tuning::*;
 use crate::config::Config;
 use crate::federation::Federation;
@@ -54,7 +55,9 @@ impl TrafficEstimate {
         let messages_per_s = match (has_radio, has_modem) {
             (true, _) => PRIOR_MESSAGES_PER_S * RADIO_PRIOR_SHARE,
             (false, true) => PRIOR_MESSAGES_PER_S,
-            (false, false) => DEDICATED_PRIOR_MESSAGES_PER_S,
+            (false, false) => {
+                PRIOR_MESSAGES_PER_S.max(DEDICATED_PRIOR_MESSAGES_PER_S / compute_size_factor(federation))
+            }
         };
         let weights = federation.get_rooms().iter().map(|members| (members.len() as f64).powf(PRIOR_SIZE_EXPONENT));
         let total_bps = federation.get_founder_count() as f64 * messages_per_s * MESSAGE_BITS;

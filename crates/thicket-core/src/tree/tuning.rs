@@ -59,6 +59,7 @@ pub const PRIOR_MESSAGES_PER_S: f64 = 0.022;
 /// A federation on half-duplex radios can carry only this share of that rate.
 pub const RADIO_PRIOR_SHARE: f64 = 0.3;
 /// A node with only dedicated links assumes about their capacity, so that its trees spread out while moves are still cheap.
+/// The fullest cut of a larger federation is fuller, so this falls with its size, down to `PRIOR_MESSAGES_PER_S`.
 pub const DEDICATED_PRIOR_MESSAGES_PER_S: f64 = 0.035;
 /// A room's assumed traffic grows with this power of its member count.
 pub const PRIOR_SIZE_EXPONENT: f64 = 1.5;
@@ -159,9 +160,8 @@ pub const MIN_RELATIVE_GAIN: f64 = 0.18;
 pub const REFERENCE_TREE_LOG_COUNT: f64 = 19.0;
 pub const LOG_COUNT_EXPONENT: f64 = 0.77;
 pub const MAX_SIZE_FACTOR: f64 = 2.5;
-/// For a voluntary move the share is instead proportional to the logs, up to this. With less, the queue that one move causes makes
-/// further moves look useful.
-pub const LARGE_TREE_RELATIVE_GAIN: f64 = 0.575;
+/// The share grows to at most this. With less, the queue that one move causes makes further moves look useful.
+pub const LARGE_TREE_RELATIVE_GAIN: f64 = 0.4;
 /// No move raises a link or modem above this share of its usable rate, unless the present one is fuller.
 pub const MAX_MOVE_UTILIZATION: f64 = 1.4;
 /// On a radio, the estimates are older and a move costs more.
