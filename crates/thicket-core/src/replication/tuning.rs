@@ -148,7 +148,11 @@ pub const MAX_WAIT_FOR_ANNOUNCEMENTS_S: f64 = 4.0;
 pub const MAX_PULL_WAIT_S: f64 = 40.0;
 /// Items state the destinations of skipped numbers on links of at least this rate, until live messages have waited this long.
 pub const MIN_DESCRIBED_BPS: f64 = 200.0;
-pub const MAX_WAIT_FOR_DESTINATIONS_S: f64 = 30.0;
+/// Among 3,000 servers they are a tenth of a message, so a nearly full link would keep a queue of that length.
+pub const MAX_WAIT_FOR_DESTINATIONS_S: f64 = 3.0;
+/// The same on a link with this many recent outages. Its queues drain by themselves, and its neighbours pull meanwhile.
+pub const MAX_FADING_WAIT_FOR_DESTINATIONS_S: f64 = 30.0;
+pub const MIN_FADING_OUTAGE_COUNT: f64 = 0.5;
 
 // Searches
 

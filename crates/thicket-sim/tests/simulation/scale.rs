@@ -59,6 +59,35 @@ fn seeded_room_of_other_servers_takes_little_memory() {
 }
 
 #[test]
+fn link_with_a_short_queue_omits_the_destinations_of_skipped_messages() {
+    const MESSAGE_COUNT: usize = 40;
+    const OTHER_ROOM_COUNT: usize = 8;
+    // Returns the header bits of a message on the thin link, if `skipped_count` messages for other rooms precede each.
+    let count_header_bits = |interval_s: f64, skipped_count: usize| {
+        let mut scenario = build_network(32_000, [(0, 1), (0, 2)]);
+        scenario.links[0].bps = 300;
+        scenario.rooms.truncate(1);
+        scenario.rooms.extend((0..OTHER_ROOM_COUNT).map(|index| Room::new(format!("team-{index}"), vec![0, 2])));
+        for index in 0..MESSAGE_COUNT {
+            let other_rooms = (0..skipped_count).map(|offset| 1 + (index + offset) % OTHER_ROOM_COUNT);
+            for room in other_rooms.chain([0]) {
+                let at_s = START_S + interval_s * index as f64;
+                scenario.add_room_message(at_s, 0, room, Priority::Normal, &format!("{index:8}{room}"));
+            }
+        }
+        let mut simulator = start_simulator(&scenario);
+        run_until_second(&mut simulator, START_S + interval_s * MESSAGE_COUNT as f64 + 60.0);
+        let counters = get_link_status(&simulator, 0, 1).counters;
+        assert_eq!(assert_convergence(simulator).replies.busy, 0);
+        counters.sent_bits.get(BitClass::MessageHeader) as f64 / MESSAGE_COUNT as f64
+    };
+    // At the shorter interval, the last message waits for about 15 s.
+    let [idle_bits, queued_bits] =
+        [10.0, 0.1].map(|interval_s| count_header_bits(interval_s, 4) - count_header_bits(interval_s, 0));
+    assert_at_most(queued_bits, 0.6 * idle_bits);
+}
+
+#[test]
 fn supplies_released_logs_to_nodes_that_lost_their_disks() {
     let mut scenario = build_restarting_star(10);
     scenario.links[3].a = 3;
