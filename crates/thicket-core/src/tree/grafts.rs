@@ -30,7 +30,9 @@ impl Forest {
         }
         for (index, history) in neighbor.grafts.iter_mut().enumerate() {
             if neighbor.unstable_grafts >> index & 1 == 1 {
+                let was_full = history.is_full();
                 history.record_acknowledgement(frame_number, acknowledged_position);
+                self.stale_trees |= u32::from(was_full && !history.is_full()) << index;
                 if history.is_stable() {
                     neighbor.unstable_grafts &= !(1 << index);
                 }
@@ -90,6 +92,9 @@ impl Forest {
                 self.changed_trees |= 1 << index;
                 Interest::default()
             });
+            if neighbor.grafts[index].is_full() && sent.has_same_servers(&tree.interest) {
+                continue;
+            }
             while let Some(TreeRecord::Graft { servers, rooms }) = sent.build_graft(&tree.interest) {
                 let is_first = sent.count_servers() == 0;
                 sent.apply_graft(&servers, &rooms);

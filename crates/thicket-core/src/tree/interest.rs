@@ -17,6 +17,8 @@ use crate::wire::control::TreeRecord;
 const MAX_ROOMS_PER_GRAFT: usize = 1024;
 /// Each version in a [`GraftHistory`] has a copy of the set of rooms, so older acknowledged ones than this many are merged.
 const MAX_ACKNOWLEDGED_VERSIONS: usize = 16;
+/// While this many are unacknowledged, further changes of rooms wait, and then share one `Graft`.
+const MAX_UNACKNOWLEDGED_VERSIONS: usize = 16;
 
 /// The servers of a subtree, each of which stands for its configured rooms, and the rooms they joined at run time.
 #[derive(Clone, Debug, Default)]
@@ -44,6 +46,10 @@ impl Interest {
 
     pub fn count_servers_below(&self, end: usize) -> usize {
         self.servers.count_ones(..end.min(self.servers.len()))
+    }
+
+    pub fn has_same_servers(&self, other: &Self) -> bool {
+        self.servers.symmetric_difference(&other.servers).next().is_none()
     }
 
     pub fn union_with(&mut self, other: &Self) {
@@ -158,6 +164,11 @@ impl GraftHistory {
         }
     }
 
+    /// Returns whether a graft of rooms alone has to wait for an acknowledgement.
+    pub fn is_full(&self) -> bool {
+        self.0.iter().rev().nth(MAX_UNACKNOWLEDGED_VERSIONS - 1).is_some_and(|version| version.first_frame == u64::MAX)
+    }
+
     /// Returns whether [`Self::record_acknowledgement`] has no effect until the next graft.
     pub fn is_stable(&self) -> bool {
         self.0.len() <= 1 && self.0.iter().all(|version| version.first_frame != u64::MAX)
@@ -203,6 +214,19 @@ mod tests {
         assert_eq!(history.0.len(), MAX_ACKNOWLEDGED_VERSIONS);
         assert!(history.get_certain_rooms(99).is_superset(&rooms));
         assert!(!history.get_certain_rooms(50).contains(RoomId::from_configured_index(510)));
+    }
+
+    #[test]
+    fn is_full_until_the_oldest_of_too_many_grafts_is_acknowledged() {
+        let mut history = GraftHistory::default();
+        for position in 1..=MAX_UNACKNOWLEDGED_VERSIONS as u64 {
+            assert!(!history.is_full());
+            history.record_graft(Arc::default());
+            history.set_next_position(position);
+        }
+        assert!(history.is_full());
+        history.record_acknowledgement(1, 1);
+        assert!(!history.is_full());
     }
 
     #[test]

@@ -1,7 +1,7 @@
 use super::network::{Network, TREE_COUNT};
 use crate::federation::Layout;
-use crate::message::LinkId;
-use crate::tree::ALL_TREES;
+use crate::message::{LinkId, RoomId, ServerId};
+use crate::tree::{ALL_TREES, Action};
 use crate::wire::control::Stall;
 
 /// Server 1 hangs on the root 0 by link 0, and then gets `stalls` on that link and on a parallel one. Returns how many trees have
@@ -62,4 +62,21 @@ fn tree_of_many_logs_moves_to_halve_its_delay_but_not_again_soon() {
 #[test]
 fn tree_of_many_logs_leaves_long_queue_despite_its_recent_moves() {
     assert_eq!(count_moves_of_first_tree(200 * TREE_COUNT, &[[4, 0]; 3]), 3);
+}
+
+#[test]
+fn rooms_that_are_joined_faster_than_they_are_acknowledged_share_few_grafts() {
+    let layout = Layout { roots: vec![0; TREE_COUNT], origin_trees: Vec::new() };
+    let mut network = Network::with_layout(2, &[(0, 1, 2000.0)], Some(layout));
+    network.advance_time(300.0);
+    let rooms = Vec::from_iter((0..200).map(|nonce| RoomId::from_creator(ServerId(0), nonce)));
+    let forest = &mut network.forests[1];
+    for room_count in 1..=rooms.len() {
+        forest.set_joined_rooms(rooms[..room_count].iter().copied());
+        forest.apply_changes(network.now);
+    }
+    let graft_count = forest.actions.iter().filter(|action| matches!(action, Action::Graft { .. })).count();
+    assert_eq!(graft_count, 16 * TREE_COUNT);
+    network.advance_time(5.0);
+    assert!(network.forests[0].trees.iter().all(|tree| tree.interest.joined_rooms.len() == rooms.len()));
 }
