@@ -259,7 +259,8 @@ impl Signal {
             {
                 target.set_level(self.get_first_server_key() + index, level);
             }
-            records.extend(self.build_record(view, link, target).map(|record| (link, record)));
+            let record = self.build_record(view, replicator, link, target);
+            records.extend(record.map(|record| (link, record)));
         }
         records
     }
@@ -326,24 +327,34 @@ impl Signal {
         levels
     }
 
-    fn build_record(&mut self, view: &View, link: LinkId, target: LevelTable) -> Option<Record> {
+    fn build_record(
+        &mut self,
+        view: &View,
+        replicator: &Replicator,
+        link: LinkId,
+        target: LevelTable,
+    ) -> Option<Record> {
         let (now, first_server_key) = (view.now, self.get_first_server_key() as u32);
         let exchange = self.exchanges.get_mut(&link).filter(|exchange| exchange.sent != target)?;
         let link_bps = view.links[link].path.get_sustained_bps() / view.links.list_competing_links(link).count() as f64;
-        let get_next_time = |change_count: usize| {
+        let get_interval_s = |change_count: usize| {
             let bit_count = RECORD_BITS + CHANGE_BITS * change_count as f64;
-            now.add_seconds((bit_count / (AIRTIME_SHARE * link_bps)).min(MAX_RECORD_INTERVAL_S))
+            (bit_count / (AIRTIME_SHARE * link_bps)).min(MAX_RECORD_INTERVAL_S)
         };
         let mut changes = exchange.sent.list_changes(&target);
         let path_count = changes.partition_point(|&(key, _)| key < first_server_key);
         if now < exchange.next_servers_at {
             changes.truncate(path_count);
         } else if changes.len() > path_count {
-            exchange.next_servers_at = get_next_time(changes.len() - path_count);
+            let is_full = view.config.federation.has_scoped_logs()
+                && view.forest.get_parent(SIGNAL_TREE) != Some(link)
+                && replicator.estimate_drain_s(view.links, link) >= FULL_LINK_DRAIN_S;
+            let factor = if is_full { FULL_LINK_INTERVAL_FACTOR } else { 1.0 };
+            exchange.next_servers_at = now.add_seconds(factor * get_interval_s(changes.len() - path_count));
         }
         (!changes.is_empty()).then(|| {
             changes.iter().for_each(|&(key, level)| exchange.sent.set_level(key as usize, level));
-            exchange.next_record_at = get_next_time(path_count);
+            exchange.next_record_at = now.add_seconds(get_interval_s(path_count));
             exchange.position = view.links.get_last_position(link) + 1;
             Record::Congestion(changes)
         })

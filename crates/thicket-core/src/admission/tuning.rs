@@ -41,6 +41,10 @@ pub const RECORD_BITS: f64 = 32.0;
 pub const CHANGE_BITS: f64 = 9.0;
 /// However slow the link, changes wait no longer than this.
 pub const MAX_RECORD_INTERVAL_S: f64 = 240.0;
+/// In a federation with scoped logs, some servers' levels are always changing. A child behind a queue of this length gets those
+/// changes this many times more rarely, since they would otherwise lengthen the queue that they report.
+pub const FULL_LINK_DRAIN_S: f64 = 5.0;
+pub const FULL_LINK_INTERVAL_FACTOR: f64 = 3.0;
 /// A parent tells its children on nets of the servers from this level on, with at most this share of a net and once in this time.
 pub const MIN_NET_DELAY_LEVEL: u8 = 4;
 pub const NET_AIRTIME_SHARE: f64 = 0.01;
