@@ -39,6 +39,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [bundles.md](bundles.md) | Messages in a sealed file, and what a courier has to know |
 | [radio.md](radio.md) | Half-duplex radios and their physical limit |
 | [modem-profiles.md](modem-profiles.md) | The timing of real modems, and nets on them |
+| [sbd.md](sbd.md) | Iridium SBD: a link on which every message is billed |
 | [radio-nets.md](radio-nets.md) | Turns, repair, takeover, hidden stations and catch-up on a shared frequency |
 | [net-faults.md](net-faults.md) | Resuming a net after a fault, repair among stations, further bursts and the catch-up stream |
 | [net-turns.md](net-turns.md) | Plans a cycle ahead, the sizes of turns, and what filled slow nets |

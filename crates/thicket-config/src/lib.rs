@@ -2,6 +2,7 @@
 
 mod hours;
 mod link;
+mod mailbox;
 mod net;
 mod rate;
 mod text;
@@ -9,6 +10,7 @@ mod udp;
 
 pub use hours::{Hours, SECONDS_PER_DAY};
 pub use link::*;
+pub use mailbox::*;
 pub use net::{AX25_ADDRESS_BYTES, AX25_HEADER_BYTES, ArdopConfig, ModemProfile, NetConfig, NetProperties};
 pub use rate::MIN_BPS;
 pub use text::{convert_digit, decode_text};

@@ -5,10 +5,13 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use thicket_core::{Budget, Key, ServerId};
+use thicket_core::{Budget, Key, OnDemand, ServerId};
 
 use super::rate::deserialize_bps;
-use super::{Hours, UdpConfig, is_default};
+use super::{
+    DirectIpConfig, Hours, MailboxConfig, SBD_DOWNLINK_MTU_BYTES, SBD_UPLINK_MTU_BYTES, SbdConfig, UdpConfig,
+    is_default,
+};
 
 pub const DEFAULT_FRAME_OVERHEAD_BYTES: u32 = 28;
 pub const DEFAULT_MTU_BYTES: u32 = 240;
@@ -101,8 +104,12 @@ pub struct LinkConfig {
     pub half_duplex: Option<HalfDuplexConfig>,
     /// The times of day, in UTC, at which nothing is transmitted.
     pub quiet_hours: Option<Hours>,
+    /// See [`Self::get_mailbox`].
+    pub mailbox: Option<MailboxConfig>,
     pub udp: Option<UdpConfig>,
     pub kiss: Option<KissConfig>,
+    pub sbd: Option<SbdConfig>,
+    pub direct_ip: Option<DirectIpConfig>,
 }
 
 impl LinkConfig {
@@ -122,8 +129,11 @@ impl LinkConfig {
             budget: None,
             half_duplex: None,
             quiet_hours: None,
+            mailbox: None,
             udp: None,
             kiss: None,
+            sbd: None,
+            direct_ip: None,
         }
     }
 
@@ -138,7 +148,20 @@ impl LinkConfig {
     }
 
     pub fn get_mtu_bytes(&self) -> u32 {
-        self.mtu_bytes.unwrap_or(if self.is_broadband() { BROADBAND_MTU_BYTES } else { DEFAULT_MTU_BYTES })
+        match (&self.sbd, &self.direct_ip) {
+            (Some(_), _) => self.mtu_bytes.unwrap_or(u32::MAX).min(SBD_UPLINK_MTU_BYTES),
+            (_, Some(_)) => self.mtu_bytes.unwrap_or(u32::MAX).min(SBD_DOWNLINK_MTU_BYTES),
+            _ => self.mtu_bytes.unwrap_or(if self.is_broadband() { BROADBAND_MTU_BYTES } else { DEFAULT_MTU_BYTES }),
+        }
+    }
+
+    pub fn get_serial_path_mut(&mut self) -> Option<&mut PathBuf> {
+        self.kiss.as_mut().map(|kiss| &mut kiss.serial).or(self.sbd.as_mut().map(|sbd| &mut sbd.serial))?.as_mut()
+    }
+
+    /// Returns the settings of a link on which each datagram is billed, as on every link with `sbd` or `direct_ip`.
+    pub fn get_mailbox(&self) -> Option<MailboxConfig> {
+        self.mailbox.or((self.sbd.is_some() || self.direct_ip.is_some()).then(MailboxConfig::default))
     }
 
     /// `modems` are those of the link's server.
@@ -163,7 +186,10 @@ impl LinkConfig {
             turnaround: self.half_duplex.map(|half_duplex| Duration::from_millis(half_duplex.turnaround_ms.into())),
             budget: self.budget.map(Budget::from),
             modem: modems.iter().position(|modem| Some(&modem.name) == self.modem.as_ref()),
-            on_demand: None,
+            on_demand: self
+                .get_mailbox()
+                .map(|mailbox| OnDemand { idle_timeout: Duration::from_secs(mailbox.check_in_s.into()) }),
+            mailbox: self.get_mailbox().map(MailboxConfig::to_core_config),
         }
     }
 }

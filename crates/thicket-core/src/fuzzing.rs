@@ -261,6 +261,7 @@ pub(crate) fn build_config(node: usize, federation: &Arc<Federation>) -> Config 
         peer_public_key: derive_public_key(&get_private_key(get_peer(node, link).0)),
         keep_alive: None,
         on_demand: None,
+        mailbox: None,
         bps: 2000.0,
         latency: LATENCY,
         jitter: 0.4,

@@ -96,7 +96,8 @@ impl FederationModel {
 
     /// Returns the time in which everything that the federation does occurs once.
     fn get_period_s(&self) -> f64 {
-        if self.schedules.is_empty() { HOUR_S } else { DAY_S }
+        let has_mailbox = self.topology.links.iter().any(|link| link.mailbox.is_some());
+        if self.schedules.is_empty() && !has_mailbox { HOUR_S } else { DAY_S }
     }
 
     /// Adds a fault for each off period, and removes the actions of the camps that are off.
@@ -139,7 +140,7 @@ impl FederationModel {
         (fields["a_keep_alive_s"], fields["b_keep_alive_s"]) = (json!(a_keep_alive_s), json!(b_keep_alive_s));
         link.settings
             .iter()
-            .filter(|(name, _)| *name != "quiet_hours")
+            .filter(|(name, _)| !["quiet_hours", "sbd", "direct_ip"].contains(&name.as_str()))
             .for_each(|(name, value)| fields[name] = json!(value));
         let quiet_hours =
             link.settings.get("quiet_hours").map(|value| value.clone().try_into::<Hours>()).transpose()?;

@@ -39,7 +39,7 @@ const MAX_CONCURRENT_NODES: usize = 3000;
 pub struct PlanOptions {
     /// `None` is one message for each member of staff every 40 minutes.
     pub messages_per_s: Option<f64>,
-    /// The length of the traffic. `None` is an hour, or a day if anything runs only at certain hours.
+    /// The length of the traffic. `None` is an hour, or a day if anything runs only at certain hours, or over SBD.
     pub duration_s: Option<f64>,
     /// Each seed draws the traffic and the links' delay and loss of one run.
     pub seeds: Vec<u64>,

@@ -243,6 +243,10 @@ fn propose_upgrade(scenario: &Scenario, report: &Report, activity: &ResourceActi
     let is_rate_sufficient = (lifts_budget || removes_loss)
         && activity.utilization < TARGET_UTILIZATION
         && required_bps <= activity.bps.into();
+    // SBD has no faster modem.
+    if let Some(link) = links().find(|link| link.mailbox.is_some() && !is_rate_sufficient) {
+        return Change::AddLink { a: link.a, b: link.b };
+    }
     let bps = (!is_rate_sufficient).then(|| round_rate_up(required_bps.max(MIN_RATE_FACTOR * f64::from(activity.bps))));
     Change::Upgrade { resource: activity.resource, bps, lifts_budget, removes_loss }
 }

@@ -13,7 +13,7 @@ const HOUR_S: f64 = 3600.0;
 const HOURS_PER_DAY: f64 = 24.0;
 const HOURS_PER_MONTH: f64 = 30.0 * HOURS_PER_DAY;
 
-/// What one camp sends on one link, net or modem, in wire bytes. A month has 30 days.
+/// What one camp sends on one link, net or modem, in wire bytes, or what an SBD modem is billed. A month has 30 days.
 #[derive(Clone, Debug, Serialize)]
 pub struct SenderUsage {
     pub resource: String,
@@ -95,7 +95,11 @@ fn compute_hourly_bytes((scenario, report): (&Scenario, &Report)) -> BTreeMap<(R
         |resource, sender, bytes: u64| *rates.entry((resource, sender)).or_default() += bytes as f64 / hour_count;
     for (index, link) in scenario.links.iter().enumerate().filter(|(_, link)| link.net.is_none()) {
         for (sender, counters) in link.get_ends().into_iter().zip(report.counters.links[index]) {
-            add_bytes(Resource::Medium(Medium::Link(index)), sender, counters.traffic_wire_bytes);
+            match link.mailbox {
+                // Both directions are billed to the modem's plan.
+                Some(_) => add_bytes(Resource::Medium(Medium::Link(index)), link.b, counters.traffic_billed_bytes),
+                None => add_bytes(Resource::Medium(Medium::Link(index)), sender, counters.traffic_wire_bytes),
+            }
             if let Some(index) = scenario.nodes[sender].find_modem(link) {
                 add_bytes(Resource::Modem { node: sender, index }, sender, counters.traffic_wire_bytes);
             }

@@ -39,5 +39,7 @@ pub use links::ardop::fuzzing::check_ardop_streams;
 pub use links::at::fuzzing::check_at_stream;
 #[cfg(fuzzing)]
 pub use links::kiss::fuzzing::{check_ax25_header, check_kiss_stream};
+#[cfg(fuzzing)]
+pub use links::sbd::fuzzing::check_sbd_input;
 pub use server::Server;
 pub use service::camps;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use thicket_config::{LinkConfig, ModemConfig, NetConfig};
+use thicket_config::{LinkConfig, ModemConfig, NetConfig, SBD_DOWNLINK_MTU_BYTES};
 use thicket_core::directory::{Access, Description, RoomSeed, Roster, RosterServer};
 use thicket_core::{Config, ConfigError, Federation, Key, RoomId, ServerId, Station, derive_public_key, plan_layout};
 
@@ -134,7 +134,12 @@ pub fn build_link_config(scenario: &Scenario, node: usize, link: &Link) -> LinkC
     LinkConfig {
         jitter: link.jitter,
         frame_overhead_bytes: link.frame_overhead_bytes,
-        mtu_bytes: Some(link.mtu_bytes),
+        mtu_bytes: Some(if link.mailbox.is_some() && node == link.a {
+            link.mtu_bytes.min(SBD_DOWNLINK_MTU_BYTES)
+        } else {
+            link.mtu_bytes
+        }),
+        mailbox: link.mailbox,
         block_bytes: link.block_bytes,
         preamble_ms: link.preamble_ms,
         modem: scenario.nodes[node].find_modem(link).and(link.modem.clone()),

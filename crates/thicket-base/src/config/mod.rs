@@ -1,11 +1,13 @@
 //! What a node is told at its start.
 
+mod mailbox;
 mod roster;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use mailbox::{Billing, Mailbox, MailboxReport};
 pub use roster::{Access, Description, RoomSeed, Roster, RosterServer, UserId};
 
 use crate::config_error::{ConfigError, check_value};
@@ -88,10 +90,15 @@ pub struct LinkConfig {
     /// An index in [`Config::modems`].
     pub modem: Option<usize>,
     pub on_demand: Option<OnDemand>,
+    /// It needs `on_demand`. The wire size is then the billed size, and `budget` is for both directions together.
+    pub mailbox: Option<Mailbox>,
 }
 
 impl LinkConfig {
     pub fn get_wire_bytes(&self, datagram_bytes: usize) -> usize {
+        if let Some(mailbox) = self.mailbox {
+            return mailbox.billing.count_billed_bytes(datagram_bytes);
+        }
         let bytes = datagram_bytes + self.frame_overhead_bytes;
         // Every estimate calls this, so the usual block size avoids the division.
         if self.block_bytes <= 1 { bytes } else { bytes.next_multiple_of(self.block_bytes) }
@@ -213,6 +220,7 @@ impl Config {
         check_value((0.0..=1.0).contains(&link.jitter), "jitter", link.jitter, "between 0 and 1")?;
         check_value(link.mtu_bytes >= MIN_MTU_BYTES, "mtu_bytes", link.mtu_bytes, "at least 48")?;
         check_value(link.block_bytes >= 1, "block_bytes", link.block_bytes, "at least 1")?;
+        link.mailbox.map_or(Ok(()), |mailbox| mailbox.validate(link))?;
         if let Some(modem) = link.modem {
             check_value(modem < self.modems.len(), "modem", modem, "the index of a modem")?;
         }

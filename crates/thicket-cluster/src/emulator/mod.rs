@@ -144,6 +144,14 @@ impl Emulator {
                 FaultPhase::Start => links.start_fault(model_time_us, step.index, &scenario.faults[step.index].kind),
                 FaultPhase::End => links.end_fault(model_time_us, step.index),
             }
+            if let Some((node, condition)) = step.node.map(|node| (node, schedule.get_condition(node))) {
+                links.set_node_halted(
+                    model_time_us,
+                    node,
+                    condition.is_stopped || condition.is_paused,
+                    condition.is_stopped,
+                );
+            }
             Some(step)
         })
     }

@@ -243,7 +243,8 @@ impl Signal {
         self.freshness = ((self.get_delayed_share() + SHARE_PER_LEVEL) / share).min(1.0);
 
         let (signal_links, price_keys) = (view.forest.list_tree_links(SIGNAL_TREE), self.get_price_keys());
-        for &link in view.links.get_active() {
+        // A level would be hours old on a mailbox link, and would go on refusing sends.
+        for &link in view.links.get_active().iter().filter(|&&link| !view.links[link].is_mailbox()) {
             let exchange = self.exchanges.entry(link).or_default();
             let is_due = view.now >= exchange.next_record_at && view.links.is_processed(link, exchange.position);
             // Every second that the news of a spreading overload takes adds more than a second to the queues.

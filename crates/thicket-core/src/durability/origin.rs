@@ -129,7 +129,8 @@ impl Origin {
         Vec::from_iter(retired.copied())
             .into_iter()
             .for_each(|server| self.ledger.remove_holder(view.logs, store, server));
-        if now >= self.poll_at {
+        // A poll would make an idle mailbox link transmit.
+        if now >= self.poll_at && view.list_hops().iter().any(|hop| hop.deferral_s == 0.0) {
             self.poll_at = now.add_seconds(HOLDER_POLL_INTERVAL_S);
             let unfollowed = self.ledger.holders.keys().copied().filter(|&server| !view.logs.follows_origin(server));
             Vec::from_iter(unfollowed).into_iter().for_each(|server| self.suspect_holder(server, None));
@@ -285,7 +286,7 @@ impl Origin {
         let (now, id) = (view.now, RequestId { origin: view.config.server, slot, number: self.next_number });
         self.next_number = id.number.wrapping_add(1);
         let record = DurabilityRecord { id, body };
-        let mut timeout_s = REQUEST_TIMEOUT_S * f64::from(1 << self.timeout_count);
+        let mut timeout_s = REQUEST_TIMEOUT_S * f64::from(1 << self.timeout_count) + 2.0 * hop.deferral_s;
         let bit_count = ROUND_BITS.max(2.0 * record.encode().bit_count as f64);
         let bps = hop.mean_bps * if view.has_backlog { BACKLOG_RATE_FACTOR } else { 1.0 };
         let share =

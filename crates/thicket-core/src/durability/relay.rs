@@ -252,8 +252,10 @@ fn find_next_hop(
     query: &Query,
     messages: &[Arc<Message>],
 ) -> Option<Hop> {
-    let hops = list_onward_hops(view, origin, source);
+    let mut hops = list_onward_hops(view, origin, source);
     let tree = view.get_tree(LogId { origin, incarnation: query.selection.0.last()?.0 });
+    // A query would be billed on a mailbox link, so it goes down one only once nobody else has stored its messages.
+    hops.retain(|hop| hop.deferral_s == 0.0 || view.is_upward(hop, tree) || matches!(query.route, Route::Store { .. }));
     match query.route {
         Route::Follow => view.find_following_hop(&hops, tree, messages),
         Route::Toward(server) => view.find_hop_toward(&hops, tree, server),

@@ -39,6 +39,8 @@ pub struct Hop {
     /// The rate at which copies are sent.
     pub copy_bps: f64,
     pub has_budget: bool,
+    /// How long a record may wait for a mailbox link, or 0.
+    pub deferral_s: f64,
     /// The spent share of this server's allowance, or 0.
     spent_share: f64,
     is_uplink: bool,
@@ -83,6 +85,7 @@ impl DurabilityView<'_> {
                 mean_bps: path.mean_bps.into_iter().chain(path.peer_mean_bps).fold(path.get_urgent_bps(), f64::min),
                 copy_bps: path.get_urgent_bps() * if has_budget { COPY_SHARE } else { 1.0 },
                 has_budget,
+                deferral_s: self.links[link].get_deferral_s(),
                 spent_share: self.links.get_spent_share(link).unwrap_or(0.0),
                 is_uplink: false,
             }
@@ -97,6 +100,7 @@ impl DurabilityView<'_> {
                 mean_bps: budget_bps.min(net.bps / net.stations.len() as f64),
                 copy_bps: COPY_SHARE * budget_bps.min(net.bps),
                 has_budget: net.budget.is_some(),
+                deferral_s: 0.0,
                 spent_share: 0.0,
                 is_uplink: direction == Direction::Up,
             }
@@ -107,7 +111,7 @@ impl DurabilityView<'_> {
     }
 
     /// Returns whether `hop` leads toward the root of `tree`.
-    fn is_upward(&self, hop: &Hop, tree: usize) -> bool {
+    pub fn is_upward(&self, hop: &Hop, tree: usize) -> bool {
         self.forest.get_supplying_parent(tree).map_or(hop.is_uplink, |link| hop.neighbor == Neighbor::Link(link))
     }
 

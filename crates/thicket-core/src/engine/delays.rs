@@ -60,6 +60,7 @@ impl Engine {
                 || self.replicator.has_catch_up(&view, link)
                 || self.replicator.has_unfinished_transfer(link)
                 || has_absent_server && self.replicator.has_fetches(&view, link, is_absent);
+            let is_behind = is_behind && !self.links[link].is_collecting_batch();
             let sample = || self.replicator.sample_waiting_messages(&view, link, is_absent);
             self.delay_reports.update_sample(now, peer, is_behind, sample);
             self.delay_reports.set_late_messages(peer, self.replicator.list_late_messages(&view, link));

@@ -61,6 +61,9 @@ impl Engine {
     pub(super) fn send_report(&mut self, peer: ReportPeer, record: HealthRecord) {
         let (kind, body) = record.encode();
         match peer {
+            ReportPeer::Link(link) if self.links[link].is_mailbox() => {
+                self.held_reports.entry(link).or_default().add_report(record)
+            }
             ReportPeer::Link(link) => drop(self.links.enqueue_record(link, Record::Optional { kind, body })),
             ReportPeer::NetChildren(net) => self.broadcaster.enqueue_announcement(net, Direction::Down, kind, &body),
             ReportPeer::NetParent(net) => self.broadcaster.enqueue_announcement(net, Direction::Up, kind, &body),
@@ -176,6 +179,12 @@ impl Engine {
         self.links[link].session.iter_mut().for_each(|session| session.request_acknowledgement());
     }
 
+    /// Returns how long the next live message has waited for `link`, beyond the time for which a mailbox link collects a batch.
+    pub(super) fn get_queue_delay_s(&self, now: Instant, link: LinkId) -> f64 {
+        let link_state = &self.links[link];
+        if link_state.is_collecting_batch() { 0.0 } else { self.replicator.get_queue_delay_s(now, link) }
+    }
+
     fn report_lag(&mut self, now: Instant, store: &mut Store, heard_links: &[LinkId]) {
         // A node that is late in every tree is late for its neighbours too. A root without an uplink is late in none,
         // which ends any cycle.
@@ -187,7 +196,7 @@ impl Engine {
         for &link in heard_links {
             let drain_s = self.replicator.estimate_drain_s(&self.links, link)
                 + self.replicator.estimate_transfer_s(&build_view!(self, now, store), link);
-            let queue_s = self.replicator.get_queue_delay_s(now, link).max(drain_s);
+            let queue_s = self.get_queue_delay_s(now, link).max(drain_s);
             let delay_s = queue_s + if self.forest.is_parent(link) { 0.0 } else { own_delay_s };
             let count_backlog = || self.replicator.count_backlog(&self.logs, link);
             if let Some(lag) = self.lag_reports.poll_report(now, ReportPeer::Link(link), delay_s, count_backlog) {

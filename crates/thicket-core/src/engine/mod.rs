@@ -45,6 +45,7 @@ mod files;
 mod forms;
 mod freshness;
 mod health;
+mod mailboxes;
 mod maintenance;
 mod nets;
 mod on_demand;
@@ -147,6 +148,7 @@ pub(crate) struct Engine {
     delay_reports: DelayReports,
     completeness: Completeness,
     freshness: Freshness,
+    held_reports: BTreeMap<LinkId, mailboxes::HeldReports>,
     survey: Survey,
     pub directory: Directory,
     timers: TimerTable,
@@ -189,6 +191,7 @@ impl Engine {
             catch_up: CatchUp::default(),
             completeness: Completeness::new(&logs),
             freshness: Freshness::default(),
+            held_reports: BTreeMap::new(),
             collection: Collection::new(now),
             answers: Answers::default(),
             outdated_enclosures: BTreeMap::new(),
@@ -221,6 +224,7 @@ impl Engine {
         self.end_reports(ReportPeer::Link(link));
         self.survey.end_session(Neighbor::Link(link));
         self.files.end_sessions(|neighbor| neighbor == Neighbor::Link(link));
+        self.held_reports.remove(&link);
         self.admission.signal.end_session(link);
         for (log, pending) in self.replicator.end_session(link, self.config.federation.redundancy) {
             self.logs.get_absent_needs(log).union_with(&pending);
@@ -290,6 +294,7 @@ impl Engine {
         self.forest.delayed_share = self.admission.signal.get_delayed_share();
         self.update_shedding(now);
         self.events.extend(self.hints.take_dropped_count().map(Event::HintsDropped));
+        self.review_mailboxes(now, store);
         self.decrypt_events();
         self.replicator.save_state(&self.config, store);
         self.broadcaster.save_frontiers(now, store);
@@ -310,6 +315,9 @@ impl Engine {
     }
 
     pub fn poll_transmit(&mut self, now: Instant, store: &mut Store) -> Option<Transmit> {
+        if let Some(transmit) = self.poll_mailbox_transmit(now, store) {
+            return Some(transmit);
+        }
         loop {
             let (_, link) = self.find_next_sender(now).filter(|(send_at, _)| *send_at <= now)?;
             if !self.end_failed_session(now, link)
@@ -385,6 +393,7 @@ impl Engine {
             .min(self.collection.review_at)
             .min(self.restore_at)
             .min(self.files.review_at)
+            .min(self.get_mailbox_timeout())
             .max(now)
     }
 }

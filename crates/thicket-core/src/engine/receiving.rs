@@ -28,6 +28,9 @@ impl Engine {
             session.last_fragments.clear();
             session.last_pulled_ids.clear();
         }
+        if self.handle_mailbox_input(now, link, datagram) {
+            return None;
+        }
         let reception = self.links.handle_datagram(now, link, datagram, &mut self.rng)?;
         self.links.activate_link(link);
         if reception.is_new_session {
@@ -131,6 +134,9 @@ impl Engine {
 
     fn handle_record(&mut self, now: Instant, store: &mut Store, link: LinkId, record: Record) -> DecodeResult<()> {
         trace_link_event(now, &self.config, link, format_args!("{record:?}"));
+        if self.links[link].is_mailbox() {
+            self.links[link].mailbox.record_peer_record(now, &record);
+        }
         match (record, self.forest.has_neighbor(link)) {
             (Record::Hello { wire_version, federation_digest, is_resuming }, false) => {
                 self.handle_hello(now, store, link, wire_version, federation_digest);

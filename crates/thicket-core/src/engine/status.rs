@@ -116,7 +116,7 @@ impl Engine {
             outage_count: link.path.outages.get_count(now),
             remaining_budget_bytes: self.links.get_remaining_budget_bytes(id),
             mean_outage_s: link.path.outages.get_mean_s(),
-            queue_delay_s: self.replicator.get_queue_delay_s(now, id),
+            queue_delay_s: self.get_queue_delay_s(now, id),
             backlog: if is_neighbor { self.replicator.count_backlog(&self.logs, id) } else { 0 },
             counters: link.counters,
         }

@@ -23,7 +23,11 @@ impl Engine {
         let missing_bit_count = (u64::BITS - missing_count.leading_zeros()).min(u32::BITS);
         let condition =
             Condition { delay_minutes: round_to_minutes(lag.delay_s.into()), missing_bit_count, is_catching_up };
-        let links = self.forest.list_tree_links(TREE).into_iter().filter(|&link| self.is_link_up(now, link));
+        let links = self
+            .forest
+            .list_tree_links(TREE)
+            .into_iter()
+            .filter(|&link| self.is_link_up(now, link) && !self.links[link].is_mailbox());
         let net_peers = self.broadcaster.list_peers(&self.config).into_iter().map(|(peer, _)| Neighbor::Net(peer));
         let neighbors = links.map(Neighbor::Link).chain(net_peers).collect();
         SurveyView {

@@ -22,21 +22,25 @@ impl Engine {
         };
         LinkProfile {
             sustained_bps: path.get_sustained_bps(),
-            latency_s: path.get_effective_latency_s(),
+            latency_s: path.get_effective_latency_s() + self.links[link].get_batch_delay_s(),
+            is_mailbox: self.links[link].is_mailbox(),
             empty_frame_bits: path.get_empty_frame_bits(),
             frame_overhead_bits: path.get_frame_overhead_bits(),
             preamble_s: path.get_preamble_s(),
             is_half_duplex: path.is_half_duplex(),
             is_paced: path.paced_bps.is_finite(),
-            allowance_bps: (path.has_allowance_at_either_end())
-                .then(|| path.mean_bps.into_iter().chain(path.peer_mean_bps).fold(f64::INFINITY, f64::min)),
+            allowance_bps: match self.links[link].is_mailbox() {
+                true => Some(0.0),
+                false => (path.has_allowance_at_either_end())
+                    .then(|| path.mean_bps.into_iter().chain(path.peer_mean_bps).fold(f64::INFINITY, f64::min)),
+            },
             is_fast: path.is_fast(),
             modem: path.get_config().modem.and_then(build_modem_profile),
             peer_modem: path.peer_modem,
             outage_share: path.outages.get_share(now),
             mean_outage_s: path.outages.get_mean_s(),
             drain_s: self.replicator.estimate_drain_s(&self.links, link),
-            queue_delay_s: self.replicator.get_queue_delay_s(now, link),
+            queue_delay_s: self.get_queue_delay_s(now, link),
         }
     }
 

@@ -29,9 +29,9 @@ pub(super) struct NetQueue {
     pub noticed_file: Option<FileId>,
 }
 
-/// Returns whether the allowances of `link` have nothing left for files.
+/// Returns whether the allowances of `link` have nothing left for files. A mailbox link never carries any.
 pub fn is_link_paused(links: &Links, link: LinkId) -> bool {
-    links.get_spent_share(link).is_some_and(|share| share >= MAX_ALLOWANCE_SHARE)
+    links[link].is_mailbox() || links.get_spent_share(link).is_some_and(|share| share >= MAX_ALLOWANCE_SHARE)
 }
 
 /// A connected modem takes turns by itself.

@@ -254,7 +254,11 @@ impl Transfer {
         let mut hops = routes.hops.clone();
         hops.retain(|hop| {
             let is_involved = Some(hop.neighbor) == supplier || self.demands.contains_key(&hop.neighbor);
-            hop.bps >= min_bps && !hop.has_budget && !is_involved && !self.probed.contains(&hop.neighbor)
+            hop.bps >= min_bps
+                && !hop.has_budget
+                && !hop.is_paused
+                && !is_involved
+                && !self.probed.contains(&hop.neighbor)
         });
         hops.sort_by(|first, second| second.bps.total_cmp(&first.bps));
         for hop in hops.into_iter().take(MAX_PROBE_COUNT.saturating_sub(self.probed.len())) {

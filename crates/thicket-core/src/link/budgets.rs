@@ -182,8 +182,10 @@ impl Links {
             let Some(allowance) = allowance else { continue };
             let own = allowance.get_times();
             let announcements = self[link].exchange.announcements;
-            let is_covered =
-                announcements.is_some_and(|all| allowance.is_covered_by(self.get_acknowledged(link, all[index])));
+            // On a mailbox link, the next frame carries the bound anyway, and the peer counts all that it receives.
+            let is_covered = announcements.is_some_and(|all| {
+                self[link].is_mailbox() || allowance.is_covered_by(self.get_acknowledged(link, all[index]))
+            });
             let covered_at = if is_covered { Instant::default() } else { Instant::NEVER };
             times = AllowanceTimes {
                 frame_at: times.frame_at.max(own.frame_at),

@@ -5,6 +5,7 @@ use std::fmt;
 use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
 
+use super::mailbox::MailboxState;
 use super::on_demand::OnDemandState;
 use super::session::{FrameBuilder, FrameSummary, Session};
 use crate::config::{Key, LinkConfig, MIN_MTU_BYTES};
@@ -78,6 +79,7 @@ pub struct Link {
     /// On a shared modem, this link goes ahead of those that have waited up to this much longer.
     pub backlog_lead_s: f64,
     pub(super) on_demand: OnDemandState,
+    pub mailbox: MailboxState,
 }
 
 fn build_path(config: LinkConfig, pacer: &Pacer, modem: Option<&Modem>) -> PathEstimate {
@@ -93,7 +95,10 @@ impl Link {
         let config = LinkConfig { mtu_bytes: config.mtu_bytes.min(MAX_DATAGRAM_BYTES), ..config.clone() };
         let (min_frame_bytes, max_frame_bytes) =
             (config.get_wire_bytes(MIN_MTU_BYTES), config.get_wire_bytes(config.mtu_bytes));
-        let pacer = Pacer::with_allowance(now, config.bps, config.budget, min_frame_bytes, max_frame_bytes);
+        let pacer = match config.mailbox {
+            Some(_) => Pacer::for_mailbox(now, config.bps, config.budget, min_frame_bytes, max_frame_bytes),
+            None => Pacer::with_allowance(now, config.bps, config.budget, min_frame_bytes, max_frame_bytes),
+        };
         let handshaker = Handshaker::new(private_keys, config.peer_public_key);
         let path = build_path(config, &pacer, modem);
         Self {
@@ -123,6 +128,7 @@ impl Link {
             next_data_at: now,
             backlog_lead_s: 0.0,
             on_demand: OnDemandState::default(),
+            mailbox: MailboxState::default(),
         }
     }
 
@@ -136,6 +142,9 @@ impl Link {
     ) -> Option<Reception> {
         let count_copies = |counters: &LinkCounters| counters.replayed_datagrams + counters.echoed_datagrams;
         let copy_count = count_copies(&self.counters);
+        if self.is_mailbox() {
+            self.record_mailbox_charge(now, datagram.len());
+        }
         let reception = self.authenticate_datagram(now, datagram, rng);
         self.heard_at = self.heard_at.max(reception.as_ref().map(|_| now));
         // A copy of a datagram took no airtime.
@@ -207,6 +216,7 @@ impl Link {
     fn start_session(&mut self, now: Instant, cipher: FrameCipher) {
         self.counters.established_sessions += 1;
         self.path.start_session(now);
+        self.mailbox.start_session();
         (self.session_started_at, self.expedited_position) = (now, 0);
         (self.dial_count, self.request_at, self.incompatibility) = (0, now, None);
         (self.suspend_at, self.resume_at) = (Instant::NEVER, now);
@@ -234,6 +244,10 @@ impl Link {
         self.session.as_ref().is_some_and(|session| {
             session.control.can_send() && session.control.get_acknowledged_count() < self.expedited_position
         })
+    }
+
+    pub(super) fn was_last_frame_full(&self) -> bool {
+        self.last_fill.is_full
     }
 
     pub(super) fn has_handshake_response(&self) -> bool {
@@ -289,6 +303,11 @@ impl Link {
         let session = self.session.as_mut().expect("a frame was decrypted by this session");
         let summary = session.read_frame(&mut self.path, now, number, plaintext)?;
         self.counters.received_frames += 1;
+        if self.path.get_config().mailbox.is_some() {
+            // Without a data section, only the padding follows the segments.
+            let has_data = summary.bodies.iter().any(|body| body.data.bytes.iter().any(|&byte| byte != 0));
+            self.mailbox.record_reception(now, has_data, &summary.outcomes);
+        }
         let lost_count = summary.outcomes.iter().filter(|(_, is_lost)| *is_lost).count();
         self.counters.lost_frames += lost_count as u64;
         self.has_resend |= lost_count > 0;
@@ -457,9 +476,14 @@ impl Link {
 
     /// Returns `None` if `frame` has no content and no empty frame is due.
     pub fn finish_frame(&mut self, now: Instant, mut frame: FrameBuilder) -> Option<Vec<u8>> {
-        let is_request = if self.is_on_demand() { self.is_on_demand_request_due(now) } else { self.request_at <= now };
+        let is_mailbox = self.is_mailbox();
+        let is_request = match self.is_on_demand() {
+            true if is_mailbox => self.is_mailbox_request_due(),
+            true => self.is_on_demand_request_due(now),
+            false => self.request_at <= now,
+        };
         let session = self.session.as_mut()?;
-        let is_due = is_request || session.get_acknowledgement_time() <= now;
+        let is_due = is_mailbox || is_request || session.get_acknowledgement_time() <= now;
         let has_body = frame.has_content() || frame.has_hints() || session.write_parity(&mut frame);
         if !has_body && !is_due && session.get_optional_frame_time() > now {
             return None;
@@ -472,6 +496,7 @@ impl Link {
             is_full: is_full && frame.has_content(),
             is_background: frame.is_background,
         };
+        let (number, has_data) = (frame.number, frame.has_data);
         let (datagram, bit_counts) =
             session.finish_frame(&self.path, self.turns.get_start_time(&self.path, now), frame, is_request);
         self.counters.sent_bits.add_counts(&bit_counts);
@@ -479,7 +504,9 @@ impl Link {
         let wire_bytes = self.path.get_config().get_wire_bytes(datagram.len());
         self.path.flight.iter_mut().for_each(|flight| flight.record_frame(wire_bytes));
         self.has_resend = false;
-        if is_request || self.last_fill.has_content {
+        if is_mailbox {
+            self.record_mailbox_frame(now, number, has_data, is_request);
+        } else if is_request || self.last_fill.has_content {
             self.on_demand.record_request(now, derive_random_fraction(&datagram));
         }
         self.set_traffic_time(self.traffic_at);
@@ -489,6 +516,7 @@ impl Link {
     /// Charges a datagram that is offered at `now` to the link and its modem.
     pub fn record_offer(&mut self, now: Instant, datagram: &[u8], mut modem: Option<&mut Modem>) {
         let datagram_bytes = datagram.len();
+        self.mailbox.record_offer(now);
         let wire_bytes = self.path.get_config().get_wire_bytes(datagram_bytes);
         self.counters.sent_bits.add_bits(BitClass::ModemOverhead, (wire_bytes - datagram_bytes) * 8);
         self.turns.record_offer(&self.path, now, datagram_bytes);

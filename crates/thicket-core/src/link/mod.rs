@@ -7,6 +7,7 @@ mod congestion;
 mod connection;
 mod crossed_links;
 mod ledger_indexes;
+mod mailbox;
 mod medium;
 mod on_demand;
 mod peer_selection;
@@ -22,6 +23,7 @@ use std::ops::{Index, IndexMut};
 pub use connection::Link;
 use connection::Reception;
 use ledger_indexes::LedgerIndexes;
+pub use mailbox::MailboxContent;
 use medium::allowance::AllowanceTimes;
 use medium::modem::Modem;
 pub use medium::pacer::Pacer;
@@ -59,6 +61,7 @@ pub struct Links {
     ledger_indexes: LedgerIndexes,
     /// Whether any link or modem has a budget. Without one, scheduling need not look for allowances.
     has_budget: bool,
+    has_mailbox: bool,
 }
 
 impl Links {
@@ -76,6 +79,7 @@ impl Links {
             active: SmallVec::new(),
             selection: PeerSelection::new(now),
             ledger_indexes: LedgerIndexes::default(),
+            has_mailbox: config.links.iter().any(|link| link.mailbox.is_some()),
             has_budget: config.links.iter().any(|link| link.budget.is_some())
                 || config.modems.iter().any(|modem| modem.budget.is_some()),
         }

@@ -52,7 +52,7 @@ impl Peer {
     }
 
     /// Returns whether the origin of `log` shares a room with the child, or has had a message for it in this session.
-    fn expects_messages(&self, view: &View, log: LogIndex, rooms: &RoomSet) -> bool {
+    pub(super) fn expects_messages(&self, view: &View, log: LogIndex, rooms: &RoomSet) -> bool {
         let origin = view.logs[log].id.origin;
         let mut channels =
             view.logs.list_origin_logs(origin).iter().filter_map(|&log| self.subscriptions.find_channel(log));
@@ -68,8 +68,8 @@ impl Peer {
             return self.name_deferred_log(view, log);
         }
         let (known_end, link) = (view.logs[log].state.known_end, self.session.link);
-        let Some(rooms) = view.forest.get_child_rooms(tree, link).filter(|_| known_end <= MAX_DEFERRED_LOG_LENGTH)
-        else {
+        let may_defer = known_end <= MAX_DEFERRED_LOG_LENGTH && !view.links[link].is_mailbox();
+        let Some(rooms) = view.forest.get_child_rooms(tree, link).filter(|_| may_defer) else {
             return self.name_deferred_log(view, log);
         };
         let is_expected = self.expects_messages(view, log, rooms);

@@ -11,6 +11,7 @@
 mod announcements;
 mod fragments;
 mod lazy;
+mod mailbox;
 mod offers;
 mod pauses;
 mod peer;
@@ -151,6 +152,13 @@ impl Replicator {
         for tree in (0..view.config.federation.tree_count).filter(|tree| changed_trees >> tree & 1 == 1) {
             changed_logs.extend(view.logs.list_tree_logs(tree).map(|(log, _)| log));
         }
+        // The name of a log can depend on the logs that it has closed.
+        if view.links.list_mailboxes().next().is_some() {
+            let origins =
+                changed_logs.iter().filter(|&&log| view.logs[log].is_settled()).map(|&log| view.logs[log].id.origin);
+            let logs = origins.flat_map(|origin| view.logs.list_origin_logs(origin)).copied();
+            changed_logs.extend(Vec::from_iter(logs.filter(|&log| view.logs[log].needs_announcement())));
+        }
         // A `NameList` names a tree's logs in this order, and a name or a stream that follows the previous one takes a single bit.
         changed_logs.sort_unstable_by_key(|&log| (view.get_tree(log, 0), view.logs[log].id));
         changed_logs.dedup();
@@ -195,7 +203,9 @@ impl Replicator {
                 if peer.session.awaits_name_reply(view, log) || peer.session.awaits_name_verdict(view, log) {
                     continue;
                 }
-                if view.logs[log].state.declared_end.is_some() {
+                if peer.withholds_name(view, log, tree) {
+                    continue;
+                } else if view.logs[log].state.declared_end.is_some() {
                     peer.subscriptions.share_extent(view, &mut peer.session, log);
                 } else if is_received {
                     peer.announce_log(view, log, tree);
@@ -279,6 +289,7 @@ impl Replicator {
         if view.forest.get_child_rooms(tree, link).is_none_or(|rooms| old_rooms.is_superset(rooms)) {
             return;
         }
+        peer.restart_examination(view, tree);
         for (log, replica) in view.logs.list_tree_logs(tree) {
             let subscription = peer.subscriptions.find_channel(log).map(|channel| &channel.subscriptions[replica]);
             if subscription.is_some_and(|subscription| {
@@ -411,7 +422,10 @@ impl Replicator {
         };
         self.idle_reassemblers.values_mut().for_each(|reassembler| reassembler.remove_partials(is_expired));
         self.list_reassemblers().for_each(|(_, reassembler)| reassembler.remove_partials(|id| view.has_message(id)));
-        self.peers.values_mut().for_each(|peer| peer.subscriptions.compact_channels(view, &mut peer.session));
+        // The channels of a mailbox link are few, and the records that free them would be billed.
+        for peer in self.peers.values_mut().filter(|peer| !view.links[peer.session.link].is_mailbox()) {
+            peer.subscriptions.compact_channels(view, &mut peer.session);
+        }
         self.lazy.destinations.remove_settled_logs(view);
         let is_unused = |log| self.peers.values().all(|peer| peer.subscriptions.find_channel(log).is_none());
         (0..view.logs.count_logs()).filter(|&log| view.logs[log].is_settled() && is_unused(log)).collect()
@@ -478,7 +492,11 @@ impl Replicator {
 
     /// Describes the catch-up that waits for the peer on `link`.
     pub fn describe_catch_up(&self, view: &View, link: LinkId) -> Backlog {
-        self.peers.get(&link).map(|peer| peer.subscriptions.describe_catch_up(view)).unwrap_or_default()
+        self.peers
+            .get(&link)
+            .filter(|_| !view.links[link].is_collecting_batch())
+            .map(|peer| peer.subscriptions.describe_catch_up(view))
+            .unwrap_or_default()
     }
 
     /// Describes everything that the peer on `link` has requested and not acknowledged. It all counts as unannounced, since the
@@ -500,7 +518,8 @@ impl Replicator {
         let count_bits = |link| self.peers.get(&link).map_or(0, |peer| peer.scheduler.count_queued_bits());
         // On a radio, the messages that wait for the link's next turn are a frame being filled, not a queue.
         let path = &links[link].path;
-        let frame_bits = if path.is_half_duplex() { 8 * path.get_target_frame_bytes() } else { 0 };
+        let frame_bits =
+            if path.is_half_duplex() || links[link].is_mailbox() { 8 * path.get_target_frame_bytes() } else { 0 };
         let bit_count = count_bits(link).saturating_sub(frame_bits);
         if bit_count == 0 || !links.is_responsive(link) {
             return 0.0;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use super::announcements::DeferredNames;
 use super::fragments::Reassembler;
 use super::lazy::LazyLink;
+use super::mailbox::MailboxPeer;
 use super::scheduler::Scheduler;
 use super::session::{FormerStarts, Session, StreamTarget};
 use super::subscriptions::{Needs, ScanKind, SubscriptionKey, Subscriptions};
@@ -25,6 +26,7 @@ pub struct Peer {
     pub scheduler: Scheduler,
     pub deferred_names: DeferredNames,
     pub lazy: LazyLink,
+    pub mailbox: MailboxPeer,
 }
 
 /// Returns what this node and its requesters lack of one replica of a log, apart from `excluded`.
@@ -40,6 +42,7 @@ impl Peer {
             scheduler: Scheduler::default(),
             deferred_names: DeferredNames::default(),
             lazy: LazyLink::default(),
+            mailbox: MailboxPeer::default(),
         }
     }
 

@@ -49,9 +49,32 @@ impl Forest {
     }
 
     pub(super) fn advertise_root(&mut self, index: usize) {
+        self.advertise_root_to(index, None);
+    }
+
+    /// Call it before a frame for the mailbox `link` is built.
+    pub fn advertise_held_roots(&mut self, link: LinkId) {
+        (0..self.trees.len()).for_each(|index| self.advertise_root_to(index, Some(link)));
+    }
+
+    /// Returns whether the neighbour on `link` needs no frame for a new root of tree `index`. A child stays a child anyway, and
+    /// another neighbour can use an outdated route with a majority.
+    fn holds_root(&self, index: usize, link: LinkId) -> bool {
+        let (advertised, root) = (self.neighbors[&link].advertised_routes[index].root, self.trees[index].root);
+        self.links[&link].is_mailbox
+            && advertised.is_some_and(|old| old.has_majority || root.is_none_or(|root| !root.has_majority))
+    }
+
+    fn advertise_root_to(&mut self, index: usize, sending_link: Option<LinkId>) {
         let (root, parents) = (self.trees[index].root, self.trees[index].list_parents());
         let outdated = self.neighbors.iter().filter(|(_, neighbor)| neighbor.advertised_routes[index].root != root);
-        let outdated: LinkList = outdated.map(|(&link, _)| link).filter(|link| !parents.contains(link)).collect();
+        let outdated: LinkList = outdated
+            .map(|(&link, _)| link)
+            .filter(|&link| {
+                !parents.contains(&link)
+                    && (!self.holds_root(index, link) || sending_link == Some(link) && root.is_some())
+            })
+            .collect();
         // An orphan keeps its root for a while, but offers it to nobody new.
         if outdated.is_empty() || root.is_some() && parents.is_empty() && !self.is_root(index) {
             return;
@@ -90,10 +113,9 @@ impl Forest {
             (0..self.trees.len()).map(|index| self.build_summary(index, estimates[index])).collect();
         // Without traffic the costs still drift, and nobody moves because of them.
         let is_active = (0..self.trees.len()).any(|index| self.is_active(now, index));
-        let due = self
-            .neighbors
-            .iter()
-            .filter(|(_, neighbor)| neighbor.silent_since.is_none() && neighbor.next_summary_at <= now);
+        let due = self.neighbors.iter().filter(|(link, neighbor)| {
+            neighbor.silent_since.is_none() && neighbor.next_summary_at <= now && !self.links[link].is_mailbox
+        });
         for link in due.map(|(&link, _)| link).collect::<LinkList>() {
             let load = self.build_load(loads, link);
             let summaries: Vec<_> = summaries

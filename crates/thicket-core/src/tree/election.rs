@@ -19,7 +19,7 @@ pub(super) fn get_root_bps(bps: f64, budget: Option<Budget>) -> f64 {
 /// Returns twice the binary logarithm of the node's total link rate, within its budgets.
 pub fn compute_capacity_class(config: &Config) -> u8 {
     let sum_rates = |modem| {
-        let links = config.links.iter().filter(|link| link.modem == modem);
+        let links = config.links.iter().filter(|link| link.modem == modem && link.mailbox.is_none());
         links.map(|link| get_root_bps(link.bps, link.budget)).sum::<f64>()
     };
     let modems = config.modems.iter().enumerate();

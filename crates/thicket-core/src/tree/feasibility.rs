@@ -60,7 +60,7 @@ impl Forest {
         for (&link, neighbor) in self.neighbors.iter_mut() {
             let route = &mut neighbor.advertised_routes[index];
             let is_answer = route.rank < route.requested_rank && route.requested_rank <= tree.rank;
-            if route.root == tree.root && (is_answer || tree.rank < route.rank) {
+            if route.root == tree.root && (is_answer || tree.rank < route.rank && !self.links[&link].is_mailbox) {
                 route.set_rank(tree.rank);
                 self.actions.push(Action::Send(link, Record::Tree(index, TreeRecord::Rank(tree.rank))));
             }

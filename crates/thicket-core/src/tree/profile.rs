@@ -17,6 +17,8 @@ pub struct LinkProfile {
     pub frame_overhead_bits: f64,
     pub preamble_s: f64,
     pub is_half_duplex: bool,
+    /// Whether each frame is billed. The peer then gets no costs or stalls, and a child no root until it gets a frame anyway.
+    pub is_mailbox: bool,
     /// Whether this node's allowance paces its normal messages on the link.
     pub is_paced: bool,
     /// The mean rate of the smallest allowance at either end, if there is one.

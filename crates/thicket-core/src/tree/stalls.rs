@@ -155,7 +155,7 @@ impl Forest {
         };
         let queued_links: LinkList = self.neighbors.keys().copied().filter(has_queue).collect();
         for (&link, neighbor) in self.neighbors.iter_mut() {
-            if neighbor.silent_since.is_some() || now < neighbor.next_stall_at {
+            if neighbor.silent_since.is_some() || now < neighbor.next_stall_at || self.links[&link].is_mailbox {
                 continue;
             }
             let (profile, mut changes) = (&self.links[&link], SmallVec::<[(u32, Stall); 2]>::new());

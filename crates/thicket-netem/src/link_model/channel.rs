@@ -40,6 +40,14 @@ pub struct LinkCounters {
     pub mtu_violations: u64,
     pub line_rate_violations: u64,
     pub budget_violations: u64,
+    /// On a mailbox link, each of these and of `delivered_frames` is billed. Only the end with the modem has any.
+    #[serde(default)]
+    pub mailbox_checks: u64,
+    /// What the plan charges for both, in all and within the traffic period.
+    #[serde(default)]
+    pub billed_bytes: u64,
+    #[serde(default)]
+    pub traffic_billed_bytes: u64,
 }
 
 impl LinkCounters {
@@ -66,6 +74,9 @@ impl LinkCounters {
         self.mtu_violations += other.mtu_violations;
         self.line_rate_violations += other.line_rate_violations;
         self.budget_violations += other.budget_violations;
+        self.mailbox_checks += other.mailbox_checks;
+        self.billed_bytes += other.billed_bytes;
+        self.traffic_billed_bytes += other.traffic_billed_bytes;
     }
 }
 

@@ -8,10 +8,12 @@ mod channel;
 mod fade;
 mod faults;
 mod lookahead;
+mod mailbox;
 mod meter;
 mod modem;
 mod net;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rand::rngs::Xoshiro256PlusPlus;
@@ -120,6 +122,7 @@ struct OfferedFrame {
 enum NetEvent {
     FrameEnd { net: usize, station: usize },
     Access { net: usize, station: usize },
+    Mailbox { link: usize },
 }
 
 struct FrameInFlight {
@@ -135,6 +138,9 @@ pub struct LinkModel {
     media: Media,
     channels: Vec<Channel>,
     nets: Vec<NetChannel>,
+    /// By link.
+    mailboxes: BTreeMap<usize, mailbox::MailboxState>,
+    report_count: u64,
     /// Indexed by node, then like [`Node::modems`].
     modems: Vec<Vec<SharedModem>>,
     meters: OfferMeters,
@@ -162,6 +168,11 @@ impl LinkModel {
             nodes: nodes.clone(),
             links: links.clone(),
             channels,
+            mailboxes: (0..links.len())
+                .filter(|&index| links[index].mailbox.is_some())
+                .map(|index| (index, Default::default()))
+                .collect(),
+            report_count: 0,
             nets: nets.map(|(net, members)| NetChannel::new(net, members, links, &mut seed_rng)).collect(),
             modems: nodes
                 .iter()
@@ -209,6 +220,7 @@ impl LinkModel {
         let drop_reason = match medium {
             _ if violations.exceeds_mtu => Some(DropReason::ExceedsMtu),
             _ if violations.exceeds_budget && self.meters.enforces_budgets => Some(DropReason::ExceedsBudget),
+            Medium::Link(link) if self.links[link].mailbox.is_some() => self.enqueue_mailbox_frame(link, frame).err(),
             Medium::Link(link_index) => self.transmit_frame(link_index, frame).err(),
             Medium::Net(net) => self.enqueue_net_frame(net, frame).err(),
         };
@@ -238,6 +250,10 @@ impl LinkModel {
         let transmission = match self.net_events.pop()? {
             (time_us, NetEvent::FrameEnd { net, station }) => self.end_frame(time_us, net, station),
             (time_us, NetEvent::Access { net, station }) => self.attempt_access(time_us, net, station),
+            (time_us, NetEvent::Mailbox { link }) => {
+                self.advance_mailbox(time_us, link);
+                None
+            }
         };
         transmission.map(Output::Transmission)
     }
@@ -436,8 +452,9 @@ impl LinkModel {
     fn schedule_event(&mut self, time_us: u64, event: NetEvent) {
         let (kind, net, station) = match event {
             NetEvent::FrameEnd { net, station } => (0, net, station),
-            NetEvent::Access { net, station } => (1, net, station),
+            NetEvent::Access { net, station } => (2, net, station),
+            NetEvent::Mailbox { link } => (3, link, 0),
         };
-        self.net_events.push(time_us, kind << 62 | (net as u64) << 16 | station as u64, event);
+        self.net_events.push(time_us, kind << 61 | (net as u64) << 16 | station as u64, event);
     }
 }

@@ -5,7 +5,10 @@ use std::path::PathBuf;
 use super::Priority;
 use serde::{Deserialize, Serialize};
 pub use thicket_config::{BudgetConfig as Budget, HalfDuplexConfig as HalfDuplex, ModemConfig as Modem};
-use thicket_config::{DEFAULT_FRAME_OVERHEAD_BYTES, DEFAULT_MTU_BYTES};
+use thicket_config::{
+    DEFAULT_FRAME_OVERHEAD_BYTES, DEFAULT_MTU_BYTES, MailboxConfig, SBD_BPS, SBD_JITTER, SBD_LATENCY_MS,
+    SBD_UPLINK_MTU_BYTES,
+};
 
 const DEFAULT_BLOCK_BYTES: u32 = 1;
 const DEFAULT_BUFFER_BYTES: u32 = 1024;
@@ -107,6 +110,9 @@ pub struct Link<NodeId = usize> {
     /// The name of the net on which the two ends hear each other.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub net: Option<String>,
+    /// Makes it a link over Iridium SBD, whose modem is at `b`. `loss` is then the probability that a transfer or a ring alert fails.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mailbox: Option<MailboxConfig>,
     /// The longest silence of each end, as for a server behind a NAT.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub a_keep_alive_s: Option<f64>,
@@ -138,8 +144,20 @@ impl<NodeId> Link<NodeId> {
             half_duplex: None,
             modem: None,
             net: None,
+            mailbox: None,
             a_keep_alive_s: None,
             b_keep_alive_s: None,
+        }
+    }
+
+    /// Returns a link over Iridium SBD with the settings that a federation file has by default.
+    pub fn for_sbd(name: impl Into<String>, hub: NodeId, camp: NodeId) -> Self {
+        Self {
+            jitter: SBD_JITTER,
+            frame_overhead_bytes: 0,
+            mtu_bytes: SBD_UPLINK_MTU_BYTES,
+            mailbox: Some(MailboxConfig::default()),
+            ..Self::new(name, hub, camp, SBD_BPS, SBD_LATENCY_MS)
         }
     }
 
@@ -166,6 +184,7 @@ impl<NodeId> Link<NodeId> {
             half_duplex: self.half_duplex,
             modem: self.modem.clone(),
             net: self.net.clone(),
+            mailbox: self.mailbox,
             a_keep_alive_s: self.a_keep_alive_s,
             b_keep_alive_s: self.b_keep_alive_s,
         }

@@ -238,6 +238,12 @@ fn check_link(link: &Link, nodes: &[Node]) -> Result<(), String> {
     if let Some(net) = link.net.as_ref().filter(|_| link.modem.is_some() || link.half_duplex.is_some()) {
         return Err(format!("net is {net:?}, so the link cannot have modem or half_duplex"));
     }
+    if let Some(mailbox) = link.mailbox {
+        check_range("mailbox.increment_bytes", mailbox.increment_bytes, 1..=u16::MAX)?;
+        if link.net.is_some() || link.modem.is_some() || link.half_duplex.is_some() {
+            return Err("mailbox is set, so the link cannot have net, modem or half_duplex".to_owned());
+        }
+    }
     check_budget(link.budget)
 }
 

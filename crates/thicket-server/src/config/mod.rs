@@ -4,6 +4,7 @@ mod certificate;
 mod client;
 mod loaded;
 mod resolve;
+mod sbd_validation;
 mod udp_validation;
 mod validation;
 
@@ -170,7 +171,7 @@ impl ServerConfig {
             .chain(&mut self.previous_key_file)
             .chain(&mut self.text.model)
             .chain(&mut self.text.additional_models)
-            .chain(self.links.iter_mut().filter_map(|link| link.kiss.as_mut()?.serial.as_mut()))
+            .chain(self.links.iter_mut().filter_map(LinkConfig::get_serial_path_mut))
             .chain(self.nets.iter_mut().filter_map(|net| net.kiss.as_mut()?.serial.as_mut()))
             .chain(&mut self.testing.trace_file)
             .chain(&mut self.testing.fault_file)

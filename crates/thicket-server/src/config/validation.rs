@@ -1,6 +1,7 @@
 //! The checks that need only the configuration file.
 
 use super::resolve::{validate_link, validate_net};
+use super::sbd_validation::check_sbd_adapter;
 use super::udp_validation::check_udp_values;
 use super::{LinkConfig, NetConfig, ServerConfig};
 use crate::links::kiss::Route;
@@ -40,7 +41,9 @@ impl ServerConfig {
         problems.check_names("links", self.links.iter().map(|link| &link.name));
         for (index, link) in self.links.iter().enumerate() {
             let mut link_problems = self.find_link_problems(link);
-            check_adapter(link, &self.links[..index], &mut link_problems);
+            if !check_sbd_adapter(link, &self.links[..index], &mut link_problems) {
+                check_adapter(link, &self.links[..index], &mut link_problems);
+            }
             if let Some(udp) = link.udp.as_ref().filter(|udp| udp.remote.is_none()) {
                 let rule = "different for each link to one peer if one of them has a budget and one lacks udp.remote";
                 link_problems.check_value(!self.is_budget_ambiguous(index), "udp.bind", udp.bind, rule);

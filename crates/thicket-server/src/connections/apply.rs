@@ -25,6 +25,14 @@ pub(crate) fn apply_entry(
                     devices.get(&link.name).or(current.as_ref()).with_context(|| describe_missing(&link.name))?;
                 device.apply_to_kiss(kiss);
             }
+            if let Some(sbd) = &mut link.sbd {
+                let current = index.and_then(|index| config.links[index].sbd.as_ref()).map(Device::from_sbd);
+                devices
+                    .get(&link.name)
+                    .or(current.as_ref())
+                    .with_context(|| describe_missing(&link.name))?
+                    .apply_to_sbd(sbd);
+            }
             match index {
                 Some(index) => config.links[index] = link,
                 None => config.links.push(link),

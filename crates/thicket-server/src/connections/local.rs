@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use super::unlisted::{LinkRequest, UnlistedLink};
 use super::{ConnectionSources, apply_entry};
-use crate::config::{ArdopConfig, KissConfig, LoadedFiles, NetConfig, RemoteAddress, ServerConfig, is_default};
+use crate::config::{
+    ArdopConfig, KissConfig, LoadedFiles, NetConfig, RemoteAddress, SbdConfig, ServerConfig, is_default,
+};
 use crate::files::write_toml;
 use crate::roster::Connection;
 
@@ -22,7 +24,7 @@ pub struct LocalSettings {
     pub(crate) unlisted_links: BTreeMap<String, UnlistedLink>,
 }
 
-/// Where a KISS or ARDOP modem is. The fields are those of [`KissConfig`].
+/// Where a KISS, ARDOP or SBD modem is. The fields are those of [`KissConfig`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Device {
@@ -42,6 +44,14 @@ impl Device {
         (kiss.tcp, kiss.serial, kiss.baud, kiss.port) = (self.tcp, self.serial.clone(), self.baud, self.port);
     }
 
+    pub(super) fn from_sbd(sbd: &SbdConfig) -> Self {
+        Self { tcp: sbd.tcp, serial: sbd.serial.clone(), baud: sbd.baud, port: 0 }
+    }
+
+    pub(super) fn apply_to_sbd(&self, sbd: &mut SbdConfig) {
+        (sbd.tcp, sbd.serial, sbd.baud) = (self.tcp, self.serial.clone(), self.baud);
+    }
+
     pub(super) fn apply_to_net(&self, net: &mut NetConfig) {
         net.udp = None;
         match self.tcp.filter(|_| net.resolve_ardop().is_some()) {
@@ -55,6 +65,9 @@ impl LocalSettings {
     pub(crate) fn apply_devices(&self, config: &ServerConfig) -> ServerConfig {
         let mut config = config.clone();
         for link in &mut config.links {
+            if let Some((device, sbd)) = self.devices.get(&link.name).zip(link.sbd.as_mut()) {
+                device.apply_to_sbd(sbd);
+            }
             self.devices
                 .get(&link.name)
                 .zip(link.kiss.as_mut())
@@ -104,7 +117,7 @@ pub fn remove_unlisted_link(files: &LoadedFiles, hub: &str) -> Result<()> {
     change_settings(files, |local| drop(local.unlisted_links.remove(hub)))
 }
 
-/// `name` is that of a KISS link or a net, which this server has or was sent an update for. On a mobile server, one net stands for all.
+/// `name` is that of a link with such a modem, or of a net, which this server has or was sent an update for. On a mobile server, one net stands for all.
 pub fn set_device(files: &LoadedFiles, name: &str, device: Device) -> Result<()> {
     let (roster, mut config) = (files.read_effective_roster()?, ServerConfig::clone(&files.config));
     let devices = BTreeMap::from([(name.to_owned(), device.clone())]);
@@ -114,7 +127,8 @@ pub fn set_device(files: &LoadedFiles, name: &str, device: Device) -> Result<()>
         }
     }
     let net_names = Vec::from_iter(config.nets.iter().map(|net| net.name.clone()));
-    let link_names = config.links.iter().filter(|link| link.kiss.is_some()).map(|link| &link.name);
+    let link_names =
+        config.links.iter().filter(|link| link.kiss.is_some() || link.sbd.is_some()).map(|link| &link.name);
     let names = Vec::from_iter(link_names.chain(&net_names));
     let name = *names
         .iter()

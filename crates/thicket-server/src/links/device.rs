@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
+use thicket_core::MailboxReport;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use super::{AdapterState, AdapterStatus};
+use super::{AdapterState, AdapterStatus, Modem};
 
 pub(super) const RECONNECT_INTERVAL: Duration = Duration::from_secs(1);
 /// The limit for a connection attempt and for one write, and the interval of TCP keep-alives.
@@ -74,6 +75,23 @@ impl Drop for Device {
     }
 }
 
+/// A device whose frames are the datagrams of one link or net.
+pub(super) struct DeviceModem(pub Arc<Device>);
+
+impl Modem for DeviceModem {
+    fn offer_datagram(&self, _: thicket_core::Instant, datagram: &[u8]) {
+        self.0.offer_frame(OutgoingFrame { data: datagram.to_vec(), settings: Vec::new() });
+    }
+
+    fn get_status(&self) -> AdapterStatus {
+        self.0.get_status()
+    }
+
+    fn extract_datagram<'a>(&self, frame: &'a ReceivedFrame) -> Option<&'a [u8]> {
+        self.0.has_received(frame).then_some(&frame.data)
+    }
+}
+
 pub(super) struct FrameQueue {
     pub state: Arc<AdapterState>,
     frames: mpsc::Receiver<OutgoingFrame>,
@@ -115,6 +133,16 @@ impl FrameSink {
     pub async fn deliver_frame(&self, port: u8, data: Vec<u8>) {
         // Sending fails only while the server stops.
         drop(self.frames.send(ReceivedFrame { state: self.state.clone(), port, data }).await);
+    }
+
+    pub async fn deliver_report(&self, report: MailboxReport) {
+        self.deliver_frame(0, report.encode()).await;
+    }
+
+    /// Another sender's message that looks like a report is billed like a mailbox check, and has no other effect.
+    pub async fn deliver_mailbox_message(&self, message: Vec<u8>) {
+        let is_report = MailboxReport::decode(&message).is_some();
+        self.deliver_frame(0, if is_report { MailboxReport::Checked.encode() } else { message }).await;
     }
 }
 

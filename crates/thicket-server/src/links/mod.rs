@@ -4,7 +4,9 @@ pub(crate) mod ardop;
 #[allow(dead_code, reason = "the adapters that use it follow")]
 pub(crate) mod at;
 mod device;
+mod direct_ip;
 pub(crate) mod kiss;
+pub(crate) mod sbd;
 pub(crate) mod stream;
 #[cfg(test)]
 mod testing;
@@ -113,6 +115,7 @@ pub(crate) struct Adapters {
     sockets: OpenResources<SharedSocket>,
     udp_links: OpenResources<UdpLink>,
     devices: OpenResources<Device>,
+    direct_ip_listeners: OpenResources<direct_ip::Listener>,
 }
 
 impl Adapters {
@@ -121,7 +124,8 @@ impl Adapters {
         let (received_frames, receiver) = mpsc::channel(MAX_RECEIVED_FRAMES);
         let (sockets, udp_links, devices) =
             (OpenResources(HashMap::new()), OpenResources(HashMap::new()), OpenResources(HashMap::new()));
-        (Self { runtime: Handle::current(), clock, received_frames, sockets, udp_links, devices }, receiver)
+        let (runtime, direct_ip_listeners) = (Handle::current(), OpenResources(HashMap::new()));
+        (Self { runtime, clock, received_frames, sockets, udp_links, devices, direct_ip_listeners }, receiver)
     }
 
     /// Returns a modem for each of `config.links`, then of `config.nets`. Sockets are bound at once, and devices connect later.
@@ -138,6 +142,11 @@ impl Adapters {
     }
 
     fn open_link(&mut self, link: &LinkConfig) -> Result<Arc<dyn Modem>> {
+        if let Some(config) = &link.sbd {
+            return Ok(Arc::new(sbd::open_modem(self, config)?));
+        } else if let Some(config) = &link.direct_ip {
+            return Ok(Arc::new(direct_ip::DirectIpModem::open(self, config)));
+        }
         Ok(match (&link.udp, &link.kiss) {
             (Some(udp), None) => self.open_udp(format!("link {:?} to {:?}", link.name, link.peer), udp),
             (None, Some(kiss)) => Arc::new(kiss::KissModem::open(self, kiss::Route::new(kiss)?, false)),
@@ -152,7 +161,7 @@ impl Adapters {
                 let has_carrier_sense = net.resolve_properties()?.carrier_sense;
                 Arc::new(kiss::KissModem::open(self, kiss::Route::for_net(&kiss)?, has_carrier_sense))
             }
-            (None, None, Some((address, mode))) => Arc::new(ardop::ArdopModem::open(self, address, mode)),
+            (None, None, Some((address, mode))) => Arc::new(ardop::open_modem(self, address, mode)),
             _ => bail!("net {:?} must have exactly one of udp, kiss and ardop", net.name),
         })
     }

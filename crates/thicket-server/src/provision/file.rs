@@ -13,7 +13,10 @@ use super::camp_names;
 use super::nets::{Net, convert_shared_links};
 use super::planning::{self, CampPlanning, LinkPlanning};
 use super::spreadsheet::read_rows;
-use crate::config::{KissConfig, LinkConfig, NAT_KEEP_ALIVE_S, RemoteAddress, ServerConfig, UdpConfig};
+use crate::config::{
+    KissConfig, LinkConfig, NAT_KEEP_ALIVE_S, RemoteAddress, SBD_BPS, SBD_JITTER, SBD_LATENCY_MS, SBD_UPLINK_MTU_BYTES,
+    SbdConfig, ServerConfig, UdpConfig,
+};
 use crate::files::read_toml;
 use crate::keys::PublicKey;
 use crate::problems::Problems;
@@ -110,6 +113,25 @@ impl Link {
         self.name.clone().unwrap_or_else(|| format!("{}-{}", self.a, self.b))
     }
 
+    /// Such a link has `direct_ip` at end `a`, and `sbd` at end `b`.
+    pub fn is_sbd(&self) -> bool {
+        ["sbd", "direct_ip", "mailbox"].iter().any(|&field| self.settings.contains_key(field))
+    }
+
+    fn add_sbd_defaults(&mut self) {
+        if self.is_sbd() {
+            let defaults = toml::toml! {
+                bps = SBD_BPS
+                latency_ms = SBD_LATENCY_MS
+                jitter = SBD_JITTER
+                frame_overhead_bytes = 0
+                mtu_bytes = SBD_UPLINK_MTU_BYTES
+                mailbox = {}
+            };
+            self.settings = defaults.into_iter().chain(std::mem::take(&mut self.settings)).collect();
+        }
+    }
+
     /// Returns the camp and the TNC of each end that has one.
     pub(super) fn list_kiss_ends(&self) -> impl Iterator<Item = (&str, &KissConfig)> {
         let ends = [(&self.a, &self.a_kiss), (&self.b, &self.b_kiss)];
@@ -134,6 +156,7 @@ impl FederationFile {
         if let Some(links_file) = &file.links_file {
             file.links.extend(read_rows::<Link>(&directory.join(links_file), &["a", "b"])?);
         }
+        file.links.iter_mut().for_each(Link::add_sbd_defaults);
         camp_names::unify_spellings(&mut file, roster);
         let rows = &file.camps[inline_camp_count..];
         if let Some(camps_file) = &file.camps_file
@@ -186,7 +209,9 @@ impl FederationFile {
         [(a, b, &link.a_udp, &link.a_kiss), (b, a, &link.b_udp, &link.b_kiss)].map(
             |(camp, peer, udp, kiss)| match udp {
                 Some(udp) => udp.keep_alive_s,
-                None if kiss.is_none() && peer.address.is_some() => build_udp_config(camp, peer).ok()?.keep_alive_s,
+                None if kiss.is_none() && !link.is_sbd() && peer.address.is_some() => {
+                    build_udp_config(camp, peer).ok()?.keep_alive_s
+                }
                 None => None,
             },
         )
@@ -293,7 +318,9 @@ fn add_link(configs: &mut [ServerConfig], link: &Link, [a, b]: [&Camp; 2]) -> Re
     for (camp, peer, udp, kiss) in [(a, b, &link.a_udp, &link.a_kiss), (b, a, &link.b_udp, &link.b_kiss)] {
         let Some(config) = configs.iter_mut().find(|config| config.name == camp.name) else { continue };
         let mut end = LinkConfig { udp: udp.clone(), kiss: kiss.clone(), ..build_link(link, &peer.name)? };
-        if udp.is_none() && kiss.is_none() {
+        if link.is_sbd() {
+            select_sbd_adapter(&mut end, camp.name == link.a)?;
+        } else if udp.is_none() && kiss.is_none() {
             end.udp = Some(build_udp_config(camp, peer)?);
         }
         end.modem = end.modem.filter(|name| config.modems.iter().any(|modem| modem.name == *name));
@@ -306,6 +333,18 @@ fn add_link(configs: &mut [ServerConfig], link: &Link, [a, b]: [&Camp; 2]) -> Re
         }
         _ => Ok(()),
     }
+}
+
+/// `link` has the adapters of both ends.
+fn select_sbd_adapter(link: &mut LinkConfig, is_hub: bool) -> Result<()> {
+    let (sbd, direct_ip) = (link.sbd.take(), link.direct_ip.take());
+    if is_hub {
+        link.direct_ip = Some(direct_ip.context("direct_ip is missing; it says how camp a reaches the gateway")?);
+    } else {
+        let sbd = sbd.context("sbd is missing; it says where the modem of camp b is")?;
+        link.sbd = Some(SbdConfig { imei: sbd.imei.or(direct_ip.map(|config| config.imei)), ..sbd });
+    }
+    Ok(())
 }
 
 fn build_udp_config(camp: &Camp, peer: &Camp) -> Result<UdpConfig> {

@@ -162,12 +162,14 @@ fn add_link_end(links: &mut Vec<Table>, camp: &str, link: &LinkConfig) -> Result
     let has_fields = |table: &Table, fields: [(&str, &str); 3]| {
         fields.iter().all(|(field, value)| table.get(*field).and_then(Value::as_str) == Some(value))
     };
-    let other_end =
-        links.iter().position(|table| has_fields(table, [("name", &link.name), ("a", &link.peer), ("b", camp)]));
-    let (index, end) = other_end.map_or((links.len(), "a"), |index| (index, "b"));
-    if other_end.is_none() {
-        links.push(Table::from_iter([("a".to_owned(), camp.into()), ("b".to_owned(), link.peer.as_str().into())]));
-    }
+    // Otherwise the end that comes first is `a`.
+    let has_end_a = links.iter().any(|table| has_fields(table, [("name", &link.name), ("a", &link.peer), ("b", camp)]));
+    let (end, a, b) = if has_end_a || link.sbd.is_some() { ("b", &*link.peer, camp) } else { ("a", camp, &*link.peer) };
+    let index = links.iter().position(|table| has_fields(table, [("name", &link.name), ("a", a), ("b", b)]));
+    let index = index.unwrap_or_else(|| {
+        links.push(Table::from_iter([("a".to_owned(), a.into()), ("b".to_owned(), b.into())]));
+        links.len() - 1
+    });
     for (field, value) in Table::try_from(link)?.into_iter().filter(|(field, _)| field != "peer") {
         let field = if ["udp", "kiss"].contains(&field.as_str()) { format!("{end}_{field}") } else { field };
         links[index].entry(field).or_insert(value);

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Roster;
 use super::conflicts::REBUILD_ADVICE;
-use crate::config::{BudgetConfig, KissConfig, LinkConfig, NetConfig, is_default};
+use crate::config::{BudgetConfig, KissConfig, LinkConfig, NetConfig, SbdConfig, is_default};
 
 /// Encoded as TOML, so that a later setting needs no new format.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,7 +78,11 @@ impl Connection {
         let remove_device = |kiss: KissConfig| KissConfig { tcp: None, serial: None, baud: None, port: 0, ..kiss };
         Self::Link {
             camp: camp.to_owned(),
-            link: LinkConfig { kiss: link.kiss.clone().map(remove_device), ..link.clone() },
+            link: LinkConfig {
+                kiss: link.kiss.clone().map(remove_device),
+                sbd: link.sbd.as_ref().map(|sbd| SbdConfig { imei: sbd.imei, ..SbdConfig::default() }),
+                ..link.clone()
+            },
         }
     }
 

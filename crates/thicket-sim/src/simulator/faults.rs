@@ -87,6 +87,12 @@ impl Simulator<'_> {
         let condition = self.faults.get_condition(node);
         self.hosts[node].set_time(self.now_us);
         let previous = mem::replace(&mut self.hosts[node].condition, condition);
+        self.links.set_node_halted(
+            self.now_us,
+            node,
+            condition.is_stopped || condition.is_paused,
+            condition.is_stopped,
+        );
         let (now, unix_time_s) = (self.get_instant(node), self.get_unix_time_s(node));
         match &mut self.hosts[node].node {
             _ if condition.is_stopped => self.stop_node(node),

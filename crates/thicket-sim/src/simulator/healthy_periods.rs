@@ -92,12 +92,13 @@ fn find_outage_us(fault: &Fault) -> Option<Range<u64>> {
     Some(start_us..fault.get_end_us().unwrap_or(permanent_end_us))
 }
 
-/// Returns whether `link` loses no frame and has no budget below its line rate.
+/// Returns whether `link` loses and batches no frame, and has no budget below its line rate.
 pub(super) fn is_eligible(scenario: &Scenario, link: &Link) -> bool {
     let nodes = link.get_ends().map(|node| &scenario.nodes[node]);
     let mut modems = nodes.into_iter().filter_map(|node| Some(&node.modems[node.find_modem(link)?]));
     link.loss + link.bit_error_rate + link.corrupt == 0.0
         && link.fade.is_none()
+        && link.mailbox.is_none()
         && link.budget.is_none()
         && modems.all(|modem| modem.budget.is_none())
 }

@@ -9,7 +9,7 @@ use thicket_core::{
     Attachment, BitClass, BusyReason, Draft, Federation, FileDraft, FileFormat, FileState, FileStatus, MAX_FILE_BYTES,
     MAX_FILE_CACHE_BYTES, MAX_FILE_REQUESTS, MessageKind, Priority, RoomId, SendError, ServerId, Storage, StoredChunk,
 };
-use thicket_sim::scenario::{Budget, NodeFault, Room, Scenario, convert_us_to_seconds};
+use thicket_sim::scenario::{Budget, Link, NodeFault, Room, Scenario, convert_us_to_seconds};
 use thicket_sim::simulator::Simulator;
 
 use crate::nets::build_fed_net;
@@ -352,6 +352,21 @@ fn files_leave_half_of_an_allowance_to_text() {
     assert_at_most(clients.simulator.get_link_model().get_offered_wire_bytes(0) as f64, 0.53 * BUDGET.bytes as f64);
     assert_at_most(events.find_shown_time_s(2, "after the file"), START_S + 3030.0);
     clients.wait_for_file(2, &posted, 5.0 * BUDGET.window_s);
+}
+
+#[test]
+fn file_does_not_cross_a_mailbox_link() {
+    let mut scenario = build_chain(3, 2000);
+    scenario.links[1] = Link::for_sbd("sbd", 1, 2);
+    let mut clients = Clients::start(&scenario);
+    let posted = clients.post_file(0, PHOTO_BYTES);
+    clients.advance_time(4.0 * 3600.0);
+    clients.request_file(2, &posted);
+    clients.wait_for_state(2, &posted, FileState::Paused, 2000.0);
+    clients.advance_time(4.0 * 3600.0);
+    let counters = clients.simulator.get_link_model().get_counters(1);
+    clients.advance_time(12.0 * 3600.0);
+    assert_eq!(clients.simulator.get_link_model().get_counters(1), counters);
 }
 
 #[test]

@@ -22,6 +22,7 @@ mod hints;
 mod late_statuses;
 mod link_reports;
 mod long_messages;
+mod mailboxes;
 mod net_health;
 mod nets;
 mod operations;

@@ -136,8 +136,9 @@ impl PathEstimate {
         self.loss.get_loss()
     }
 
+    /// A mailbox link counts as having one, since it is billed even without a budget.
     pub fn has_allowance(&self) -> bool {
-        self.mean_bps.iter().any(|bps| bps.is_finite())
+        self.config.mailbox.is_some() || self.mean_bps.iter().any(|bps| bps.is_finite())
     }
 
     pub fn has_allowance_at_either_end(&self) -> bool {

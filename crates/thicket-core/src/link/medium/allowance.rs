@@ -171,7 +171,11 @@ impl Allowance {
     pub fn new(now: Instant, budget: Budget, min_frame_bytes: usize, max_frame_bytes: usize) -> Option<Self> {
         let is_allowance = budget.window.as_secs_f64() > MAX_STEADY_WINDOW_S
             && budget.bytes >= MIN_ALLOWANCE_FRAMES * max_frame_bytes as u64;
-        is_allowance.then(|| Self {
+        is_allowance.then(|| Self::with_any_budget(now, budget, min_frame_bytes, max_frame_bytes))
+    }
+
+    pub fn with_any_budget(now: Instant, budget: Budget, min_frame_bytes: usize, max_frame_bytes: usize) -> Self {
+        Self {
             budget_bytes: budget.bytes as f64,
             window_s: budget.window.as_secs_f64() / RATE_MARGIN,
             max_frame_bytes: max_frame_bytes as f64,
@@ -198,7 +202,7 @@ impl Allowance {
             upkeep_bps: f64::INFINITY,
             normal_allowed_s: 0.0,
             times: AllowanceTimes::default(),
-        })
+        }
     }
 
     /// Announces less often if an announcement to each of `link_count` neighbours would spend much of the lead.
@@ -309,6 +313,15 @@ impl Allowance {
     }
 
     pub fn record_offer(&mut self, now: Instant, wire_bytes: usize) {
+        let margin_s = self.window_s * wire_bytes as f64 / (UNCONFIRMED_BUDGET_SHARE * self.budget_bytes);
+        self.margin.spend_seconds(now, margin_s);
+        let spent_share = (self.margin.get_deficit_s(now) / (UNCONFIRMED_DIAL_SHARE * self.window_s)).min(1.0);
+        self.next_dial_at = now.add_seconds(margin_s * spent_share.powi(2).min(MAX_REDIAL_INTERVAL_SHARE));
+        self.record_charge(now, wire_bytes);
+    }
+
+    /// Also for bytes that this node has not offered. Those leave it the margin for the handshake after a start.
+    pub fn record_charge(&mut self, now: Instant, wire_bytes: usize) {
         self.advance_clock(now);
         if self.prepaid_bytes < wire_bytes as u64 {
             let bytes = self.count_max_prepaid_bytes().max(wire_bytes as u64 - self.prepaid_bytes);
@@ -316,10 +329,6 @@ impl Allowance {
             self.prepaid_bytes += bytes;
         }
         self.prepaid_bytes -= wire_bytes as u64;
-        let margin_s = self.window_s * wire_bytes as f64 / (UNCONFIRMED_BUDGET_SHARE * self.budget_bytes);
-        self.margin.spend_seconds(now, margin_s);
-        let spent_share = (self.margin.get_deficit_s(now) / (UNCONFIRMED_DIAL_SHARE * self.window_s)).min(1.0);
-        self.next_dial_at = now.add_seconds(margin_s * spent_share.powi(2).min(MAX_REDIAL_INTERVAL_SHARE));
         // Acknowledgements do not wait for this bucket, so they could otherwise run up a deficit of days.
         let deficit_s = self.pacing.get_deficit_s(now) + 8.0 * wire_bytes as f64 / self.paced_bps;
         self.pacing = TokenBucket::with_deficit(now, deficit_s.min(self.window_s / ALLOWANCE_SLOT_COUNT));

@@ -82,6 +82,19 @@ impl Pacer {
         Self { allowance, ..pacer }
     }
 
+    /// Like [`Self::with_allowance`], but even a small budget becomes an [`Allowance`].
+    pub fn for_mailbox(
+        now: Instant,
+        bps: f64,
+        budget: Option<Budget>,
+        min_frame_bytes: usize,
+        max_frame_bytes: usize,
+    ) -> Self {
+        let allowance =
+            budget.map(|budget| Box::new(Allowance::with_any_budget(now, budget, min_frame_bytes, max_frame_bytes)));
+        Self { allowance, ..Self::new(now, bps, None, min_frame_bytes, max_frame_bytes) }
+    }
+
     /// Returns the rate at which the allowance lasts exactly for its window, or infinity without one.
     pub fn get_mean_bps(&self) -> f64 {
         self.allowance.as_ref().map_or(f64::INFINITY, |allowance| allowance.get_mean_bps())

@@ -99,6 +99,19 @@ impl ControlSender {
         self.records.len() + self.unsent_indexes.len()
     }
 
+    /// Lists the records that are in no segment yet.
+    pub fn list_waiting_records(&self) -> impl Iterator<Item = &Record> {
+        self.records.iter()
+    }
+
+    pub fn has_unsent_segments(&self) -> bool {
+        !self.unsent_indexes.is_empty()
+    }
+
+    pub fn count_unacknowledged_segments(&self) -> usize {
+        self.segments.len() - self.unsent_indexes.len()
+    }
+
     pub fn can_send(&self) -> bool {
         let next_new = (!self.records.is_empty()).then_some(self.first_index + self.segments.len() as u64);
         let next_index = self.unsent_indexes.front().copied().or(next_new);

@@ -177,6 +177,10 @@ impl Session {
         self.liveness.get_request_time(path, content_request_at, traffic_at)
     }
 
+    pub fn count_unresolved_frames(&self) -> usize {
+        self.sent.count_unresolved()
+    }
+
     pub fn has_unresolved_content(&self) -> bool {
         self.sent.get_request_time() != Instant::NEVER
     }

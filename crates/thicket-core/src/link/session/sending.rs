@@ -186,6 +186,7 @@ impl Session {
         self.content_at = if has_content { starts_at } else { self.content_at };
         let is_metered_burst = path.has_allowance() && pause_s > path.get_acknowledgement_delay_s() / 2.0;
         let is_after_pause = is_metered_burst || pause_s > CONTENT_PAUSE_S;
+        let is_requested = is_request;
         let needs_answer = has_content && std::mem::take(&mut self.needs_answer);
         let is_request = is_request
             || needs_answer && !self.liveness.is_waiting()
@@ -195,6 +196,8 @@ impl Session {
         header.requests_acknowledgement = is_request
             || has_content && std::mem::take(&mut self.needs_request)
             || has_content && self.needs_extra_request(path, starts_at);
+        // An answer on a mailbox link is billed, so only the link's own policy asks for one.
+        header.requests_acknowledgement &= is_requested || path.get_config().mailbox.is_none();
 
         let mut plaintext = BitWriter::with_capacity(body.get_bit_count() / 8 + 8);
         let acknowledgement_bits = header.encode(&mut plaintext);

@@ -23,6 +23,7 @@ pub fn make_config(bps: f64, latency_s: u64) -> LinkConfig {
         peer_public_key: [0; 32],
         keep_alive: None,
         on_demand: None,
+        mailbox: None,
         bps,
         latency: Duration::from_secs(latency_s),
         jitter: 0.4,

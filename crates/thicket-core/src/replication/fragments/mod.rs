@@ -19,7 +19,7 @@ type MessageKey = (LogIndex, u32);
 impl Replicator {
     /// Returns the time that `link` needs for the rest of the long live messages that its peer awaits. They are in no queue.
     pub fn estimate_transfer_s(&self, view: &View, link: LinkId) -> f64 {
-        let Some(peer) = self.peers.get(&link) else { return 0.0 };
+        let Some(peer) = self.peers.get(&link).filter(|_| !view.links[link].is_collecting_batch()) else { return 0.0 };
         let is_awaited = |transfer: &&Transfer| {
             let sequence = transfer.message.id.sequence;
             peer.subscriptions.find_channel(transfer.log).is_some_and(|channel| {

@@ -100,6 +100,22 @@ impl Scheduler {
         });
     }
 
+    /// Lists each queued or partly sent message that the peer still requests, with about the bits that remain to be sent.
+    pub fn list_sendable_messages(&self, view: &View, subscriptions: &Subscriptions) -> Vec<(&Message, usize)> {
+        let queued = self.urgent.iter().chain(self.live.iter());
+        let queued = queued.map(|queued| (queued.key.log, &*queued.message, queued.message.estimate_item_bits()));
+        let transfers = self.transfers.unfinished.iter().map(|transfer| {
+            (transfer.log, &*transfer.message, 8 * transfer.unsent.count_below(crate::range_set::OPEN_END) as usize)
+        });
+        let is_sendable = |&(log, message, bit_count): &(LogIndex, &Message, usize)| {
+            let channel =
+                subscriptions.find_channel(log).filter(|channel| !channel.peer_holds.contains(message.id.sequence));
+            bit_count > 0
+                && channel.is_some_and(|channel| channel.find_requesting_stream(view, message.id.sequence).is_some())
+        };
+        queued.chain(transfers).filter(is_sendable).map(|(_, message, bit_count)| (message, bit_count)).collect()
+    }
+
     /// Lists the subscription of each queued message.
     pub fn list_queued_keys(&self) -> impl Iterator<Item = SubscriptionKey> {
         self.urgent.list_keys().chain(self.live.list_keys())

@@ -40,7 +40,8 @@ impl Replicator {
     /// Returns the destinations of the live chat messages that wait for `link`, and that are late or will be.
     pub fn list_late_messages(&self, view: &View, link: LinkId) -> Delays {
         let mut delays = Delays::default();
-        let Some(peer @ Peer { scheduler, .. }) = self.peers.get(&link).map(Box::as_ref) else { return delays };
+        let peer = self.peers.get(&link).filter(|_| !view.links[link].is_collecting_batch());
+        let Some(peer @ Peer { scheduler, .. }) = peer.map(Box::as_ref) else { return delays };
         let is_queue_long = scheduler.get_queue_delay_s(view.now) >= MIN_LATE_WAIT_S;
         let queued =
             [&scheduler.urgent, &scheduler.live].into_iter().filter(|_| is_queue_long).flat_map(|queue| queue.iter());

@@ -1,5 +1,6 @@
 //! The state of one log on one link, for one session.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use smallvec::SmallVec;
@@ -50,6 +51,8 @@ pub struct Subscription {
     pub urgent_start: u32,
     /// The `sent_minute` of the last message that the current catch-up scan has found.
     pub catch_up_minute: Option<u32>,
+    /// The start and the end of a run that has nothing for the peer's present rooms. Only a mailbox link keeps it.
+    pub skippable_run: Cell<(u32, u32)>,
 }
 
 pub struct Channel {

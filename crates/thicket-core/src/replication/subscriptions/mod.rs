@@ -276,6 +276,7 @@ impl Subscriptions {
         self.record_holdings(view, session, log, &span.get_difference(missing));
         let subscription = &mut self.get_channel(log).subscriptions[replica];
         subscription.pending.union_with(&span);
+        subscription.skippable_run.take();
         subscription.outgoing = Some(Stream { index, is_unfiltered });
         self.schedule_scan(view.now, SubscriptionKey { log, replica }, ScanKind::Repair);
         self.schedule_urgent_scan(view.now, SubscriptionKey { log, replica }, span.get_span().start);

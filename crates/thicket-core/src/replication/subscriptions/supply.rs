@@ -37,8 +37,9 @@ pub fn is_filtered_range_due(view: &View, channel: &Channel, replica: usize, seq
                 .is_some_and(|rooms| view.config.federation.is_room_peer(log.id.origin, rooms))
     };
     pending.find_range(sequences.start).is_none_or(|range| range.end != OPEN_END)
-        || sequences.len() >= max_length
-        || sequences.start < log.aged_end.max(channel.shared_extent).max(channel.flush_end)
+        // Each byte of a mailbox link is billed.
+        || !view.links[channel.link].is_mailbox() && (sequences.len() >= max_length || sequences.start < log.aged_end)
+        || sequences.start < channel.shared_extent.max(channel.flush_end)
         // A message of another log of the origin may be held for it.
         || log.has_successor() && !channel.has_deferred_successor
         || log.is_stripe() && !is_metered_leaf() && is_stripe_awaited()
@@ -160,6 +161,29 @@ impl<'a, 'b> Supply<'a, 'b> {
         }
     }
 
+    /// On a mailbox link, returns the start of `sequences` that can be skipped, if that exceeds a batch. Such a link defers its
+    /// filtered ranges without a limit, and would otherwise get one for each batch.
+    fn find_long_run(&self, sequences: Range<u32>) -> Option<Range<u32>> {
+        if sequences.len() <= SCAN_BATCH || !self.view.links[self.channel.link].is_mailbox() {
+            return None;
+        }
+        let cache = &self.channel.subscriptions[self.key.replica].skippable_run;
+        let (cached_start, cached_end) = cache.get();
+        let mut end = if (cached_start..cached_end).contains(&sequences.start) { cached_end } else { sequences.start };
+        while end < sequences.end {
+            let stored = self.view.read_messages(self.key.log, end..sequences.end, SCAN_BATCH);
+            let window = end..stored.get(SCAN_BATCH - 1).map_or(sequences.end, |last| last.id.sequence + 1);
+            let unskippable = self.channel.find_unskippable(self.view, self.rooms, window.clone(), &stored).get_first();
+            end = unskippable.as_ref().map_or(window.end, |range| range.start);
+            if unskippable.is_some() {
+                break;
+            }
+        }
+        let run = Some(sequences.start..end.min(sequences.end)).filter(|run| run.len() > SCAN_BATCH)?;
+        cache.set((run.start, run.end));
+        Some(run)
+    }
+
     /// Returns the answer with the lowest sequence numbers that is due.
     ///
     /// A repair skips each pending range that starts with a backlog and sets `has_backlog`, so that a server which is far behind
@@ -169,6 +193,13 @@ impl<'a, 'b> Supply<'a, 'b> {
         for pending in self.pending.iter() {
             let mut remaining = pending.start..pending.end.min(view.logs[key.log].state.known_end);
             while !remaining.is_empty() {
+                if let Some(run) = self.find_long_run(remaining.clone()) {
+                    if is_filtered_range_due(view, channel, key.replica, remaining.clone()) {
+                        return Some(self.build_filtered_range(run));
+                    }
+                    remaining.start = run.end;
+                    continue;
+                }
                 let stored = view.read_messages(key.log, remaining.clone(), SCAN_BATCH);
                 let is_needed =
                     |message: &Arc<Message>| rooms.matches(message) && channel.is_unsent(message.id.sequence);

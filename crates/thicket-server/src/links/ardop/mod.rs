@@ -12,7 +12,6 @@ mod tests;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use replies::{ReplyReader, read_data_block};
@@ -20,8 +19,8 @@ use tokio::io::{AsyncRead, AsyncWriteExt, BufReader};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::time::{sleep, timeout};
 
-use super::device::{Device, FrameQueue, FrameSink, IO_TIMEOUT, OutgoingFrame, Protocol, connect_tcp};
-use super::{AdapterStatus, Adapters, Modem, ReceivedFrame};
+use super::Adapters;
+use super::device::{DeviceModem, FrameQueue, FrameSink, IO_TIMEOUT, Protocol, connect_tcp};
 
 /// The modem may not answer while it transmits, which takes up to 6 s for a frame and 3 s for its periodic identification.
 const TRANSMISSION_TIMEOUT: Duration = Duration::from_secs(15);
@@ -30,27 +29,8 @@ const MAX_LOADING_TIME: Duration = Duration::from_secs(3);
 /// An idle modem is asked this often whether it still has its settings.
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
-pub(super) struct ArdopModem(Arc<Device>);
-
-impl ArdopModem {
-    pub fn open(adapters: &mut Adapters, address: SocketAddr, mode: &'static str) -> Self {
-        Self(adapters.open_device(format!("ardop {address}"), Settings { address, mode }))
-    }
-}
-
-impl Modem for ArdopModem {
-    fn offer_datagram(&self, _: thicket_core::Instant, datagram: &[u8]) {
-        let data = [&(datagram.len() as u16).to_be_bytes(), datagram].concat();
-        self.0.offer_frame(OutgoingFrame { data, settings: Vec::new() });
-    }
-
-    fn get_status(&self) -> AdapterStatus {
-        self.0.get_status()
-    }
-
-    fn extract_datagram<'a>(&self, frame: &'a ReceivedFrame) -> Option<&'a [u8]> {
-        self.0.has_received(frame).then_some(&frame.data)
-    }
+pub(super) fn open_modem(adapters: &mut Adapters, address: SocketAddr, mode: &'static str) -> DeviceModem {
+    DeviceModem(adapters.open_device(format!("ardop {address}"), Settings { address, mode }))
 }
 
 #[derive(Debug)]
@@ -140,12 +120,11 @@ impl Connection {
         Ok(())
     }
 
-    /// `block` is a datagram after its length.
-    async fn transmit_frame(&mut self, block: &[u8], frames: &mut FrameQueue) -> io::Result<()> {
-        let start = tokio::time::Instant::now();
-        timeout(IO_TIMEOUT, self.data.write_all(block)).await??;
+    async fn transmit_frame(&mut self, datagram: &[u8], frames: &mut FrameQueue) -> io::Result<()> {
+        let (start, block) = (tokio::time::Instant::now(), [&(datagram.len() as u16).to_be_bytes(), datagram].concat());
+        timeout(IO_TIMEOUT, self.data.write_all(&block)).await??;
         // The command could otherwise overtake the data.
-        let expected = (block.len() - 2).to_string();
+        let expected = datagram.len().to_string();
         self.wait_for_reply("BUFFER", |byte_count| byte_count == expected).await?;
         if start.elapsed() > MAX_LOADING_TIME {
             self.send_command("PURGEBUFFER").await?;

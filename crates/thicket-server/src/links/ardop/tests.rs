@@ -1,7 +1,7 @@
 //! The ARDOP adapter against a double that follows the modem's description of its host interface.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use tokio::io::{AsyncBufReadExt, AsyncReadExt};
 use tokio::net::TcpListener;

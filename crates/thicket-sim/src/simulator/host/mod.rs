@@ -12,7 +12,9 @@ pub(super) use clock::NodeClock;
 pub(super) use rooms::{HostRooms, ScenarioRooms};
 use rustc_hash::FxHashMap;
 pub(super) use table::HostTable;
-use thicket_core::{Config, Event, Instant, LinkId, MessageId, MessageKind, NetId, NetTransmit, Node, Transmit};
+use thicket_core::{
+    Config, Event, Instant, LinkId, MailboxReport, MessageId, MessageKind, NetId, NetTransmit, Node, Transmit,
+};
 use tree_samples::TreeSampler;
 
 use super::healthy_periods::HealthyPeriods;
@@ -177,6 +179,10 @@ impl Host {
         let (now, link_id, datagram) = (self.get_instant(), self.get_link_id(arrival.link), arrival.datagram);
         arrival.datagram = Vec::new();
         let Some(core) = &mut self.node else { return };
+        if environment.scenario.links[arrival.link].mailbox.is_some() && MailboxReport::decode(&datagram).is_some() {
+            core.handle_datagram(now, link_id, &datagram);
+            return self.flush_node(environment);
+        }
         let is_healthy = environment.healthy_periods.contains_time(self.now_us);
         let (mut fragments, mut changes, mut pulled_ids) = (Vec::new(), Vec::new(), Vec::new());
         let (ids, is_late) = match environment.media.get_medium(arrival.link) {
