@@ -320,6 +320,8 @@ impl Engine {
         }
         loop {
             let (_, link) = self.find_next_sender(now).filter(|(send_at, _)| *send_at <= now)?;
+            let is_stuck = self.links[link].record_attempt(now);
+            debug_assert!(!is_stuck, "{link:?} stays due but yields no datagram: {}", self.links[link]);
             if !self.end_failed_session(now, link)
                 && let Some(transmit) = self.build_transmit(now, store, link)
             {

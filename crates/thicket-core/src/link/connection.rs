@@ -76,6 +76,9 @@ pub struct Link {
     pub frame_interval_s: f64,
     /// When that interval ends.
     next_data_at: Instant,
+    /// The calls of [`Self::record_attempt`] since the last datagram or pause, and the end of that pause.
+    attempt_count: u32,
+    next_attempt_at: Instant,
     /// On a shared modem, this link goes ahead of those that have waited up to this much longer.
     pub backlog_lead_s: f64,
     pub(super) on_demand: OnDemandState,
@@ -126,6 +129,8 @@ impl Link {
             resume_at: now,
             frame_interval_s: 0.0,
             next_data_at: now,
+            attempt_count: 0,
+            next_attempt_at: now,
             backlog_lead_s: 0.0,
             on_demand: OnDemandState::default(),
             mailbox: MailboxState::default(),
@@ -401,7 +406,19 @@ impl Link {
     pub fn get_ready_time(&self) -> Instant {
         let session_at =
             self.session.as_ref().filter(|_| !self.handshaker.has_response()).map(|session| session.get_ready_time());
-        self.pacer.get_ready_time().max(self.turns.get_ready_time()).max(session_at.unwrap_or_default())
+        let ready_at = self.pacer.get_ready_time().max(self.turns.get_ready_time());
+        ready_at.max(session_at.unwrap_or_default()).max(self.next_attempt_at)
+    }
+
+    /// Counts an attempt to build a datagram, and returns whether [`MAX_ATTEMPT_COUNT`] in a row have yielded none. That
+    /// is a defect. The link then pauses, so that the node still serves its other links and its timers.
+    pub fn record_attempt(&mut self, now: Instant) -> bool {
+        self.attempt_count += 1;
+        let is_stuck = self.attempt_count == MAX_ATTEMPT_COUNT;
+        if is_stuck {
+            (self.attempt_count, self.next_attempt_at) = (0, now.add_seconds(STUCK_LINK_PAUSE_S));
+        }
+        is_stuck
     }
 
     /// Returns whether a recovery initiation precedes the probe that is due.
@@ -515,6 +532,7 @@ impl Link {
 
     /// Charges a datagram that is offered at `now` to the link and its modem.
     pub fn record_offer(&mut self, now: Instant, datagram: &[u8], mut modem: Option<&mut Modem>) {
+        self.attempt_count = 0;
         let datagram_bytes = datagram.len();
         self.mailbox.record_offer(now);
         let wire_bytes = self.path.get_config().get_wire_bytes(datagram_bytes);

@@ -17,6 +17,9 @@ pub const MAX_LEAD_S: f64 = 40.0;
 
 // Frames and handshakes
 
+/// A link that is due can yield no datagram, as while its backlog is scanned. After this many such attempts in a row, it pauses.
+pub const MAX_ATTEMPT_COUNT: u32 = 10_000;
+pub const STUCK_LINK_PAUSE_S: f64 = 1.0;
 /// Frames stay below this length whatever the MTU is.
 pub const MAX_DATAGRAM_BYTES: usize = 1400;
 /// A longer frame is limited to twice the target length, on which the peer's timeouts are based.
@@ -112,13 +115,18 @@ pub const OUTAGE_MEMORY_S: f64 = 7200.0;
 pub const MIN_OBSERVATION_S: f64 = 600.0;
 /// One unanswered request makes a peer silent if this many of its frames are missing at their recent mean interval.
 pub const SILENT_FRAME_COUNT: f64 = 4.0;
-/// No peer is overdue before it has been unheard for this long.
-pub const MIN_OVERDUE_S: f64 = 12.0;
 /// Such a link sends that request once this many frames are missing, but not before half of its keep-alive interval, if the
 /// node saw a message at most `MAX_BUSY_IDLE_S` before the last frame.
 pub const KEEP_ALIVE_FRAME_COUNT: f64 = 3.0;
 pub const MAX_BUSY_IDLE_S: f64 = 20.0;
-/// That mean covers about this many frames, and has this value at the start of a session.
+/// After an outage, a link without a budget waits only this share of that time.
+pub const FADE_KEEP_ALIVE_SHARE: f64 = 0.6;
+/// No peer is overdue before it has been unheard for this long.
+pub const MIN_OVERDUE_S: f64 = 12.0;
+/// The same where fades are likely, and the number of missing frames that suffices there.
+pub const MIN_FADE_OVERDUE_S: f64 = 7.0;
+pub const FADE_FRAME_COUNT: f64 = 3.0;
+/// The mean interval covers about this many frames, and has this value at the start of a session.
 pub const ARRIVAL_MEMORY_FRAMES: f64 = 16.0;
 pub const INITIAL_ARRIVAL_INTERVAL_S: f64 = 30.0;
 /// In response timeouts: the wait after the last request of a series, and the same if the peer is still heard.

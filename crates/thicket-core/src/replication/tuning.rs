@@ -138,7 +138,7 @@ pub const ANNOUNCEMENT_BITS: usize = 20;
 pub const MAX_QUEUED_ANNOUNCEMENTS: usize = 256;
 pub const ANNOUNCEMENT_TIMEOUT_S: f64 = 90.0;
 /// An announcement waits for company for this time, and that of this many empty frames.
-pub const ANNOUNCEMENT_DELAY_S: f64 = 0.5;
+pub const ANNOUNCEMENT_DELAY_S: f64 = 2.0;
 pub const ANNOUNCEMENT_DELAY_FRAMES: f64 = 2.0;
 /// Pulls use a link's spare time. So announcements take this share of a frame until live messages have waited this long, and then
 /// only its rest.

@@ -79,7 +79,7 @@ impl Forest {
             link_factor,
         ));
         resources[0].usable_share = if path.is_dedicated() { DEDICATED_USABLE_SHARE } else { USABLE_SHARE }
-            * (1.0 - OUTAGE_RATE_FACTOR * path.outage_share).max(MIN_AVAILABILITY);
+            * (1.0 - OUTAGE_RATE_FACTOR * self.get_priced_outage_share(link)).max(MIN_AVAILABILITY);
         if let Some(modem_bps) = self.links[&link].get_modem_receive_bps() {
             let [mut total, _] = loads.get_modem_usage(&self.links, link);
             if let Some(parent) = parent
@@ -121,8 +121,9 @@ impl Forest {
             (self.list_resources(loads, index, link), loads.trees[index], self.get_summary(index, link));
         let path = &self.links[&link];
         let serialization_s = (resources[0].frame_overhead_bits + MESSAGE_BITS) / resources[0].bps;
-        let transit_s =
-            LATENCY_FACTOR * path.latency_s + SERIALIZATION_FACTOR * serialization_s + path.estimate_outage_delay_s();
+        let transit_s = LATENCY_FACTOR * path.latency_s
+            + SERIALIZATION_FACTOR * serialization_s
+            + self.estimate_outage_delay_s(link);
         if self.federation.ignores_load {
             let delay_s = DELAY_SCALE.decode(summary.delay) + transit_s;
             return ParentEstimate { delay_s, cost: demand.weight * delay_s, price: 0.0, utilization: 0.0 };

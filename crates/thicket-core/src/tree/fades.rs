@@ -16,13 +16,17 @@ impl Forest {
     /// Returns whether a silence of `link` is likely to be a short fade, for which the trees stay as they are.
     ///
     /// A link has few outages to judge by, so the node's other fading links count as much as its own. One that has had none is
-    /// taken to fade like them, unless it is faster than all of them.
-    pub(super) fn has_short_fades(&self, link: LinkId) -> bool {
+    /// taken to fade like them, if it is of the same kind as one of them.
+    pub fn has_short_fades(&self, link: LinkId) -> bool {
         let (profile, fading) =
             (&self.links[&link], self.links.values().filter(|profile| profile.outage_share > MIN_FADING_SHARE));
-        if !profile.allows_pulls()
-            || !fading.clone().any(|other| other.sustained_bps >= SIMILAR_RATE_SHARE * profile.sustained_bps)
-        {
+        // Modems differ in their overhead. Where they do not, a hub's fastest links are still likely to be of another kind.
+        let is_same_kind = |other: &LinkProfile| {
+            other.empty_frame_bits == profile.empty_frame_bits
+                && (self.capacity_class < MIN_HUB_CLASS
+                    || other.sustained_bps >= SIMILAR_RATE_SHARE * profile.sustained_bps)
+        };
+        if !profile.allows_pulls() || !fading.clone().any(is_same_kind) {
             return false;
         }
         let mean_s = fading.clone().map(|profile| profile.mean_outage_s).sum::<f64>() / fading.count() as f64;
@@ -30,6 +34,12 @@ impl Forest {
         let mut others = self.links.iter().filter(|(other, _)| **other != link).peekable();
         (own_s + mean_s) / 2.0 < MAX_SHORT_FADE_S
             && (others.peek().is_none() || others.any(|(_, other)| other.allows_pulls()))
+    }
+
+    /// Returns the share of outages that the cost of `link` counts. Among links with short fades it differs mostly by chance.
+    pub(super) fn get_priced_outage_share(&self, link: LinkId) -> f64 {
+        let share = self.links[&link].outage_share;
+        if share > 0.0 && self.has_short_fades(link) { (share - CHANCE_OUTAGE_SHARE).max(0.0) } else { share }
     }
 
     /// Iterates over the neighbours whose path to the root of tree `index` avoids this node, each with the delay of a detour there.

@@ -19,7 +19,7 @@ pub fn plan_layout(federation: &Federation, links_by_server: &[Vec<LinkConfig>])
         return None;
     }
     let traffic = estimate_traffic_shares(federation, links_by_server.len());
-    let candidates = list_root_candidates(links_by_server, &traffic);
+    let candidates = list_root_candidates(links_by_server, &traffic, federation.tree_count);
     let roots = choose_roots(&candidates, &traffic, federation.tree_count);
     let is_dedicated = |link: &&LinkConfig| link.modem.is_none() && link.turnaround.is_none();
     let multihomed = links_by_server.iter().filter(|links| links.iter().filter(is_dedicated).count() > 1);
@@ -73,7 +73,7 @@ fn compute_delays_s(links_by_server: &[Vec<LinkConfig>], source: usize) -> Vec<f
 }
 
 /// Returns the relays with the highest total link rate.
-fn list_root_candidates(links_by_server: &[Vec<LinkConfig>], traffic: &[f64]) -> Vec<Candidate> {
+fn list_root_candidates(links_by_server: &[Vec<LinkConfig>], traffic: &[f64], tree_count: usize) -> Vec<Candidate> {
     let get_rate = |server: &usize| {
         Reverse(links_by_server[*server].iter().map(|link| get_root_bps(link.bps, link.budget)).sum::<f64>() as u64)
     };
@@ -82,6 +82,9 @@ fn list_root_candidates(links_by_server: &[Vec<LinkConfig>], traffic: &[f64]) ->
     servers.retain(|&server| links_by_server[server].len() > 1);
     servers.sort_by_cached_key(get_rate);
     servers.truncate(links_by_server.len().div_ceil(SERVERS_PER_ROOT_CANDIDATE));
+    // A well-placed camp shortens its neighbours' paths, but all of its tree's traffic then depends on its thin links.
+    let min_bps = servers.get(tree_count - 1).map_or(0.0, |server| MIN_ROOT_RATE_SHARE * get_rate(server).0 as f64);
+    servers.retain(|server| get_rate(server).0 as f64 >= min_bps);
     let build_candidate = |server| {
         let delays_s = compute_delays_s(links_by_server, server);
         let mean_s: f64 = delays_s.iter().zip(traffic).map(|(delay_s, share)| delay_s * share).sum();
@@ -195,6 +198,18 @@ mod tests {
     fn server_with_one_link_is_no_root() {
         let layout = plan_regions(2, 8).unwrap();
         assert!(layout.roots.iter().all(|&root| usize::from(root) % REGION_SIZE == 0), "roots are {:?}", layout.roots);
+    }
+
+    #[test]
+    fn camp_with_a_fraction_of_the_gateways_rate_is_no_root_candidate() {
+        let federation = Arc::new(Federation::new(vec![vec![ServerId(0), ServerId(1)]], 2, 1).unwrap());
+        let template = crate::fuzzing::build_config(0, &federation).links.remove(0);
+        let build_links = |server: u16| {
+            let bps = if server < 2 { 2000.0 } else { 600.0 };
+            Vec::from([1, 19].map(|step| LinkConfig { peer: ServerId((server + step) % 20), bps, ..template.clone() }))
+        };
+        let candidates = list_root_candidates(&Vec::from_iter((0..20).map(build_links)), &[0.05; 20], 2);
+        assert_eq!(Vec::from_iter(candidates.iter().map(|candidate| candidate.server)), [0, 1]);
     }
 
     #[test]

@@ -8,19 +8,18 @@
 //! `Moved` down the old one, so that the parent looks for the child's messages in the new direction.
 
 use super::tuning::*;
-use super::{ALL_TREES, Action, Forest, LinkProfile};
+use super::{ALL_TREES, Action, Forest};
 use crate::message::{LinkId, ServerId};
 use crate::time::Instant;
 use crate::wire::control::{Record, TreeRecord};
 
-impl LinkProfile {
-    /// Returns the delay that stands for the outages to come, on a link that is not silent now.
-    pub(super) fn estimate_outage_delay_s(&self) -> f64 {
-        OUTAGE_DELAY_FACTOR * (self.outage_share * self.mean_outage_s - IGNORED_OUTAGE_WAIT_S).max(0.0)
-    }
-}
-
 impl Forest {
+    /// Returns the delay that stands for the outages to come, while `link` is not silent.
+    pub(super) fn estimate_outage_delay_s(&self, link: LinkId) -> f64 {
+        let wait_s = self.get_priced_outage_share(link) * self.links[&link].mean_outage_s;
+        OUTAGE_DELAY_FACTOR * (wait_s - IGNORED_OUTAGE_WAIT_S).max(0.0)
+    }
+
     /// Records that the peer on `link` has not answered for `silence_s`, or 0 if no answer is overdue. It `is_unresponsive`
     /// if random loss cannot explain that.
     pub fn set_silence(&mut self, now: Instant, link: LinkId, silence_s: f64, is_unresponsive: bool) {

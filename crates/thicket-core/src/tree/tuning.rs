@@ -266,7 +266,11 @@ pub const MOVED_TIMEOUT_S: f64 = 60.0;
 /// Outages with a shorter mean cause no move, unless one lasts for `SHORT_FADE_FAILOVER_S`.
 pub const MAX_SHORT_FADE_S: f64 = 90.0;
 pub const SHORT_FADE_FAILOVER_S: f64 = 150.0;
-/// A link may be of the same kind as one with this share of its rate.
+/// Only the outages beyond this share of the time make such a link more expensive.
+pub const CHANCE_OUTAGE_SHARE: f64 = 0.2;
+/// Its queue does not count as congestion for this long after an outage.
+pub const SHORT_FADE_DRAIN_S: f64 = 240.0;
+/// At a hub, a link may be of the same kind as one with this share of its rate.
 pub const SIMILAR_RATE_SHARE: f64 = 0.7;
 
 // Stalled paths: `stalls`.
@@ -314,6 +318,8 @@ pub const LAYOUT_FRAME_BITS: f64 = 500.0;
 pub const UNREACHABLE_DELAY_S: f64 = 600.0;
 /// One in this many servers is considered as a root.
 pub const SERVERS_PER_ROOT_CANDIDATE: usize = 5;
+/// A root has at least this share of the total link rate that `tree_count` servers reach.
+pub const MIN_ROOT_RATE_SHARE: f64 = 0.6;
 /// How much a root's mean delay to the receivers counts beside its delay from an origin.
 pub const RECEIVER_DELAY_SHARE: f64 = 0.7;
 /// A tree should carry at most this multiple of the mean traffic, since a thin link can only take whole trees.

@@ -87,13 +87,14 @@ impl Liveness {
     /// is silent, and more often by chance.
     pub fn get_overdue_time(&self, path: &PathEstimate, is_fade_likely: bool) -> Option<Instant> {
         let (series, timeout_s) = self.series.as_ref().map(|series| (series, path.get_response_timeout_s()))?;
-        let overdue_at = if is_fade_likely {
-            let missed_at = self.last_received_at.add_seconds(SILENT_FRAME_COUNT * self.mean_interval_s);
-            missed_at.min(series.started_at.add_seconds(timeout_s))
+        Some(if is_fade_likely {
+            let missed_at = self.last_received_at.add_seconds(FADE_FRAME_COUNT * self.mean_interval_s);
+            missed_at
+                .min(series.started_at.add_seconds(timeout_s))
+                .max(self.last_received_at.add_seconds(MIN_FADE_OVERDUE_S))
         } else {
-            series.overdue_at.max(self.last_received_at.add_seconds(timeout_s))
-        };
-        Some(overdue_at.max(self.last_received_at.add_seconds(MIN_OVERDUE_S)))
+            series.overdue_at.max(self.last_received_at.add_seconds(timeout_s.max(MIN_OVERDUE_S)))
+        })
     }
 
     /// Returns when a frame must request an acknowledgement.
@@ -113,6 +114,10 @@ impl Liveness {
         let mut interval_s = path.get_keep_alive_interval_s(idle_s, self.keep_alive_random);
         if idle_s < MAX_BUSY_IDLE_S && path.has_own_transmitter() {
             interval_s = (KEEP_ALIVE_FRAME_COUNT * self.mean_interval_s).clamp(interval_s / 2.0, interval_s);
+            if path.outages.has_occurred() && !path.has_allowance_at_either_end() && path.get_config().budget.is_none()
+            {
+                interval_s *= FADE_KEEP_ALIVE_SHARE;
+            }
         }
         self.last_received_at.add_seconds(interval_s).min(content_request_at)
     }

@@ -10,6 +10,7 @@ use pair::{Pair, make_config};
 use crate::config::{Budget, LinkConfig};
 use crate::link::congestion::PathEstimate;
 use crate::link::recovery::liveness::Liveness;
+use crate::link::tuning::{MAX_ATTEMPT_COUNT, STUCK_LINK_PAUSE_S};
 use crate::status::BitClass;
 use crate::time::Instant;
 use crate::wire::control::{Load, ModemSharing, Record};
@@ -44,6 +45,21 @@ fn jitter_and_scheduling_lag_cause_no_loss_and_no_parity() {
             assert_eq!((count_parity_bits(&pair), pair.ends[0].link.path.bps), (0, config.bps));
         }
     }
+}
+
+#[test]
+fn link_that_stays_due_without_a_datagram_pauses_and_then_sends_again() {
+    let mut pair = Pair::connect(make_config(1200.0, 2));
+    pair.run_for(60.0);
+    let (now, link) = (pair.now, &mut pair.ends[0].link);
+    for _ in 0..2 {
+        assert!((1..MAX_ATTEMPT_COUNT).all(|_| !link.record_attempt(now)));
+        assert!(link.record_attempt(now));
+        assert_eq!(link.get_ready_time(), now.add_seconds(STUCK_LINK_PAUSE_S));
+    }
+    pair.ends[0].unsent.push_back(now);
+    pair.run_for(10.0);
+    assert_eq!(pair.ends[1].delays_s.len(), 1);
 }
 
 #[test]

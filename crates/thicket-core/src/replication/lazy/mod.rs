@@ -1,7 +1,7 @@
 //! Lazy announcements: brings live messages around a stalled path, without a change of the trees.
 //!
-//! A node whose path is stalled *watches* its other neighbours, which then announce their messages in a few bits. It pulls the ones
-//! that it lacks. A message that cannot climb to its root takes a *detour* through a neighbour's path. The subscriptions stay as they
+//! A node whose path is stalled, or often fades, *watches* its other neighbours, which then announce their messages in a few bits. It
+//! pulls the ones that it lacks. A message that cannot climb to its root takes a *detour* through a neighbour's path. The subscriptions stay as they
 //! are and still answer every number, so the loss of anything here costs only time.
 
 mod answers;
@@ -132,7 +132,7 @@ impl Lazy {
             message: message.clone(),
             stored_at: view.now,
             is_pulled: missing.as_ref().is_some_and(|missing| missing.has_arrived),
-            detour: missing.map(|missing| missing.detour).unwrap_or_default(),
+            detour: missing.as_ref().map(|missing| missing.detour).unwrap_or_default(),
         };
         recent.update_detour(view, peers, &self.stalled);
         for replica in view.list_replicas().filter(|_| recent.is_pulled) {
@@ -143,7 +143,8 @@ impl Lazy {
             }
         }
         for peer in peers.values_mut() {
-            if peer.lazy.watches.is_watched(view, peer.session.link, &recent) {
+            let is_source = missing.as_ref().is_some_and(|missing| missing.has_source(peer.session.link));
+            if !is_source && peer.lazy.watches.is_watched(view, peer.session.link, &recent) {
                 recent.send_announcement(view, peer, AnnouncementKind::Watched);
             }
         }

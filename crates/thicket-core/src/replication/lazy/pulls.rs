@@ -72,6 +72,10 @@ fn count_lacking(view: &View, log: LogIndex, sequence: u32) -> u32 {
 }
 
 impl MissingMessage {
+    pub fn has_source(&self, link: LinkId) -> bool {
+        self.sources.iter().any(|source| source.0 == link)
+    }
+
     pub fn remove_source(&mut self, link: LinkId) {
         self.sources.retain(|source| source.0 != link);
     }
@@ -87,7 +91,7 @@ impl MissingMessage {
         let delay_s = match stalled.is_blocked(tree) {
             _ if self.is_bypassed || stalled.is_silent(tree) => 0.0,
             true => STALLED_PULL_DELAY_S,
-            false => RECOVERED_PULL_DELAY_S,
+            false => UNSTALLED_PULL_DELAY_S,
         };
         let retry_times = self.sources.iter().filter_map(|&(link, state)| match state {
             SourceState::Pulled(time) if is_available(view, peers, link) => Some(time.add_seconds(PULL_RETRY_S)),
@@ -104,7 +108,7 @@ impl MissingMessage {
             (PULLED_MESSAGE_BITS / bps, 2.0 * (path.get_latency_s() + path.get_empty_frame_bits() / bps));
         let open_s = message_s * pulls.iter().flatten().count() as f64;
         let is_possible = pulls.len() < MAX_ENTRY_COUNT
-            && open_s <= round_trip_s + PULL_WINDOW_S
+            && (self.detour.source.is_some() || open_s <= round_trip_s + PULL_WINDOW_S)
             && subscriptions.find_channel(self.log).is_none_or(|channel| !channel.in_flight.contains(self.sequence))
             && session.reassembler.list_partial_messages(view.logs[self.log].id, &sequences.into()).is_empty();
         is_possible.then_some(round_trip_s.max(open_s) + AIRTIME_WEIGHT * message_s)
@@ -201,6 +205,7 @@ impl Lazy {
         let (id, tree) = (MessageId { log: view.logs[log].id, sequence }, view.get_tree(log, 0));
         let is_detour = kind == AnnouncementKind::Detour;
         if view.logs[log].is_own || view.has_message(id) {
+            peers.get_mut(&link).into_iter().for_each(|peer| peer.scheduler.lazy.remove_watched_message(log, sequence));
             // One that has come from the root needs no detour.
             let is_from_parent = view.forest.get_supplying_parent(tree) == Some(link);
             let recent = self.recent.iter_mut().rev().take_while(|_| is_detour).find(|recent| recent.message.id == id);
@@ -230,7 +235,7 @@ impl Lazy {
             });
         }
         let Some(missing) = self.missing.get_mut(index) else { return };
-        if missing.sources.iter().all(|source| source.0 != link) {
+        if !missing.has_source(link) {
             missing.sources.push((link, SourceState::Announced));
         }
         missing.is_bypassed |= kind != AnnouncementKind::Watched;

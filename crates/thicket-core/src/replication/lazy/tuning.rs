@@ -1,4 +1,5 @@
-//! The constants of lazy announcements. None has to agree between servers. The measurements are in `journal/announcements.md`.
+//! The constants of lazy announcements. None has to agree between servers. The measurements are in `journal/announcements.md`
+//! and `journal/fade-tails.md`.
 
 /// A live message can be announced for this long, if it is among this many last ones.
 pub const RECENT_TIMEOUT_S: f64 = 90.0;
@@ -11,8 +12,8 @@ pub const PULLED_FRAME_OVERHEAD_BITS: usize = 200;
 /// An overdue parent stalls its trees only if a live message arrived at most this long before its last frame.
 pub const TRAFFIC_TIMEOUT_S: f64 = 120.0;
 /// A watch starts when the stall has lasted for this time, and that of this many empty frames on the spare link.
-pub const WATCH_DELAY_S: f64 = 12.0;
-pub const WATCH_DELAY_FRAMES: f64 = 12.0;
+pub const WATCH_DELAY_S: f64 = 7.0;
+pub const WATCH_DELAY_FRAMES: f64 = 8.0;
 /// The least interval between two `Watch` records on a link, in the same form.
 pub const WATCH_INTERVAL_S: f64 = 2.0;
 pub const WATCH_INTERVAL_FRAMES: f64 = 15.0;
@@ -22,6 +23,10 @@ pub const WATCH_HOLD_S: f64 = 10.0;
 pub const HISTORY_MARGIN_S: f64 = 6.0;
 /// A `Watch` for more servers than this asks for all rooms.
 pub const MAX_WATCHED_SERVERS: usize = 16;
+/// The last list of servers is reused while it is at most this many times as long as a new one.
+pub const MAX_LISTED_SERVERS_RATIO: usize = 2;
+/// A link of at least this rate has a standing watch while a parent's link has short fades.
+pub const MIN_STANDING_BPS: f64 = 450.0;
 
 // Pulls
 
@@ -29,9 +34,9 @@ pub const MAX_WATCHED_SERVERS: usize = 16;
 pub const MAX_MISSING_COUNT: usize = 384;
 pub const MISSING_TIMEOUT_S: f64 = 240.0;
 /// The time from an announcement to its pull if an ancestor's parent is overdue, since that ancestor may pull it too.
-pub const STALLED_PULL_DELAY_S: f64 = 8.0;
-/// The same after the stall has ended.
-pub const RECOVERED_PULL_DELAY_S: f64 = 18.0;
+pub const STALLED_PULL_DELAY_S: f64 = 3.0;
+/// The same without a known stall.
+pub const UNSTALLED_PULL_DELAY_S: f64 = 12.0;
 /// A message is pulled from another neighbour if the first has not answered in this time.
 pub const PULL_RETRY_S: f64 = 40.0;
 /// The open pulls of a link fill its round trip and this much more.

@@ -13,13 +13,37 @@ use crate::time::Instant;
 use crate::wire::control::LogRecord;
 use crate::wire::lazy::{AnnouncementKind, Watch};
 
-/// The last [`Watch`] in each direction of one session.
+/// What the [`Watch`] records in one direction have stated.
+#[derive(Default)]
+struct WatchState {
+    trees: u32,
+    is_standing: bool,
+    servers: Option<Vec<ServerId>>,
+}
+
+impl WatchState {
+    fn apply_watch(&mut self, watch: &Watch) {
+        (self.trees, self.is_standing) = (watch.trees, watch.is_standing);
+        self.servers = watch.servers.clone().or(self.servers.take());
+    }
+
+    /// Returns whether the last list has all `servers`, and so few others that a new list would cost more than their announcements.
+    fn can_reuse_servers(&self, servers: &[ServerId]) -> bool {
+        self.servers.as_ref().is_some_and(|listed| {
+            listed.is_empty() == servers.is_empty()
+                && listed.len() <= MAX_LISTED_SERVERS_RATIO * servers.len()
+                && servers.iter().all(|server| listed.contains(server))
+        })
+    }
+}
+
+/// The watches of one session.
 #[derive(Default)]
 pub struct LinkWatches {
-    sent_trees: u32,
+    sent: WatchState,
     /// No further one is sent before this time.
     next_send_at: Instant,
-    received: Watch,
+    received: WatchState,
     /// The rooms of `received.servers`.
     rooms: RoomSet,
     /// When the peer's stall began.
@@ -35,9 +59,9 @@ impl LinkWatches {
     pub fn is_watched(&self, view: &View, link: LinkId, RecentMessage { tree, message, .. }: &RecentMessage) -> bool {
         // A watch does not list the rooms that were created at run time.
         let is_unlisted = message.room.is_created() && message.addressing.recipients.is_empty();
-        self.is_peer_stalled(*tree)
+        (self.received.is_standing || self.is_peer_stalled(*tree))
             && (is_unlisted || self.rooms.matches(message))
-            && !self.received.servers.contains(&message.id.log.origin)
+            && !self.received.servers.iter().flatten().any(|&server| server == message.id.log.origin)
             && view.forest.get_supplying_parent(*tree) != Some(link)
             && view.forest.get_child_rooms(*tree, link).is_none()
     }
@@ -67,6 +91,13 @@ impl StalledTrees {
     }
 }
 
+/// Returns the bit set of the trees that have a parent whose link satisfies `is_selected`.
+fn select_trees(view: &View, is_selected: impl Fn(LinkId) -> bool) -> u32 {
+    let indexes = 0..view.config.federation.tree_count;
+    let selected = indexes.filter(|&tree| view.forest.get_supplying_parent(tree).is_some_and(&is_selected));
+    selected.fold(0, |trees, tree| trees | 1 << tree)
+}
+
 /// Returns the servers below this node in `trees`, or none if they are too many or do not stand for the subtrees' configured rooms.
 fn list_subtree_servers(view: &View, trees: u32) -> Vec<ServerId> {
     let federation = &view.config.federation;
@@ -89,14 +120,19 @@ impl Lazy {
             let age_s = f64::from(watch.age_s) + view.links[link].path.get_latency_s();
             watches.stalled_since = view.now.subtract_seconds(age_s);
         }
-        watches.rooms = match watch.servers.is_empty() {
-            true => RoomSet::clone(RoomSet::get_universal()),
-            false => view.config.federation.build_room_set(watch.servers.iter().copied(), &BTreeSet::new()),
-        };
-        peer.scheduler.lazy.retain_watched_trees(view, watch.trees);
-        watches.received = watch;
+        if let Some(servers) = &watch.servers {
+            watches.rooms = match servers.is_empty() {
+                true => RoomSet::clone(RoomSet::get_universal()),
+                false => view.config.federation.build_room_set(servers.iter().copied(), &BTreeSet::new()),
+            };
+        }
+        if !watch.is_standing {
+            peer.scheduler.lazy.retain_watched_trees(view, watch.trees);
+        }
+        let needs_history = !watches.received.is_standing;
+        watches.received.apply_watch(&watch);
         let start = watches.stalled_since.subtract_seconds(HISTORY_MARGIN_S);
-        for recent in self.recent.iter().filter(|recent| recent.stored_at >= start) {
+        for recent in self.recent.iter().filter(|recent| needs_history && recent.stored_at >= start) {
             if added_trees >> recent.tree & 1 == 1 && peer.lazy.watches.is_watched(view, link, recent) {
                 recent.send_announcement(view, peer, AnnouncementKind::Watched);
             }
@@ -134,34 +170,44 @@ impl Lazy {
     }
 
     /// Sends the watches that have changed. To a child, a watch is the news that its own path is stalled.
+    ///
+    /// A standing watch saves the round trip at the start of a fade, and also brings the messages that wait in a queue.
     pub(super) fn update_watches(&mut self, view: &View, peers: &mut Peers) {
         self.update_stalled_trees(view, peers);
-        let is_affected = |watches: &LinkWatches| watches.sent_trees | self.stalled.watched != 0;
-        let affected = peers.iter().filter(|(_, peer)| is_affected(&peer.lazy.watches)).map(|(&link, _)| link);
+        let has_short_fades = |link| self.has_fades && view.forest.has_short_fades(link);
+        let has_traffic = view.forest.get_traffic_time().is_some();
+        let fading_trees = select_trees(view, |parent| has_traffic && has_short_fades(parent));
+        let is_affected = |sent: &WatchState| sent.is_standing || sent.trees | self.stalled.watched | fading_trees != 0;
+        let affected = peers.iter().filter(|(_, peer)| is_affected(&peer.lazy.watches.sent)).map(|(&link, _)| link);
         for link in Vec::from_iter(affected.filter(|&link| is_available(view, peers, link))) {
             let Some(peer) = peers.get_mut(&link) else { continue };
             let (path, watches) = (&view.links[link].path, &mut peer.lazy.watches);
-            let is_parent = |&tree: &usize| view.forest.get_supplying_parent(tree) == Some(link);
-            let parent_trees = (0..view.config.federation.tree_count).filter(is_parent);
-            let trees = parent_trees.fold(self.stalled.watched, |trees, tree| trees & !(1 << tree));
-            if trees == watches.sent_trees {
+            let other_trees = select_trees(view, |parent| parent != link);
+            let standing_trees =
+                if path.get_sustained_bps() >= MIN_STANDING_BPS { fading_trees } else { 0 } & other_trees;
+            let (trees, is_standing) = (self.stalled.watched & other_trees, standing_trees != 0);
+            let is_unchanged = (trees, is_standing) == (watches.sent.trees, watches.sent.is_standing);
+            if is_unchanged && !is_standing {
+                continue;
+            }
+            let servers = Some(trees | standing_trees).filter(|&all_trees| all_trees != 0);
+            let servers = servers.map(|all_trees| list_subtree_servers(view, all_trees));
+            let servers = servers.filter(|servers| !watches.sent.can_reuse_servers(servers));
+            if is_unchanged && servers.is_none() {
                 continue;
             }
             let frame_s = path.get_empty_frame_bits() / path.get_sustained_bps();
             let start = self.stalled.since.add_seconds(WATCH_DELAY_S + WATCH_DELAY_FRAMES * frame_s);
-            let send_at = watches.next_send_at.max(if trees & !watches.sent_trees == 0 { view.now } else { start });
+            let send_at = watches.next_send_at.max(if trees & !watches.sent.trees == 0 { view.now } else { start });
             if send_at > view.now {
                 lower_deadline(&mut self.watch_review_at, send_at);
                 continue;
             }
-            watches.sent_trees = trees;
             watches.next_send_at = view.now.add_seconds(WATCH_INTERVAL_S + WATCH_INTERVAL_FRAMES * frame_s);
             let age_s = view.now.get_seconds_since(self.stalled.since).min(RECENT_TIMEOUT_S) as u32;
-            peer.session.send_record(LogRecord::Watch(Watch {
-                trees,
-                age_s,
-                servers: list_subtree_servers(view, trees),
-            }));
+            let watch = Watch { trees, age_s, is_standing, servers };
+            watches.sent.apply_watch(&watch);
+            peer.session.send_record(LogRecord::Watch(watch));
         }
     }
 }

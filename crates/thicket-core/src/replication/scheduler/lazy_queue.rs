@@ -82,6 +82,14 @@ impl LazyQueue {
         self.update_announcement_time();
     }
 
+    /// Drops the answer to a `Watch` for a message that the peer has announced itself.
+    pub fn remove_watched_message(&mut self, log: LogIndex, sequence: u32) {
+        self.announcements.retain(|(queued, _)| {
+            (queued.kind, queued.log, queued.sequence) != (AnnouncementKind::Watched, log, sequence)
+        });
+        self.update_announcement_time();
+    }
+
     pub(super) fn update_announcement_time(&mut self) {
         self.announce_at = self.announcements.iter().map(|&(_, due_at)| due_at).min();
     }

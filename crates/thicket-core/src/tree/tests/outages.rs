@@ -68,6 +68,23 @@ fn thin_link_takes_only_the_trees_that_it_can_carry_until_fade_timeout() {
 }
 
 #[test]
+fn camp_expects_short_fades_on_its_fastest_link_once_a_thin_one_has_them() {
+    let mut network = Network::new(3, &[(0, 1, 9600.0), (0, 2, 1200.0), (1, 2, 150.0)]);
+    assert!(!network.forests[2].has_short_fades(LinkId(1)));
+    network.set_outages(2, 0.09, 30.0);
+    assert!(network.forests[2].has_short_fades(LinkId(1)));
+    assert!(!network.forests[1].has_short_fades(LinkId(0)), "server 1 is a hub");
+}
+
+#[test]
+fn few_short_fades_do_not_move_trees_to_a_similar_link() {
+    let mut network = build_network(5, 3, 600.0, 30.0);
+    network.set_outages(FADING_LINK, 0.19, 80.0);
+    network.advance_time(300.0);
+    assert_eq!(network.count_trees_on_link(3, FADING_LINK), TREE_COUNT);
+}
+
+#[test]
 fn unreliable_link_is_avoided_for_slower_one() {
     let mut network = build_network(5, 3, 100.0, 30.0);
     network.set_outages(FADING_LINK, 0.33, 120.0);
