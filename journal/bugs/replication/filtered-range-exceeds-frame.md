@@ -7,6 +7,6 @@ was built, and the link stayed due. `poll_transmit` repeats until a due link giv
 
 **Fix.** A range that does not fit in an empty frame is sent without its destinations, which are optional.
 
-**What remains.** Any other item that never fits would hang that loop too.
+**The kind.** After 10,000 attempts without a datagram, a link pauses for a second, so the loop ends whatever the cause is. Builds with debug assertions, which include the tests and the fuzzer, panic there.
 
 **Test.** `filtered_range_with_many_destinations_crosses_a_link_with_the_smallest_frames`.
