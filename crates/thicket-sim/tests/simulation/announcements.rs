@@ -55,10 +55,13 @@ fn camp_shows_pulled_messages_during_a_fade_although_its_neighbour_lacks_those_b
 
 #[test]
 fn standing_watch_brings_the_first_message_of_a_fade_without_a_further_round_trip() {
-    let mut scenario = build_ring();
-    scenario.links[3].bps = 600;
     let sent_s = FADE_START_S + 4.0;
-    assert_at_most(run_ring(&scenario).find_shown_time_s(CAMP, &format!("at {sent_s}")), sent_s + 21.0);
+    let [standing_s, thinner_s] = [460, 440].map(|spare_bps| {
+        let mut scenario = build_ring();
+        scenario.links[3].bps = spare_bps;
+        run_ring(&scenario).find_shown_time_s(CAMP, &format!("at {sent_s}")) - sent_s
+    });
+    assert_at_most(standing_s, thinner_s - 5.0);
 }
 
 #[test]
