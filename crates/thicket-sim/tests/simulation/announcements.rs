@@ -59,9 +59,9 @@ fn standing_watch_brings_the_first_message_of_a_fade_without_a_further_round_tri
     let [standing_s, thinner_s] = [460, 440].map(|spare_bps| {
         let mut scenario = build_ring();
         scenario.links[3].bps = spare_bps;
-        run_ring(&scenario).find_shown_time_s(CAMP, &format!("at {sent_s}")) - sent_s
+        run_ring(&scenario).find_shown_time_s(CAMP, &format!("at {sent_s}")).unwrap() - sent_s
     });
-    assert_at_most(standing_s, thinner_s - 5.0);
+    assert_at_most(Some(standing_s), thinner_s - 5.0);
 }
 
 #[test]

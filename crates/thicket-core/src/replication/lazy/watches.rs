@@ -175,7 +175,8 @@ impl Lazy {
     pub(super) fn update_watches(&mut self, view: &View, peers: &mut Peers) {
         self.update_stalled_trees(view, peers);
         let has_short_fades = |link| self.has_fades && view.forest.has_short_fades(link);
-        let has_traffic = view.forest.get_traffic_time().is_some();
+        let has_traffic =
+            view.forest.get_traffic_time().is_some_and(|time| view.now.get_seconds_since(time) < TRAFFIC_TIMEOUT_S);
         let fading_trees = select_trees(view, |parent| has_traffic && has_short_fades(parent));
         let is_affected = |sent: &WatchState| sent.is_standing || sent.trees | self.stalled.watched | fading_trees != 0;
         let affected = peers.iter().filter(|(_, peer)| is_affected(&peer.lazy.watches.sent)).map(|(&link, _)| link);
@@ -185,7 +186,9 @@ impl Lazy {
             let other_trees = select_trees(view, |parent| parent != link);
             let standing_trees =
                 if path.get_sustained_bps() >= MIN_STANDING_BPS { fading_trees } else { 0 } & other_trees;
-            let (trees, is_standing) = (self.stalled.watched & other_trees, standing_trees != 0);
+            // Without traffic a standing watch costs nothing, and its end would cost a record.
+            let is_standing = standing_trees != 0 || watches.sent.is_standing && !has_traffic;
+            let trees = self.stalled.watched & other_trees;
             let is_unchanged = (trees, is_standing) == (watches.sent.trees, watches.sent.is_standing);
             if is_unchanged && !is_standing {
                 continue;
