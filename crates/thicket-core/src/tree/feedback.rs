@@ -6,7 +6,6 @@ use super::metric::INTERVAL_SCALE;
 use super::neighbors::Neighbor;
 use super::tuning::*;
 use super::{Forest, LinkProfile};
-use crate::message::LinkId;
 use crate::time::Instant;
 
 /// Returns the next share of a dedicated link, which needs `drain_s` for its queue.
@@ -29,14 +28,11 @@ fn compute_shared_share(neighbor: &Neighbor, profile: &LinkProfile, queue_delay_
 
 impl Forest {
     pub(super) fn update_rate_shares(&mut self, now: Instant) {
-        let is_draining = |(&link, neighbor): (&LinkId, &Neighbor)| {
-            let heard_s = now.get_seconds_since(neighbor.heard_again_at);
-            heard_s <= OUTAGE_DRAIN_S || heard_s <= SHORT_FADE_DRAIN_S && self.has_short_fades(link)
-        };
-        let draining = Vec::from_iter(self.neighbors.iter().map(is_draining));
-        for ((link, neighbor), is_draining) in self.neighbors.iter_mut().zip(draining) {
+        for (link, neighbor) in self.neighbors.iter_mut() {
             let profile = &self.links[link];
-            let is_queue_ignored = self.federation.ignores_load || neighbor.silent_since.is_some() || is_draining;
+            let is_queue_ignored = self.federation.ignores_load
+                || neighbor.silent_since.is_some()
+                || now.get_seconds_since(neighbor.heard_again_at) <= OUTAGE_DRAIN_S;
             let (drain_s, queue_delay_s) =
                 if is_queue_ignored { (0.0, 0.0) } else { (profile.drain_s, profile.queue_delay_s) };
             neighbor.rate_share = if profile.is_dedicated() {

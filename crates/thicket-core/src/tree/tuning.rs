@@ -268,8 +268,6 @@ pub const MAX_SHORT_FADE_S: f64 = 90.0;
 pub const SHORT_FADE_FAILOVER_S: f64 = 150.0;
 /// Only the outages beyond this share of the time make such a link more expensive.
 pub const CHANCE_OUTAGE_SHARE: f64 = 0.2;
-/// Its queue does not count as congestion for this long after an outage.
-pub const SHORT_FADE_DRAIN_S: f64 = 240.0;
 /// At a hub, a link may be of the same kind as one with this share of its rate.
 pub const SIMILAR_RATE_SHARE: f64 = 0.7;
 
