@@ -18,6 +18,8 @@ pub struct BurstDemand {
     pub lead_s: f64,
     /// The bit set of the stations that only listen to the burst.
     pub standby_stations: u32,
+    /// The bit set of the children that are about to request what they have missed.
+    pub resuming_stations: u32,
     /// Including the repair symbols that protect them.
     pub live_symbols: usize,
     pub catch_up_symbols: usize,
@@ -57,6 +59,12 @@ impl Planner {
             // A station that grants the key to a hidden one would have no time left to join.
             for (class, heard_stations) in classes.iter_mut().zip(neighbors.list_reported_stations()) {
                 *class = u8::from(heard_stations & hidden_stations != 0).max(*class);
+            }
+        }
+        // Their requests would otherwise wait a cycle for a slot that holds them. An idle net has short cycles, and stays idle.
+        if demand.live_symbols + demand.catch_up_symbols > 0 && medium.config.budget.is_none() {
+            for station in list_stations(demand.resuming_stations & neighbors.get_other_stations()) {
+                classes[station] = classes[station].max(RESUMING_DEMAND_CLASS);
             }
         }
         let burst_s = divide_cycle(medium, &mut classes, demand, neighbors.get_feeding_stations(now, medium));

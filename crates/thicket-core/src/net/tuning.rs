@@ -47,6 +47,8 @@ pub const MIN_BURST_FRAMES: usize = 2;
 /// The longest that catch-up extends a cycle by, and how much longer if all children wait for it.
 pub const MAX_CATCH_UP_S: f64 = 30.0;
 pub const LAGGING_CATCH_UP_S: f64 = 50.0;
+/// A child that is about to request what it has missed has at least this demand class.
+pub const RESUMING_DEMAND_CLASS: u8 = 2;
 /// The time constant of the average traffic of a parent's stream, and of a child's, which has few messages.
 pub const TRAFFIC_MEMORY_S: f64 = 80.0;
 pub const CHILD_TRAFFIC_MEMORY_S: f64 = 400.0;

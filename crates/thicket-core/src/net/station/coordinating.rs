@@ -106,14 +106,16 @@ impl NetStation {
                 8.0 * self.medium.get_wire_bytes(2 * TYPICAL_HEADER_BYTES) as f64 / self.pacer.get_sustained_bps();
         }
         let rate = self.list_outbound().map(|outbound| outbound.get_rate(now)).sum();
+        let resuming_stations = source.find_awaited_stations(self.id);
         let demand = BurstDemand {
+            resuming_stations,
             delay_s: grant_s + pause_s + budget_s,
             lead_s,
-            standby_stations: self.neighbors.get_standby_stations(now, &self.medium, path)
-                & !source.find_awaited_stations(self.id),
+            standby_stations: self.neighbors.get_standby_stations(now, &self.medium, path) & !resuming_stations,
             live_symbols,
             catch_up_symbols,
-            lagging_share: self.estimate_lagging_share(source),
+            // A resumption takes several round trips of a cycle each.
+            lagging_share: if resuming_stations == 0 { self.estimate_lagging_share(source) } else { 0.0 },
             rate,
         };
         let start_s = round_up_to_unit(start_s - 1e-3);
