@@ -150,6 +150,7 @@ impl Downstream {
         self.outgoing.get_frontier_mut().named_logs.clear();
         self.outgoing.checkpoints.await_confirmation(station);
         self.outgoing.held_stations.values_mut().for_each(|stations| *stations &= !(1 << station));
+        self.outgoing.oldest_answer_counts[station] = 0;
         self.has_new_child = true;
         self.prices.take_if(|prices| *prices != Prices::default());
         self.children.update_rooms();

@@ -42,7 +42,7 @@ pub struct PositionRequest {
 
 impl Downstream {
     /// `heard` is the frontier of the stream that this station receives, or has received.
-    fn handle_clock(&mut self, view: &View, station: usize, clock: u32, heard: &Frontier) {
+    pub(super) fn handle_clock(&mut self, view: &View, station: usize, clock: u32, heard: &Frontier) {
         if clock.min(heard.get_clock()) > self.outgoing.get_frontier().get_clock() {
             self.merge_positions(view, heard.list_positions(), heard.get_clock());
         }
@@ -70,7 +70,7 @@ impl Downstream {
     }
 
     /// Asks the child that is furthest ahead for its positions, or else sends the children the names that they lack.
-    fn review_frontiers(&mut self, view: &View, net_bps: f64, timeout_s: f64) {
+    pub(super) fn review_frontiers(&mut self, view: &View, net_bps: f64, timeout_s: f64) {
         let (children, clock) = (&mut self.children.by_station, self.outgoing.get_frontier().get_clock());
         self.position_request.take_if(|request| {
             !children.get(&request.station).is_some_and(|child| child.frontier.was_asked)

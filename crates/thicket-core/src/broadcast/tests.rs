@@ -372,6 +372,35 @@ fn short_request_does_not_wait_for_long_one_of_another_station() {
 }
 
 #[test]
+fn catch_up_starts_with_oldest_messages_although_their_log_is_longest() {
+    let mut stream = Stream::new(41);
+    stream.store_normal_messages(1..41);
+    stream.outgoing.add_request(stream.log, &(20..41).into(), 0b10);
+    let id = LogId { origin: ServerId(1), incarnation: 1 };
+    let log = stream.node.logs.find_or_add_log(&mut stream.node.store, id, LogDescriptor::default());
+    let draft = Draft {
+        room: SHARED_ROOM,
+        kind: MessageKind::Text,
+        priority: Priority::Normal,
+        user: "amina".into(),
+        payload: vec![0].into(),
+    };
+    let message = Message {
+        sent_minute: MINUTE,
+        ..draft.into_message(MessageId { log: id, sequence: 1 }, 0, BUILTIN_TEXT_MODEL)
+    };
+    stream.node.logs.store_message(&mut stream.node.store, log, &Arc::new(message));
+    stream.outgoing.add_request(log, &(1..2).into(), 0b10);
+    let view = stream.node.get_view();
+    let bits = stream.outgoing.take_bits(&view, &|_, _| stream.rooms.clone(), usize::MAX);
+    let statements = stream.reader.read_statements(&view.config.federation, bits.bytes).unwrap();
+    let logs = statements
+        .iter()
+        .filter_map(|statement| if let Statement::Answer { log, .. } = statement { Some(*log) } else { None });
+    assert_eq!(Vec::from_iter(logs.take(5)), [LOG, LOG, LOG, id, LOG]);
+}
+
+#[test]
 fn station_that_lacks_least_gets_most_answers() {
     let mut stream = Stream::new(400);
     stream.store_normal_messages(1..400);
@@ -492,4 +521,30 @@ fn requested_answer_does_not_wait_for_all_optional_records() {
     stream.outgoing.requests_to_send.extend(std::iter::repeat_n(record, 100));
     stream.outgoing.take_bits(&stream.node.get_view(), &|_, _| stream.rooms.clone(), 2 * PART_BITS);
     assert!(stream.outgoing.requests.is_empty());
+}
+
+#[test]
+fn child_with_clock_of_another_stream_gets_all_changes_of_this_one() {
+    let Stream { mut node, log, rooms, mut reader, .. } = Stream::new(1);
+    let (view, mut downstream) = (node.get_view(), Downstream::new(Frontier::default(), 1200.0));
+    downstream.outgoing.get_frontier_mut().record_answer(view.logs[log].id, 5);
+    downstream.add_child(1);
+    downstream.handle_clock(&view, 1, 1, &Frontier::default());
+    downstream.review_frontiers(&view, 1200.0, 60.0);
+    let bits = downstream.outgoing.take_bits(&view, &|_, _| rooms.clone(), usize::MAX);
+    let statements = reader.read_statements(&view.config.federation, bits.bytes).unwrap();
+    assert!(matches!(statements[0], Statement::Item(NetItem::Position { log: LOG, end: 5, .. })));
+}
+
+#[test]
+fn start_keeps_open_position_of_archived_log() {
+    let (Node { mut logs, mut store, .. }, mut frontier) = (Node::new(), Frontier::default());
+    let (store, key): (&mut Store, _) = (&mut store, (NetId(0), Direction::Down));
+    let mut state = crate::log::LogState::default();
+    state.known_end = 5;
+    store.archive_log(LOG, &(state, crate::log::LogExtension::default()));
+    frontier.record_answer(LOG, 5);
+    frontier.save(key, store);
+    let loaded = Frontier::load(key, &StoredState::load(store).unwrap(), &mut logs, store).unwrap();
+    assert_eq!(loaded.compute_digest(), frontier.compute_digest());
 }

@@ -19,6 +19,9 @@ pub const MIN_BULK_LENGTH: u32 = 64;
 pub const STATION_TURN_BITS: usize = 1024;
 /// One in this many such turns goes round, and the others go to the station that lacks least.
 pub const ROUND_TURN_INTERVAL: usize = 4;
+/// A catch-up starts with the oldest messages: one for this many that remain, and at most the second number.
+pub const MESSAGES_PER_OLDEST_ANSWER: usize = 5;
+pub const MAX_OLDEST_ANSWERS: usize = 256;
 /// The most live messages that wait in memory for one stream.
 pub const MAX_QUEUE_LENGTH: usize = 2048;
 /// A run of filtered sequence numbers of this length is reported without waiting for the next message.

@@ -51,10 +51,15 @@ impl ClockOffsets {
         }
     }
 
+    /// Returns how long ago `message` was sent, whatever its origin's clock reads, if a live message of that origin has arrived.
+    pub fn estimate_age_s(&self, now: Instant, message: &Message) -> Option<f64> {
+        self.0.get(&message.id.log.origin).map(|offset| compute_offset_s(now, message) - offset.least_s)
+    }
+
     /// Returns the minute of this server's wall clock, or an earlier one if the clock of the origin of `message` is clearly behind that.
     pub fn estimate_origin_minute(&self, now: Instant, minute: u32, message: &Message) -> u32 {
-        let age_s = self.0.get(&message.id.log.origin).map(|offset| compute_offset_s(now, message) - offset.least_s);
-        let estimate = age_s.map(|age_s| (f64::from(message.sent_minute) + age_s / 60.0) as u32);
+        let estimate =
+            self.estimate_age_s(now, message).map(|age_s| (f64::from(message.sent_minute) + age_s / 60.0) as u32);
         estimate.filter(|estimate| minute.saturating_sub(*estimate) > MAX_CLOCK_ERROR_MINUTES).unwrap_or(minute)
     }
 }

@@ -25,6 +25,7 @@ use super::answers::LiveRange;
 use super::coding::ItemWriter;
 use super::frontier::Frontier;
 use super::tuning::*;
+use crate::config::MAX_NET_STATIONS;
 use crate::log::LogIndex;
 use crate::message::{Message, MessageId, Payload, Priority, ServerId, TYPICAL_MESSAGE_BITS};
 use crate::net::{Backlog, list_stations};
@@ -113,6 +114,8 @@ pub struct Outgoing {
     requested_logs: BTreeSet<LogIndex>,
     /// For the main stream and the catch-up stream.
     turns: [Turn; 2],
+    /// For each station: the answers since it joined that were chosen by their age.
+    pub oldest_answer_counts: [usize; MAX_NET_STATIONS],
     /// The logs that may have requested messages to search for urgent ones, and those in which some were found.
     unscanned_logs: BTreeSet<LogIndex>,
     urgent_logs: BTreeSet<LogIndex>,

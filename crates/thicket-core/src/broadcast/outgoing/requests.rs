@@ -41,13 +41,19 @@ pub struct Request {
     /// The numbers that have been searched for urgent messages, and those that were found and are not sent yet.
     pub(super) scanned: RangeSet,
     pub(super) urgent: RangeSet,
-    /// The numbers at which that search has found messages other than lineage records.
-    pub(super) messages: RangeSet,
+    /// The requested messages other than lineage records that the search has found, each with the minute at which it was sent.
+    pub(super) messages: BTreeMap<u32, u32>,
 }
 
 impl Request {
     pub fn get_sequences(&self, station: usize) -> Option<&RangeSet> {
         self.by_station.get(&station)
+    }
+
+    /// Lists the minutes of the messages that `station` has requested.
+    fn list_minutes(&self, station: usize) -> impl Iterator<Item = u32> {
+        let ranges = self.get_sequences(station).into_iter().flat_map(RangeSet::iter);
+        ranges.flat_map(|range| self.messages.range(range)).map(|(_, &minute)| minute)
     }
 
     fn get_stations(&self) -> u32 {
@@ -127,7 +133,7 @@ impl Outgoing {
         let position = self.writer.get_position();
         let station = self.choose_station(view, stations);
         if !self.write_requested_urgent(view, find_rooms, Some(station))
-            && let Some(log) = self.choose_requested_log(view, station)
+            && let Some(log) = self.choose_oldest_log(station).or_else(|| self.choose_requested_log(view, station))
         {
             self.write_next_answer(view, find_rooms, log, 1 << station);
         }
@@ -168,14 +174,28 @@ impl Outgoing {
         counts
     }
 
+    /// Returns the log with the oldest message that `station` has requested, during the first part of its catch-up. Those were on
+    /// their way when it left, and have waited longest.
+    fn choose_oldest_log(&mut self, station: usize) -> Option<LogIndex> {
+        let requests = self.requested_logs.iter().filter_map(|&log| Some((log, self.requests.get(&log)?)));
+        let ready = requests.filter(|(_, request)| request.ready_stations >> station & 1 == 1);
+        let answer_count = self.oldest_answer_counts[station];
+        if answer_count >= MAX_OLDEST_ANSWERS {
+            return None;
+        }
+        let counts = ready.clone().map(|(_, request)| request.list_minutes(station).take(MAX_OLDEST_ANSWERS).count());
+        if (answer_count + 1) * MESSAGES_PER_OLDEST_ANSWER > counts.sum() {
+            return None;
+        }
+        self.oldest_answer_counts[station] += 1;
+        ready.filter_map(|(log, request)| Some((request.list_minutes(station).next()?, log))).min().map(|(_, log)| log)
+    }
+
     /// A receiver shows an origin's new messages only after all older ones, so one log is finished before the next. The origins that
     /// hold back a live message go first, and those without a message last. Within each class the shortest log goes first.
     fn choose_requested_log(&self, view: &View, station: usize) -> Option<LogIndex> {
-        let has_messages = |log: &LogIndex| {
-            let request = self.requests.get(log);
-            let requested = request.and_then(|request| Some((request.get_sequences(station)?, &request.messages)));
-            requested.is_some_and(|(sequences, messages)| !sequences.get_intersection(messages).is_empty())
-        };
+        let has_messages =
+            |log| self.requests.get(log).is_some_and(|request| request.list_minutes(station).next().is_some());
         let get_rank = |&log: &LogIndex| {
             let request = self.requests.get(&log).filter(|request| request.ready_stations >> station & 1 == 1)?;
             let (sequences, origin) = (request.get_sequences(station)?, view.logs[log].id.origin);

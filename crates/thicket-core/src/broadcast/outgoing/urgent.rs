@@ -4,9 +4,15 @@ use super::{FindRooms, Outgoing, Transfer};
 use crate::broadcast::answers::{list_sequences, scan_window};
 use crate::broadcast::tuning::*;
 use crate::log::LogIndex;
-use crate::message::{MessageKind, Priority};
+use crate::message::{Message, MessageKind, Priority};
 use crate::range_set::OPEN_END;
 use crate::replication::View;
+
+/// Returns the minute of this server's wall clock at which `message` was sent.
+fn estimate_send_minute(view: &View, message: &Message) -> u32 {
+    let age_s = view.logs.clock_offsets.estimate_age_s(view.now, message);
+    age_s.map_or(message.sent_minute, |age_s| view.minute.saturating_sub((age_s / 60.0) as u32))
+}
 
 impl Outgoing {
     /// Searches the requested messages that have been stored since the last call.
@@ -32,7 +38,9 @@ impl Outgoing {
                     request.scanned.union_with(&filtered);
                     request.scanned.union_with(&list_sequences(&messages));
                     messages.retain(|message| message.kind != MessageKind::Lineage);
-                    request.messages.union_with(&list_sequences(&messages));
+                    request.messages.extend(
+                        messages.iter().map(|message| (message.id.sequence, estimate_send_minute(view, message))),
+                    );
                     messages.retain(|message| message.priority == Priority::Urgent);
                     request.urgent.union_with(&list_sequences(&messages));
                     self.urgent_logs.extend((!messages.is_empty()).then_some(log));

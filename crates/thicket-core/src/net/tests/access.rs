@@ -300,3 +300,35 @@ fn plan_follows_grant_at_200_bps_although_rival_coordinator_is_heard_in_every_cy
     let kinds = list_datagrams_with_rival_coordinator(200.0);
     assert!(kinds.starts_with(&[DatagramKind::Grant, DatagramKind::Plan]), "kinds={kinds:?}");
 }
+
+#[test]
+fn catch_up_lengthens_cycle_by_share_of_children_that_wait_for_it() {
+    let (medium, neighbors) = (Medium::new(&build_net_config()), Neighbors::new(0, STATION_COUNT));
+    let [short_s, long_s] = [0.0, 1.0].map(|lagging_share| {
+        let demand = BurstDemand { catch_up_symbols: 100_000, lagging_share, ..BurstDemand::default() };
+        Planner::default().plan_cycle(Instant::default(), &medium, &neighbors, 0.0, None, demand).cycle_s
+    });
+    assert!((45.0..55.0).contains(&(long_s - short_s)), "short_s={short_s} long_s={long_s}");
+}
+
+#[test]
+fn resuming_child_of_busy_net_gets_longer_slot() {
+    let (medium, neighbors) = (Medium::new(&build_net_config()), Neighbors::new(0, STATION_COUNT));
+    let classes = [0, 10].map(|live_symbols| {
+        let demand = BurstDemand { live_symbols, resuming_stations: 0b10, ..BurstDemand::default() };
+        Planner::default().plan_cycle(Instant::default(), &medium, &neighbors, 0.0, None, demand).layout.classes[1]
+    });
+    assert_eq!(classes, [0, 2]);
+}
+
+#[test]
+fn silent_relay_is_suspected_sooner_than_silent_coordinator() {
+    let (medium, start) = (Medium::new(&build_net_config()), Instant::default());
+    let verdicts = [None, Some(Report::default())].map(|report| {
+        let mut session = ParentSession::new(start, &medium, NetId(0), 0, 7);
+        session.handle_replies(1, &NetFrame { report, ..build_frame(0, 0, 0) }, (start, start), &mut Vec::new());
+        (1..=4).for_each(|turn| session.record_turn(start.add_seconds(30.0 * f64::from(turn)), &build_frame(1, 0, 0)));
+        session.is_suspect(start.add_seconds(120.0))
+    });
+    assert_eq!(verdicts, [false, true]);
+}
