@@ -106,7 +106,7 @@ A child now names the other stations' logs as soon as its digest matches. For a 
 
 ## Open, and next
 
-1. A returning child gets a name for each log, requests it, and gets the name again: 180 bits a log, which on a slow net equals the text. A parent that kept its frontier's last changes could push the difference unasked.
+1. [net-catch-up.md](net-catch-up.md) continues with the cost of a returning child.
 2. A joining child still empties the tables, and names are a tenth to a quarter of the text's bits. Lists of unreachable servers take a tenth of a stream at 100 bps, and could be sent as changes.
 3. Two slots a cycle for the busiest stations are untried. By calculation they save 3 s of the mean toward the parent. Shorter positions would save 2% of the airtime.
 4. The tail of `nets-chaos` and the dead relays are not traced, and capacity was not measured again. `thicket plan` still models one burst a cycle.
