@@ -139,7 +139,7 @@ impl Files {
             FileRecord::Request(file, ranges) => self.handle_request(now, store, source, file, &ranges),
             FileRecord::Answer(tag, answer) => {
                 let transfers = self.transfers.iter_mut().filter(|(file, _)| tag == (**file).into());
-                transfers.for_each(|(_, transfer)| transfer.handle_answer(source, answer));
+                transfers.for_each(|(_, transfer)| transfer.handle_answer(now, source, answer));
             }
             FileRecord::Probe(file) => {
                 if Content::load(store, file).is_complete() {
@@ -164,7 +164,7 @@ impl Files {
         } else if is_withdrawn(store, file.message) {
             self.outbox.push((source, FileRecord::Answer(file.into(), Availability::Missing)));
         } else if !self.can_relay(file) {
-            self.outbox.push((source, FileRecord::Answer(file.into(), Availability::Paused)));
+            self.outbox.push((source, FileRecord::Answer(file.into(), Availability::Busy)));
         } else {
             let transfer = self.open_transfer(now, store, file);
             let in_flight = transfer.demands.remove(&source).map(|demand| demand.in_flight).unwrap_or_default();
@@ -224,7 +224,7 @@ impl Files {
             }
             None => FileState::Remote,
             Some(Availability::Held | Availability::Relayed) => FileState::Fetching,
-            Some(Availability::Paused) => FileState::Paused,
+            Some(Availability::Paused | Availability::Busy) => FileState::Paused,
             Some(Availability::Unreachable) => FileState::Unreachable,
             Some(Availability::Missing) => FileState::Missing,
         };

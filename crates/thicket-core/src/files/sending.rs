@@ -18,6 +18,8 @@ use crate::wire::file::{CHUNK_HEADER_BITS, Chunk, FileRecord, MAX_CHUNK_BYTES};
 pub(super) struct LinkQueue {
     /// When a chunk needs a frame.
     due_at: Instant,
+    /// Until when a chunk waits for the recovery of messages. On a busy link, some message may always need that.
+    hold_ends_at: Instant,
     /// The number of each frame whose fate is unknown, and its chunk.
     sent_chunks: VecDeque<(u64, FileId, Range<u32>)>,
 }
@@ -96,7 +98,7 @@ impl Files {
                     && !demand.unsent.get_intersection(&transfer.content.stored).is_empty()
                     && routes.find_hop(*neighbor).is_some_and(|hop| !hop.is_paused)
                 {
-                    let queue = LinkQueue { due_at: Instant::NEVER, sent_chunks: VecDeque::new() };
+                    let queue = LinkQueue { due_at: Instant::NEVER, hold_ends_at: now, sent_chunks: VecDeque::new() };
                     let due_at = &mut self.link_queues.entry(link).or_insert(queue).due_at;
                     *due_at = if *due_at == Instant::NEVER { now } else { *due_at };
                 }
@@ -129,7 +131,9 @@ impl Files {
         let free_bytes = frame_bits.saturating_sub(frame.body.get_bit_count() + CHUNK_HEADER_BITS) / 8;
         let is_free = !(frame.has_content() || frame.has_hints() || frame.is_urgent_only)
             && free_bytes >= MIN_CHUNK_BYTES.min(range.len())
-            && links.can_send_background(now, link)
+            && links.is_responsive(link)
+            && links.is_budget_full(now, link)
+            && (now >= queue.hold_ends_at || !links.may_delay_recovery(now, link))
             && links.list_competing_links(link).all(|other| get_waiting_time(other) > now);
         if !is_free {
             return queue.due_at = now.add_seconds(BUSY_LINK_DELAY_S);
@@ -147,6 +151,7 @@ impl Files {
         let turn_s = (path.get_frame_overhead_bits() + frame.body.get_bit_count() as f64) / path.bps;
         let interval_s = if needs_pauses(links, link) { turn_s / HALF_DUPLEX_SHARE } else { 0.0 };
         (frame.is_closed, queue.due_at) = (true, now.add_seconds(interval_s));
+        queue.hold_ends_at = now.add_seconds(interval_s.max(turn_s) / MIN_HELD_SHARE);
         queue.sent_chunks.push_back((frame.number, file, range));
     }
 

@@ -109,9 +109,12 @@ impl Transfer {
         }
     }
 
-    pub fn handle_answer(&mut self, source: Neighbor, answer: Availability) {
+    pub fn handle_answer(&mut self, now: Instant, source: Neighbor, answer: Availability) {
         if let Some(supplier) = self.supplier.as_mut().filter(|supplier| supplier.neighbor == source) {
-            supplier.answer = answer;
+            if std::mem::replace(&mut supplier.answer, answer) != answer && answer == Availability::Busy {
+                (self.retry_at, self.retry_interval_s) =
+                    (now.add_seconds(BUSY_RETRY_INTERVAL_S), BUSY_RETRY_INTERVAL_S);
+            }
         }
         if answer != Availability::Held {
             self.holder.take_if(|holder| *holder == source);
@@ -207,8 +210,10 @@ impl Transfer {
                 } else if is_retry {
                     self.send_request(hop.neighbor, outbox);
                 }
-                let answer = self.supplier.map(|supplier| supplier.answer);
-                answer.filter(|answer| !answer.is_obtainable()).unwrap_or(Availability::Relayed)
+                match self.supplier.map(|supplier| supplier.answer) {
+                    Some(Availability::Busy) => Availability::Paused,
+                    answer => answer.filter(|answer| !answer.is_obtainable()).unwrap_or(Availability::Relayed),
+                }
             }
             None if origin == routes.server || self.faulty_supplier.is_some() => Availability::Missing,
             // The request stays with a silent supplier, since most silences are short.

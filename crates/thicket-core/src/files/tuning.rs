@@ -13,6 +13,8 @@ pub const ROUTE_CHANGE_DELAY_S: f64 = 120.0;
 /// A transfer without progress repeats its request and its probes after this time, which doubles up to the next.
 pub const FIRST_RETRY_INTERVAL_S: f64 = 600.0;
 pub const MAX_RETRY_INTERVAL_S: f64 = 86_400.0;
+/// The first of those intervals after a busy supplier's refusal.
+pub const BUSY_RETRY_INTERVAL_S: f64 = 30.0;
 /// An overheard transfer ends after this time without a chunk.
 pub const OVERHEARING_TIMEOUT_S: f64 = 1800.0;
 /// The most neighbours that one round of probes asks.
@@ -29,6 +31,8 @@ pub const MIN_CHUNK_BYTES: usize = 16;
 pub const MAX_ALLOWANCE_SHARE: f64 = 0.5;
 /// A lost message and its report can each wait for a chunk, so on a lossy link a chunk has only this share of the target length.
 pub const LOSSY_FRAME_SHARE: f64 = 0.7;
+/// Chunks that wait for the recovery of messages still get this share of their usual time.
+pub const MIN_HELD_SHARE: f64 = 0.25;
 /// The share of a half-duplex link's time that chunks take. The pauses are for the peer, which cannot interrupt them.
 pub const HALF_DUPLEX_SHARE: f64 = 0.5;
 /// The share of a net's budget that chunks may take.

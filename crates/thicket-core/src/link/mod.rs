@@ -147,14 +147,15 @@ impl Links {
         self[link].path.get_loss() >= MIN_NOTICEABLE_LOSS
     }
 
-    /// Returns whether a [background](FrameBuilder::is_background) frame would delay a message by no more than its own airtime.
-    /// It must not take the budget's burst, or come between a lost message and its resend.
-    pub fn can_send_background(&self, now: Instant, link: LinkId) -> bool {
-        let Link { path, pacer, session, .. } = &self[link];
-        session.as_ref().is_some_and(|session| {
-            session.is_responsive() && !(self.is_lossy(link) && session.may_need_recovery(path, now))
-        }) && pacer.is_budget_full(now)
-            && self.get_modem(link).is_none_or(|modem| modem.pacer.is_budget_full(now))
+    /// Returns whether a [background](FrameBuilder::is_background) frame could come between a lost message and its resend.
+    pub fn may_delay_recovery(&self, now: Instant, link: LinkId) -> bool {
+        let Link { path, session, .. } = &self[link];
+        self.is_lossy(link) && session.as_ref().is_some_and(|session| session.may_need_recovery(path, now))
+    }
+
+    /// See [`Pacer::is_budget_full`].
+    pub fn is_budget_full(&self, now: Instant, link: LinkId) -> bool {
+        self[link].pacer.is_budget_full(now) && self.get_modem(link).is_none_or(|modem| modem.pacer.is_budget_full(now))
     }
 
     /// Returns `link`, and the responsive links that share its modem.

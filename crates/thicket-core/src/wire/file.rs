@@ -19,8 +19,14 @@ const CHUNK_HINT_TYPE: u32 = 3;
 const TAG_BITS: u32 = 24;
 const LENGTH_BITS: u32 = 10;
 const SEQUENCE_ORDER: u32 = 8;
-const AVAILABILITIES: [Availability; 5] =
-    [Availability::Held, Availability::Relayed, Availability::Paused, Availability::Unreachable, Availability::Missing];
+const AVAILABILITIES: [Availability; 6] = [
+    Availability::Held,
+    Availability::Relayed,
+    Availability::Paused,
+    Availability::Unreachable,
+    Availability::Missing,
+    Availability::Busy,
+];
 
 /// The start of a file's hash. It names the file to a neighbour that has requested it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +47,8 @@ pub enum Availability {
     Paused,
     Unreachable,
     Missing,
+    /// It has too many transfers, and has not kept the request.
+    Busy,
 }
 
 impl Availability {

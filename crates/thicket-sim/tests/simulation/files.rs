@@ -1,5 +1,6 @@
 //! Files cross only the links toward the servers that request them, once, and behind all text.
 
+mod federation;
 mod text_delay;
 
 use rand::rngs::Xoshiro256PlusPlus;
@@ -32,11 +33,11 @@ struct Clients<'a> {
 
 impl<'a> Clients<'a> {
     fn start(scenario: &'a Scenario) -> Self {
-        Self::from_simulator(start_simulator(scenario))
+        Self::from_simulator(start_simulator(scenario), START_S - 100.0)
     }
 
-    fn from_simulator(mut simulator: Simulator<'a>) -> Self {
-        run_until_second(&mut simulator, START_S - 100.0);
+    fn from_simulator(mut simulator: Simulator<'a>, start_s: f64) -> Self {
+        run_until_second(&mut simulator, start_s);
         Self { simulator, room: RoomId::from_configured_index(ALL_NODES_ROOM), rng: SeedableRng::seed_from_u64(1) }
     }
 
@@ -425,7 +426,7 @@ fn file_of_a_scoped_log_crosses_relays_that_do_not_follow_it() {
     let simulator = Simulator::with_config_override(&scenario, build_options(), |config| {
         config.federation = Federation::clone(&config.federation).with_scoped_logs(4).into();
     });
-    let mut clients = Clients::from_simulator(simulator.unwrap());
+    let mut clients = Clients::from_simulator(simulator.unwrap(), START_S);
     clients.room = RoomId::from_configured_index(2);
     let posted = clients.post_file(5, PHOTO_BYTES);
     assert!(clients.simulator.get_node(10).unwrap().find_placement(posted.attachment.file.message.log).is_none());
@@ -453,4 +454,18 @@ fn requests_are_limited_and_a_relay_keeps_its_cache_within_its_size() {
     let count_bytes = |node| clients.list_chunks(node).iter().map(|chunk| chunk.bytes.len() as u64).sum::<u64>();
     assert!((MAX_FILE_CACHE_BYTES * 9 / 10..=MAX_FILE_CACHE_BYTES).contains(&count_bytes(1)), "{}", count_bytes(1));
     assert_eq!(count_bytes(2), (file_count * MAX_FILE_BYTES) as u64);
+}
+
+#[test]
+fn request_that_a_full_relay_has_refused_is_soon_repeated() {
+    let mut scenario = build_network(20_000, [(0, 1), (1, 2), (1, 3)]);
+    scenario.add_cut(START_S + 1.0, 60.0, 0);
+    let mut clients = Clients::start(&scenario);
+    let posted = Vec::from_iter((0..=MAX_FILE_REQUESTS).map(|_| clients.save_file(0, 500)));
+    clients.advance_time(100.0);
+    posted[1..].iter().for_each(|posted| clients.request_file(2, posted));
+    clients.advance_time(20.0);
+    clients.request_file(3, &posted[0]);
+    clients.wait_for_state(3, &posted[0], FileState::Paused, 20.0);
+    clients.wait_for_file(3, &posted[0], 300.0);
 }

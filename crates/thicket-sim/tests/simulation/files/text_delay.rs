@@ -48,7 +48,7 @@ impl Case {
             messages.push((at_s, receiver));
         }
         let options = SimulatorOptions { seed, ..build_options() };
-        let mut clients = Clients::from_simulator(Simulator::new(&scenario, options).unwrap());
+        let mut clients = Clients::from_simulator(Simulator::new(&scenario, options).unwrap(), START_S - 100.0);
         let mut files = Vec::from_iter((0..60).map(|_| clients.save_file(self.origin, MAX_FILE_BYTES)));
         let events = EventLog::attach_to(&mut clients.simulator);
         run_until_second(&mut clients.simulator, START_S + 90.0);
