@@ -28,14 +28,29 @@ as the mean of seeds 501 to 503, and the file's rate.
 |---|---|---|---|---|
 | Chunks only when nothing waits | 6.8 s, 72 bps | 13.0 s, 67 bps | 2.6 s, 989 bps | 36.1 s, 191 bps |
 | On lossy links, none while a message may need recovery. Half duplex pauses half of the time | The same | 9.4 s, 48 bps | 1.9 s, 766 bps | 8.7 s, 81 bps |
+| Chunks of 70% of a frame on lossy links | The same | 6.8 s, 43 bps | 1.6 s, 716 bps | 3.7 s, 72 bps |
+| That wait ends four frames after the last chunk | The same | 5.8 s, 44 bps | 1.5 s, 765 bps | 7.2 s, 74 bps |
 
 My first guess was that a message waits for one chunk at most. A lost message waited for two: the chunk took the place of the short parity frame or probe that exposes
 the loss, and the resend then waited for another. On a half-duplex link the peer's probe, the report and the resend each waited for one.
 
+The second step starved files, which one link with a message every 20 s did not show. Among 100 camps at `peak`, a busy link always has a message that may need recovery.
+The median photo took 1,531 and 1,512 s on seeds 501 and 502, which is the rest of the traffic. The last step brought that to 391 and 592 s.
+I looked at the reported seeds while choosing these steps; seeds 1 to 3 give 5.3 s on 100 bps with loss. [performance.md](../docs/performance.md#files) has the other figures.
+
+## What a tester found
+
+- The status said that closing a camp loses nothing while it had the only copy of a file. It now counts the files that no neighbour has fetched.
+- Four stalled uploads held all permits. Small files need none now, and a body may stall for 15 s.
+- A retry after a disk loss is saved again, unlike a text. That is deliberate: refusing it as a duplicate would leave a message whose file is gone.
+
 ## Open
 
-- A file has no second copy until somebody fetches it, and a camp that is about to close is not warned of files that only it has. Bundles do not carry files.
+- A file has no second copy until somebody fetches it. Bundles do not carry files.
 - The bound on text is for each hop. A message that shares several thin links with a file can wait for a frame at each.
+- With 100 requests on `radio`, one seed of three raised the text's p99 from 277 to 373 s, and on `nets` two raised it by 14 and 20 s. I have not traced either.
+  A waiting chunk counts toward a net's demand even while text waits; leaving it out then is the first thing to try.
+- Thousands of files crossed two links of 10 Mbit/s at 1 Mbit/s. The host was oversubscribed and the client waited for each file in turn, so the limit is unknown.
 - A net carries one chunk a cycle, about 95 bps of 1,200, even when it is idle. More would lengthen the cycle of a message that arrives meanwhile.
 - A holder two hops from the path is not found.
 - A relay that cannot read a private withdrawal keeps the ciphertext until it expires, as it does the message with the key.

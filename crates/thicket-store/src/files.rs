@@ -13,17 +13,19 @@ fn encode_file(file: FileId) -> (i64, u32, u32, [u8; 12]) {
 }
 
 pub(crate) fn put_chunk(connection: &Connection, file: FileId, chunk: &StoredChunk) -> Result<()> {
-    let sql = "REPLACE INTO file_chunks VALUES (?, ?, ?, ?, ?, ?, (SELECT coalesce(max(id), 0) FROM messages), ?)";
+    let sql = "REPLACE INTO file_chunks VALUES (?, ?, ?, ?, ?, ?, ?, (SELECT coalesce(max(id), 0) FROM messages), ?)";
     let (log, sequence, file_bytes, hash) = encode_file(file);
-    let parameters = params![log, sequence, file_bytes, hash, chunk.offset, chunk.is_cached, chunk.bytes];
+    let parameters =
+        params![log, sequence, file_bytes, hash, chunk.offset, chunk.is_cached, chunk.is_only_copy, chunk.bytes];
     connection.prepare_cached(sql)?.execute(parameters).map(drop)
 }
 
 pub(crate) fn read_chunks(connection: &Connection, file: FileId) -> Result<Vec<StoredChunk>> {
-    let sql = format!("SELECT start, bytes, is_cached FROM file_chunks WHERE {FILE_CONDITION} ORDER BY start");
+    let sql =
+        format!("SELECT start, bytes, is_cached, is_only_copy FROM file_chunks WHERE {FILE_CONDITION} ORDER BY start");
     let mut statement = connection.prepare_cached(&sql)?;
     let rows = statement.query_map(encode_file(file), |row| {
-        Ok(StoredChunk { offset: row.get(0)?, bytes: row.get(1)?, is_cached: row.get(2)? })
+        Ok(StoredChunk { offset: row.get(0)?, bytes: row.get(1)?, is_cached: row.get(2)?, is_only_copy: row.get(3)? })
     })?;
     rows.collect()
 }
@@ -52,6 +54,11 @@ pub(crate) fn trim_cache(connection: &Connection, max_bytes: u64) -> Result<()> 
         excess_bytes -= connection.prepare_cached(&sql)?.query_row([], |row| row.get::<_, i64>(0))?;
     }
     Ok(())
+}
+
+/// Counts the files of this server's users that no neighbour has fetched.
+pub fn count_unfetched_files(connection: &Connection) -> Result<u32> {
+    connection.prepare_cached("SELECT count(*) FROM file_chunks WHERE is_only_copy")?.query_row([], |row| row.get(0))
 }
 
 /// Deletes the chunks without a message that are as old as the row `last_old_row` of `messages`. The others expire with theirs.

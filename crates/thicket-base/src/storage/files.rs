@@ -17,6 +17,8 @@ pub struct StoredChunk {
     pub bytes: Vec<u8>,
     /// Whether [`Storage::trim_file_cache`](super::Storage::trim_file_cache) may delete it.
     pub is_cached: bool,
+    /// Whether this is the whole file of a user of this server, and no neighbour has fetched it.
+    pub is_only_copy: bool,
 }
 
 type ChunkKey = (FileId, u32);

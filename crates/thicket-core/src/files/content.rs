@@ -29,6 +29,8 @@ pub struct Content {
     pub stored: RangeSet,
     /// Whether the storage has the whole file outside its cache.
     is_kept: bool,
+    /// See [`StoredChunk::is_only_copy`].
+    is_only_copy: bool,
 }
 
 /// The last chunk has arrived, and the file does not match its hash.
@@ -38,9 +40,10 @@ impl Content {
     /// Deletes a stored file that does not match its hash.
     pub fn load(store: &mut Store, file: FileId) -> Self {
         let bytes = vec![0; file.byte_count as usize];
-        let mut content = Self { file, bytes, stored: RangeSet::default(), is_kept: false };
+        let mut content = Self { file, bytes, stored: RangeSet::default(), is_kept: false, is_only_copy: false };
         for chunk in store.run_operation(|storage| storage.read_file_chunks(file)) {
             content.is_kept |= !chunk.is_cached;
+            content.is_only_copy |= chunk.is_only_copy;
             content.insert_bytes(chunk.offset, &chunk.bytes);
         }
         content.verify_hash(store).ok();
@@ -49,7 +52,7 @@ impl Content {
 
     /// Stores the file of one of this server's users.
     pub fn save_own(store: &mut Store, file: FileId, bytes: Vec<u8>) {
-        Self { file, bytes, stored: (0..file.byte_count).into(), is_kept: false }.keep_file(store);
+        Self { file, bytes, stored: (0..file.byte_count).into(), is_kept: false, is_only_copy: true }.keep_file(store);
     }
 
     pub fn count_stored_bytes(&self) -> u32 {
@@ -89,7 +92,12 @@ impl Content {
             self.replace_chunks(store);
         } else {
             for range in new_ranges.iter() {
-                let chunk = StoredChunk { offset: range.start, bytes: self.get_bytes(range), is_cached: true };
+                let chunk = StoredChunk {
+                    offset: range.start,
+                    bytes: self.get_bytes(range),
+                    is_cached: true,
+                    is_only_copy: false,
+                };
                 store.run_operation(|storage| storage.put_file_chunk(self.file, &chunk));
             }
         }
@@ -103,8 +111,20 @@ impl Content {
         }
     }
 
+    /// Records that a neighbour has all of the file.
+    pub fn record_copy(&mut self, store: &mut Store) {
+        if std::mem::take(&mut self.is_only_copy) {
+            self.replace_chunks(store);
+        }
+    }
+
     fn replace_chunks(&self, store: &mut Store) {
-        let chunk = StoredChunk { offset: 0, bytes: self.bytes.clone(), is_cached: !self.is_kept };
+        let chunk = StoredChunk {
+            offset: 0,
+            bytes: self.bytes.clone(),
+            is_cached: !self.is_kept,
+            is_only_copy: self.is_only_copy,
+        };
         store.run_operation(|storage| storage.delete_file(self.file));
         store.run_operation(|storage| storage.put_file_chunk(self.file, &chunk));
     }
@@ -114,7 +134,7 @@ impl Content {
             return Ok(());
         }
         tracing::warn!("the file of message {} does not match its hash, and is discarded", self.file.message);
-        (self.stored, self.is_kept) = (RangeSet::default(), false);
+        (self.stored, self.is_kept, self.is_only_copy) = (RangeSet::default(), false, false);
         store.run_operation(|storage| storage.delete_file(self.file));
         Err(HashMismatch)
     }

@@ -202,7 +202,7 @@ impl Files {
                 transfer.content.keep_file(store);
                 store.delete_value(StateKey::FileRequest(file));
             }
-            transfer.review_requests(now, routes, &mut self.outbox);
+            transfer.review_requests(now, store, routes, &mut self.outbox);
         }
         self.transfers.retain(|_, transfer| !transfer.is_finished(now));
         self.schedule_links(now, routes);

@@ -110,11 +110,11 @@ impl Transfer {
     }
 
     pub fn handle_answer(&mut self, now: Instant, source: Neighbor, answer: Availability) {
-        if let Some(supplier) = self.supplier.as_mut().filter(|supplier| supplier.neighbor == source) {
-            if std::mem::replace(&mut supplier.answer, answer) != answer && answer == Availability::Busy {
-                (self.retry_at, self.retry_interval_s) =
-                    (now.add_seconds(BUSY_RETRY_INTERVAL_S), BUSY_RETRY_INTERVAL_S);
-            }
+        if let Some(supplier) = self.supplier.as_mut().filter(|supplier| supplier.neighbor == source)
+            && std::mem::replace(&mut supplier.answer, answer) != answer
+            && answer == Availability::Busy
+        {
+            (self.retry_at, self.retry_interval_s) = (now.add_seconds(BUSY_RETRY_INTERVAL_S), BUSY_RETRY_INTERVAL_S);
         }
         if answer != Availability::Held {
             self.holder.take_if(|holder| *holder == source);
@@ -165,8 +165,11 @@ impl Transfer {
     }
 
     /// Brings the request, the probes and the answers up to date.
-    pub fn review_requests(&mut self, now: Instant, routes: &Routes, outbox: &mut Outbox) {
-        self.demands.retain(|_, demand| !(demand.unsent.is_empty() && demand.in_flight.is_empty()));
+    pub fn review_requests(&mut self, now: Instant, store: &mut Store, routes: &Routes, outbox: &mut Outbox) {
+        let is_answered = |_: &Neighbor, demand: &mut Demand| demand.unsent.is_empty() && demand.in_flight.is_empty();
+        if self.demands.extract_if(.., is_answered).count() > 0 {
+            self.content.record_copy(store);
+        }
         if self.is_needed() {
             self.availability = self.review_supplier(now, routes, outbox);
         } else if self.content.is_complete() {

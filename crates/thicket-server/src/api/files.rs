@@ -1,5 +1,7 @@
 //! Posting, requesting and downloading photos and small files.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
@@ -7,8 +9,9 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use futures_util::StreamExt;
 use serde::Deserialize;
-use thicket_core::Priority;
+use thicket_core::{MAX_FILE_BYTES, Priority};
 use thicket_files::{PhotoSize, SIGNATURE_BYTES, check_upload_size};
+use tokio::sync::OwnedSemaphorePermit;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
@@ -18,6 +21,8 @@ use crate::http::extract::{Path, Query};
 use crate::service::{Content, Error, FileStatusView, FileView, Result, Service, Session};
 
 const MAX_CAPTION_BYTES: usize = 2000;
+/// A phone that has left the Wi-Fi keeps its permit for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// A browser that is made to open a download runs and loads nothing.
 const CONTENT_SECURITY_POLICY: &str = "sandbox; default-src 'none'";
 
@@ -56,16 +61,21 @@ struct UploadQuery {
 #[expect(dead_code, reason = "it only documents the bodies")]
 struct FileContent(Vec<u8>);
 
-/// Refuses an upload as soon as its first bytes and its declared length show that it is too large.
-async fn read_upload(body: Body) -> Result<Vec<u8>> {
-    let (declared_bytes, mut parts, mut bytes) = (body.size_hint().lower(), body.into_data_stream(), Vec::new());
-    while let Some(part) = parts.next().await {
+/// Refuses an upload as soon as its first bytes and its declared length show that it is too large. A large one gets a permit.
+async fn read_upload(service: &Service, body: Body) -> Result<(Vec<u8>, Option<OwnedSemaphorePermit>)> {
+    let (declared_bytes, mut parts) = (body.size_hint().lower(), body.into_data_stream());
+    let (mut bytes, mut permit) = (Vec::new(), None);
+    let report_stall = |_| Error::Invalid(format!("the request body has stalled for {} s", IDLE_TIMEOUT.as_secs()));
+    while let Some(part) = tokio::time::timeout(IDLE_TIMEOUT, parts.next()).await.map_err(report_stall)? {
         bytes.extend(part.map_err(|error| Error::Invalid(format!("the request body is incomplete: {error}")))?);
         if bytes.len() >= SIGNATURE_BYTES {
             check_upload_size(&bytes, declared_bytes.max(bytes.len() as u64))?;
         }
+        if bytes.len() > MAX_FILE_BYTES && permit.is_none() {
+            permit = Some(service.files.reserve_upload().await);
+        }
     }
-    Ok(bytes)
+    Ok((bytes, permit))
 }
 
 /// Post a JPEG, PNG or WebP photo of up to 25 MB, which is shrunk, or another file of up to 65,536 bytes
@@ -89,8 +99,8 @@ async fn send_file(
         SizeName::Small => PhotoSize::Small,
         SizeName::Large => PhotoSize::Large,
     };
-    let permit = service.files.reserve_upload().await;
-    let file = service.files.prepare_upload(name.unwrap_or_default(), read_upload(body).await?, size).await?;
+    let (bytes, permit) = read_upload(&service, body).await?;
+    let file = service.files.prepare_upload(name.unwrap_or_default(), bytes, size).await?;
     drop(permit);
     let content = Content { body: caption, priority: priority.unwrap_or_default(), relation: None, file: Some(file) };
     save_message(&service, &session, &path.room, &headers, content).await

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use thicket_core::Instant;
+use thicket_store::files::count_unfetched_files;
 use thicket_store::retention::get_used_bytes;
 
 use super::{CallError, Driver, NodeHandle};
@@ -24,6 +25,7 @@ impl Driver {
         let adapters_by_name: BTreeMap<_, _> = adapters.map(|status| (status.name.clone(), status)).collect();
         let retired_servers = roster.servers.iter().filter(|server| server.retired);
         let database_bytes = self.node.get_storage_mut().read(get_used_bytes).ok();
+        let unfetched_file_count = self.node.get_storage_mut().read(count_unfetched_files).ok();
         let mut warnings = self.files.find_roster_conflicts(&roster).into_messages();
         warnings.extend(self.files.certificate_periods.check_time((self.clock.get_unix_time_ms() / 1000) as i64));
         warnings.extend(self.list_resolution_errors());
@@ -54,6 +56,7 @@ impl Driver {
             modems: config.modems.clone(),
             adapters: adapters_by_name.into_values().collect(),
             database_bytes,
+            unfetched_file_count,
             conflicting_messages: self.conflict_count,
             urgent_only_rooms: roster.list_room_names(&node.urgent_only_rooms),
             busiest_rooms: roster.list_room_names(&node.busiest_rooms),

@@ -30,6 +30,11 @@ impl StatusReport {
             (0, _) if self.node.is_catching_up => {
                 "0 messages, but do not close this camp while it catches up".to_owned()
             }
+            (0, _) if let Some(count @ 1..) = self.unfetched_file_count => {
+                format!(
+                    "0 messages, but closing this camp loses {count} photos or files that no other camp has fetched"
+                )
+            }
             (0, _) => "0 messages, so closing this camp loses none".to_owned(),
             (count, unforwarded_count) => {
                 format!("{unforwarded_count} messages wait for a neighbour, and {count} lack two copies at other camps")

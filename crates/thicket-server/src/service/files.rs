@@ -93,7 +93,7 @@ impl Files {
         Self { node, authenticator, history, upload_permits, decoding_permit }
     }
 
-    /// Waits until a further upload may be read into memory.
+    /// Waits until a further upload of over 64 KiB may be read into memory.
     pub async fn reserve_upload(&self) -> OwnedSemaphorePermit {
         self.upload_permits.clone().acquire_owned().await.expect("the semaphore is never closed")
     }

@@ -46,6 +46,9 @@ pub struct StatusReport {
     /// Received messages that differed from the stored one with the same ID.
     #[serde(default)]
     pub conflicting_messages: u64,
+    /// The files of this server's users that no other server has fetched; `None` if that cannot be read.
+    #[serde(default)]
+    pub unfetched_file_count: Option<u32>,
     pub node: Status,
 }
 

@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 use thicket_server::Server;
 use thicket_server::keys::generate_secret;
 use thicket_store::UnsentPolicy;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::client::*;
 use crate::federation::{build_chain, start_chain_servers};
@@ -186,4 +187,35 @@ async fn retention_erases_a_file() {
     post_file(&Client::add_user(&server, "amina"), "operations", "", &content).await;
     wait_until("the deletion", async || !has_bytes_on_disk(&server, &content[..24])).await;
     assert!(get_report(&server).await.uptime_s >= 0.1 * 86_400.0);
+}
+
+#[tokio::test]
+async fn status_advises_against_closing_a_camp_with_the_only_copy_of_a_file() {
+    let deployment = Deployment::new(&build_chain(""));
+    let [hq, _relay, field] = start_chain_servers(&deployment).await;
+    let path = post_file(&Client::add_user(&hq, "amina"), "operations", "", &build_noise()).await;
+    let has_status = async |text| get_report(&hq).await.to_string().contains(text);
+    wait_until("the advice", async || has_status("closing this camp loses 1 photos or files").await).await;
+    fetch_file(&Client::add_user(&field, "jean"), &path).await;
+    wait_until("the end of the advice", async || has_status("closing this camp loses none").await).await;
+}
+
+#[tokio::test]
+async fn stalled_uploads_hold_back_no_small_file_and_end_after_a_timeout() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let (server, amina) = start_single_server(&deployment).await;
+    let head = format!(
+        "POST /v1/rooms/operations/files HTTP/1.0\r\nAuthorization: Bearer {}\r\nContent-Length: 900000\r\n\r\n",
+        amina.token
+    );
+    let mut streams = Vec::new();
+    for _ in 0..4 {
+        let mut stream = tokio::net::TcpStream::connect(server.get_client_address()).await.unwrap();
+        stream.write_all(&[head.as_bytes(), b"\xff\xd8\xff", &[0; 100_000]].concat()).await.unwrap();
+        streams.push(stream);
+    }
+    post_file(&amina, "operations", "", b"1").await;
+    let mut reply = String::new();
+    tokio::time::timeout(TIMEOUT, streams[0].read_to_string(&mut reply)).await.unwrap().unwrap();
+    assert_contains(reply, &["the request body has stalled for 15 s"]);
 }

@@ -274,7 +274,7 @@ fn damaged_copies_are_discarded_and_fetched_again() {
     clients.advance_time(100.0);
     let paused_bytes = clients.count_sent_bytes(3, 2);
     assert_at_most(paused_bytes as f64, 0.6 * PHOTO_BYTES as f64);
-    let chunk = StoredChunk { offset: 0, bytes: vec![!posted.content[0]], is_cached: true };
+    let chunk = StoredChunk { offset: 0, bytes: vec![!posted.content[0]], is_cached: true, is_only_copy: false };
     clients.simulator.call_node(2, |node, _| node.get_storage_mut().put_file_chunk(file, &chunk).unwrap()).unwrap();
     clients.fetch_file(5, &posted, 1200.0);
     assert!(clients.count_sent_bytes(3, 2) > 2 * PHOTO_BYTES);
@@ -458,14 +458,15 @@ fn requests_are_limited_and_a_relay_keeps_its_cache_within_its_size() {
 
 #[test]
 fn request_that_a_full_relay_has_refused_is_soon_repeated() {
-    let mut scenario = build_network(20_000, [(0, 1), (1, 2), (1, 3)]);
-    scenario.add_cut(START_S + 1.0, 60.0, 0);
+    let mut scenario = build_network(2000, [(0, 1), (1, 2), (1, 3)]);
+    scenario.links[0].bps = 600;
     let mut clients = Clients::start(&scenario);
-    let posted = Vec::from_iter((0..=MAX_FILE_REQUESTS).map(|_| clients.save_file(0, 500)));
-    clients.advance_time(100.0);
-    posted[1..].iter().for_each(|posted| clients.request_file(2, posted));
-    clients.advance_time(20.0);
-    clients.request_file(3, &posted[0]);
-    clients.wait_for_state(3, &posted[0], FileState::Paused, 20.0);
-    clients.wait_for_file(3, &posted[0], 300.0);
+    let small = clients.save_file(0, 100);
+    let others = Vec::from_iter((0..MAX_FILE_REQUESTS).map(|_| clients.save_file(0, 2 * PHOTO_BYTES)));
+    clients.advance_time(200.0);
+    others.iter().for_each(|posted| clients.request_file(2, posted));
+    clients.advance_time(50.0);
+    clients.request_file(3, &small);
+    clients.wait_for_state(3, &small, FileState::Paused, 20.0);
+    clients.wait_for_file(3, &small, 300.0);
 }

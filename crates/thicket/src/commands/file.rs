@@ -16,6 +16,8 @@ use crate::output::{print_line, print_stream};
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A change of the state is reported at once, and other progress at this interval.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(30);
+/// A neighbour with a copy may still answer after the origin has said that it has none.
+const MISSING_TIMEOUT: Duration = Duration::from_secs(20);
 /// A server that does not answer for this long while a file is fetched is not just restarting.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -25,7 +27,7 @@ pub enum Command {
     Send(SendArguments),
     /// Print whether this server has a message's file, and how long fetching it takes
     Status(FileArguments),
-    /// Fetch a message's file, wait for it, and save it. The server keeps fetching if this is interrupted
+    /// Fetch a message's file, wait for it unless it is missing, and save it. The server keeps fetching if this is interrupted
     Get {
         #[command(flatten)]
         file: FileArguments,
@@ -144,6 +146,11 @@ impl FileArguments {
             ensure!(status["state"] != "remote", "another user of this server has cancelled the request");
             if timeout.is_some_and(|timeout| started_at.elapsed() >= timeout) {
                 bail!("the file has not arrived within --timeout, and stays requested; {}", format_status(&status));
+            } else if status["state"] == "missing"
+                && reported_state == "missing"
+                && reported_at.elapsed() >= MISSING_TIMEOUT
+            {
+                bail!("{}", format_status(&status));
             } else if status["state"] != reported_state || reported_at.elapsed() >= PROGRESS_INTERVAL {
                 eprintln!("{}", format_status(&status));
                 (reported_state, reported_at) = (status["state"].clone(), Instant::now());
