@@ -38,6 +38,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [fast-links.md](fast-links.md) | Urgent messages behind a backlog, a hub's restart, better links, swinging rates and exchanged devices |
 | [bundles.md](bundles.md) | Messages in a sealed file, and what a courier has to know |
 | [radio.md](radio.md) | Half-duplex radios and their physical limit |
+| [connected-modems.md](connected-modems.md) | On-demand links, and when a modem dials and hangs up |
 | [modem-profiles.md](modem-profiles.md) | The timing of real modems, and nets on them |
 | [sbd.md](sbd.md) | Iridium SBD: a link on which every message is billed |
 | [radio-nets.md](radio-nets.md) | Turns, repair, takeover, hidden stations and catch-up on a shared frequency |

@@ -70,8 +70,7 @@ one, since the TNC may need it.
 
 Links and nets now open and close at run time, so the closed enum of UDP and KISS became the trait `Modem`. Devices with a byte stream share a queue, the reconnection and the
 status, and implement only `Protocol::run_connection`. The feedback is that queue: a driver takes a frame when its modem can transmit it, discards what has become outdated,
-and counts the frames that the modem reports as transmitted. The core still predicts when a frame ends. A connected modem or a mailbox fits as another `Protocol`, but will need the core
-to wait for that feedback, and to leave out parity, timed resends and probes. Neither is built.
+and counts the frames that the modem reports as transmitted. The core still predicts when a frame ends. [Connected modems](connected-modems.md) came later.
 
 Measured on real `ardopcf` (e27af04), with two modems on the simulated audio channel:
 

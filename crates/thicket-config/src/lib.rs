@@ -1,5 +1,6 @@
 //! The settings of links, modems and nets. A server's configuration and a scenario both contain them.
 
+mod dial;
 mod hours;
 mod link;
 mod mailbox;
@@ -8,6 +9,7 @@ mod rate;
 mod text;
 mod udp;
 
+pub use dial::{BATCH_RANGE_S, CHECK_INTERVAL_RANGE_S, DialConfig, DialDriver};
 pub use hours::{Hours, SECONDS_PER_DAY};
 pub use link::*;
 pub use mailbox::*;

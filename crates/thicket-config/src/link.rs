@@ -9,8 +9,8 @@ use thicket_core::{Budget, Key, OnDemand, ServerId};
 
 use super::rate::deserialize_bps;
 use super::{
-    DirectIpConfig, Hours, MailboxConfig, SBD_DOWNLINK_MTU_BYTES, SBD_UPLINK_MTU_BYTES, SbdConfig, UdpConfig,
-    is_default,
+    DialConfig, DirectIpConfig, Hours, MailboxConfig, SBD_DOWNLINK_MTU_BYTES, SBD_UPLINK_MTU_BYTES, SbdConfig,
+    UdpConfig, is_default,
 };
 
 pub const DEFAULT_FRAME_OVERHEAD_BYTES: u32 = 28;
@@ -110,6 +110,7 @@ pub struct LinkConfig {
     pub kiss: Option<KissConfig>,
     pub sbd: Option<SbdConfig>,
     pub direct_ip: Option<DirectIpConfig>,
+    pub dial: Option<Box<DialConfig>>,
 }
 
 impl LinkConfig {
@@ -134,12 +135,13 @@ impl LinkConfig {
             kiss: None,
             sbd: None,
             direct_ip: None,
+            dial: None,
         }
     }
 
     /// Returns whether the link may share its frequency with voice.
     pub fn is_radio(&self) -> bool {
-        self.kiss.is_some() || self.half_duplex.is_some()
+        self.kiss.is_some() || self.dial.is_some() || self.half_duplex.is_some()
     }
 
     /// Returns whether the link is a UDP path whose rate no HF or narrowband modem has.
@@ -156,7 +158,8 @@ impl LinkConfig {
     }
 
     pub fn get_serial_path_mut(&mut self) -> Option<&mut PathBuf> {
-        self.kiss.as_mut().map(|kiss| &mut kiss.serial).or(self.sbd.as_mut().map(|sbd| &mut sbd.serial))?.as_mut()
+        let path = self.kiss.as_mut().map(|kiss| &mut kiss.serial).or(self.sbd.as_mut().map(|sbd| &mut sbd.serial));
+        path.or(self.dial.as_mut().map(|dial| &mut dial.serial))?.as_mut()
     }
 
     /// Returns the settings of a link on which each datagram is billed, as on every link with `sbd` or `direct_ip`.
@@ -177,7 +180,8 @@ impl LinkConfig {
             peer_public_key,
             keep_alive: self.udp.as_ref().and_then(|udp| Duration::try_from_secs_f64(udp.keep_alive_s?).ok()),
             bps: self.bps.into(),
-            latency: Duration::from_millis(self.latency_ms.into()),
+            latency: Duration::from_millis(self.latency_ms.into())
+                + self.dial.as_deref().map(DialConfig::get_typical_delay).unwrap_or_default(),
             jitter: self.jitter,
             frame_overhead_bytes: self.frame_overhead_bytes as usize,
             mtu_bytes: self.get_mtu_bytes() as usize,
@@ -188,7 +192,8 @@ impl LinkConfig {
             modem: modems.iter().position(|modem| Some(&modem.name) == self.modem.as_ref()),
             on_demand: self
                 .get_mailbox()
-                .map(|mailbox| OnDemand { idle_timeout: Duration::from_secs(mailbox.check_in_s.into()) }),
+                .map(|mailbox| OnDemand { idle_timeout: Duration::from_secs(mailbox.check_in_s.into()) })
+                .or(self.dial.as_ref().map(|dial| OnDemand { idle_timeout: dial.get_check_interval() })),
             mailbox: self.get_mailbox().map(MailboxConfig::to_core_config),
         }
     }

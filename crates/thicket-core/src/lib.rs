@@ -5,6 +5,7 @@
 mod admission;
 mod broadcast;
 mod bundle;
+pub mod dialing;
 mod durability;
 mod engine;
 mod event;

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 /// From the top. A module may import only those of later layers.
 const CORE_LAYERS: &[&[&str]] = &[
     &["lib", "fuzzing"],
+    &["dialing"],
     &["node_bundles", "node_config", "node_files", "node_forms", "node_on_demand", "node_rooms"],
     &["node"],
     &["engine"],

@@ -43,6 +43,7 @@ impl Run {
             match output {
                 Output::Arrival(arrival) => self.arrivals.push(arrival),
                 Output::Transmission(transmission) => self.transmissions.push(transmission),
+                Output::Modem(report) => panic!("no link has dial, but got {report:?}"),
             }
         }
         self

@@ -6,6 +6,7 @@ use std::path::{self, Path};
 
 use anyhow::{Context, Result};
 use serde_json::json;
+use thicket_server::config::DialConfig;
 use thicket_server::provision::planning::{Hours, LinkPlanning, SECONDS_PER_DAY};
 use thicket_server::provision::{self, FederationFile};
 
@@ -15,8 +16,8 @@ use thicket_sim::generator::{
 };
 use thicket_sim::input::parse_json;
 use thicket_sim::scenario::{
-    Budget, Fade, Fault, FaultKind, Link, NameIndex, Net, Node, NodeFault, NodeSelector, Position, Room, Scenario,
-    ScenarioNames, convert_us_to_seconds,
+    Budget, Dial, Fade, Fault, FaultKind, Link, NameIndex, Net, Node, NodeFault, NodeSelector, Position, Room,
+    Scenario, ScenarioNames, convert_us_to_seconds,
 };
 
 /// The room of all camps that a file without rooms gets.
@@ -58,8 +59,9 @@ impl FederationModel {
         let mut model = Self { topology, traffic: TrafficPlan::default(), schedules: Vec::new() };
         file.list_active_camps().try_for_each(|camp| model.add_camp(camp, directory))?;
         let names = ScenarioNames::new(&model.topology).nodes;
-        for (link, ends) in file.list_active_links() {
-            model.add_link(link, ends, &names).with_context(|| format!("link {}", link.get_name()))?;
+        let links = Vec::from_iter(file.list_active_links().map(|(link, _)| link));
+        for ((link, ends), dial) in file.list_active_links().zip(list_dials(&links)) {
+            model.add_link(link, ends, dial, &names).with_context(|| format!("link {}", link.get_name()))?;
         }
         for net in &file.nets {
             model.add_net(net, &names).with_context(|| format!("net {}", net.name))?;
@@ -133,9 +135,15 @@ impl FederationModel {
     }
 
     /// Converts through JSON, since a link has the same fields in both formats.
-    fn add_link(&mut self, link: &provision::Link, ends: [&provision::Camp; 2], names: &NameIndex) -> Result<()> {
+    fn add_link(
+        &mut self,
+        link: &provision::Link,
+        ends: [&provision::Camp; 2],
+        dial: Option<Dial>,
+        names: &NameIndex,
+    ) -> Result<()> {
         let [a, b] = [&link.a, &link.b].map(|name| names.resolve_name("an end", name).expect("both ends are active"));
-        let mut fields = json!({ "name": link.get_name(), "a": a, "b": b, "loss": link.loss });
+        let mut fields = json!({ "name": link.get_name(), "a": a, "b": b, "loss": link.loss, "dial": dial });
         let [a_keep_alive_s, b_keep_alive_s] = FederationFile::get_keep_alive_intervals_s(link, ends);
         (fields["a_keep_alive_s"], fields["b_keep_alive_s"]) = (json!(a_keep_alive_s), json!(b_keep_alive_s));
         link.settings
@@ -232,6 +240,34 @@ impl FederationModel {
             self.topology.rooms.push(room);
         }
     }
+}
+
+/// Returns the model of each of `links` that has connected modems. Links that share a modem, directly or not, share a frequency.
+fn list_dials(links: &[&provision::Link]) -> Vec<Option<Dial>> {
+    let (mut dials, mut modems) = (Vec::<Option<Dial>>::new(), Vec::<(&String, DialConfig, usize)>::new());
+    for (index, link) in links.iter().enumerate() {
+        let ends = Vec::from_iter(
+            [&link.a, &link.b].into_iter().filter_map(|camp| Some((camp, link.find_dial(camp)?, index))),
+        );
+        let is_shared = |modem: &&(&String, DialConfig, usize)| {
+            ends.iter().any(|end| end.0 == modem.0 && end.1.has_same_device(&modem.1))
+        };
+        let joined = Vec::from_iter(
+            modems.iter().filter(is_shared).filter_map(|modem| Some(dials[modem.2].as_ref()?.frequency.clone())),
+        );
+        for dial in dials.iter_mut().flatten().filter(|dial| joined.contains(&dial.frequency)) {
+            dial.frequency = link.get_name();
+        }
+        // Both ends of a scenario's link have the same settings.
+        dials.push((!ends.is_empty()).then(|| Dial {
+            frequency: link.get_name(),
+            batch_s: ends.iter().filter_map(|end| end.1.batch_s).reduce(f64::max),
+            check_interval_s: ends.iter().filter_map(|end| end.1.check_interval_s).reduce(f64::min),
+            ..Dial::default()
+        }));
+        modems.extend(ends);
+    }
+    dials
 }
 
 /// Returns the periods before `end_s` that are outside `hours`. Midnight is at the end of the warm-up.

@@ -203,7 +203,7 @@ impl Plan<'_> {
             [name.to_owned(), p50, p99, worst, timely, format_count(refused_count), bytes]
         };
         let note = "The same links and messages, on the first seed. The full mesh sends one copy to each camp. It gets Thicket's \
-                    compression, an ideal transport without headers, keep-alives or collisions, and no off hours.";
+                    compression, an ideal transport without headers, keep-alives, calls or collisions, and no off hours.";
         let timely_heading = format!("within {TIMELY_LIMIT_S} s");
         let header = ["design", "p50", "p99", "worst camp p99", &timely_heading, "refused", "bytes a delivery"];
         let rows = [("Thicket", &comparison.thicket), ("full mesh", &comparison.full_mesh)].map(build_row);

@@ -258,3 +258,19 @@ fn upgrades_the_bottleneck_of_each_failing_camp_in_one_run() {
     assert_eq!(combined.as_ref().unwrap().failing_camp_count, 0);
     assert!(plan.format_advice().contains(&joint_changes[0]), "{}", plan.format_advice());
 }
+
+#[test]
+fn dialled_links_that_share_a_modem_share_its_frequency() {
+    let format_link = |a: &str, b: &str, port: u16| {
+        let [a_dial, b_dial] =
+            [a, b].map(|camp| format!("{{ driver = 'vara', address = 'X{camp}', tcp = '127.0.0.1:{port}' }}"));
+        format!("{{ a = '{a}', b = '{b}', bps = 1000, latency_ms = 500, a_dial = {a_dial}, b_dial = {b_dial} }}")
+    };
+    let links = [("port", "hq", 1), ("hub", "clinic", 1), ("hq", "hub", 1), ("port", "clinic", 3)];
+    let text = format!("{CAMPS}links = [{}]", links.map(|(a, b, port)| format_link(a, b, port)).join(", "));
+    let directory = TempDir::new().unwrap();
+    build_planner(&text, 0.01).compute_verdict(directory.path()).unwrap();
+    let scenario = Scenario::load(&directory.path().join("scenario.json")).unwrap();
+    let frequencies = Vec::from_iter(scenario.links.into_iter().map(|link| link.dial.unwrap().frequency));
+    assert_eq!(frequencies, ["hq-hub", "hq-hub", "hq-hub", "port-clinic"]);
+}

@@ -38,6 +38,8 @@ pub use links::ardop::fuzzing::check_ardop_streams;
 #[cfg(fuzzing)]
 pub use links::at::fuzzing::check_at_stream;
 #[cfg(fuzzing)]
+pub use links::dial::fuzzing::check_dial_streams;
+#[cfg(fuzzing)]
 pub use links::kiss::fuzzing::{check_ax25_header, check_kiss_stream};
 #[cfg(fuzzing)]
 pub use links::sbd::fuzzing::check_sbd_input;

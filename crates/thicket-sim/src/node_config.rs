@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use thicket_config::{LinkConfig, ModemConfig, NetConfig, SBD_DOWNLINK_MTU_BYTES};
+use thicket_config::{DialConfig, LinkConfig, ModemConfig, NetConfig, SBD_DOWNLINK_MTU_BYTES};
 use thicket_core::directory::{Access, Description, RoomSeed, Roster, RosterServer};
 use thicket_core::{Config, ConfigError, Federation, Key, RoomId, ServerId, Station, derive_public_key, plan_layout};
 
@@ -145,6 +145,20 @@ pub fn build_link_config(scenario: &Scenario, node: usize, link: &Link) -> LinkC
         modem: scenario.nodes[node].find_modem(link).and(link.modem.clone()),
         budget: link.budget,
         half_duplex: link.half_duplex,
+        dial: link.dial.as_ref().map(|dial| {
+            Box::new(DialConfig {
+                address: format_callsign(node),
+                peer_address: format_callsign(link.get_peer(node)),
+                batch_s: dial.batch_s,
+                check_interval_s: dial.check_interval_s,
+                ..DialConfig::default()
+            })
+        }),
         ..LinkConfig::new(&link.name, &scenario.nodes[link.get_peer(node)].name, link.bps, link.latency_ms)
     }
+}
+
+/// Returns the address of the connected modems of `node`.
+pub fn format_callsign(node: usize) -> String {
+    format!("N{node:02}")
 }

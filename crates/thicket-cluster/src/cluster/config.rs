@@ -4,7 +4,7 @@
 
 use std::net::SocketAddr;
 
-use thicket_server::config::{LinkConfig, NetConfig, ServerConfig, TextConfig, UdpConfig};
+use thicket_server::config::{NetConfig, ServerConfig, TextConfig, UdpConfig};
 use thicket_server::keys::ServerKey;
 use thicket_server::roster::{Roster, RosterRoom, RosterServer};
 
@@ -42,12 +42,16 @@ pub fn build_server_config(
 ) -> ServerConfig {
     let links =
         scenario.links.iter().enumerate().filter(|(_, link)| link.get_ends().contains(&node) && link.net.is_none());
-    let links = links.map(|(index, link)| LinkConfig {
-        udp: Some(UdpConfig {
-            keep_alive_s: link.get_keep_alive_s(node),
-            ..UdpConfig::new(address, proxies.get_peer_address(index, node))
-        }),
-        ..build_link_config(scenario, node, link)
+    let links = links.map(|(index, link)| {
+        let (mut config, remote) = (build_link_config(scenario, node, link), proxies.get_peer_address(index, node));
+        match &mut config.dial {
+            Some(dial) => dial.tcp = Some(remote),
+            None => {
+                config.udp =
+                    Some(UdpConfig { keep_alive_s: link.get_keep_alive_s(node), ..UdpConfig::new(address, remote) })
+            }
+        }
+        config
     });
     let media = Media::new(scenario);
     let nets = media.list_nets(node).into_iter().map(|net| NetConfig {

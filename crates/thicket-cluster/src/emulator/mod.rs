@@ -2,6 +2,7 @@
 
 mod clock;
 pub mod control;
+mod dial;
 mod proxies;
 mod socket;
 #[cfg(test)]
@@ -16,8 +17,10 @@ use anyhow::{Result, anyhow};
 use serde::{Deserialize, Serialize};
 
 pub use clock::ScenarioClock;
+use dial::ModemInput;
 pub use proxies::{Endpoint, Proxies, raise_open_file_limit};
 use socket::ReceivedDatagram;
+use thicket_core::dialing::MAX_TOKEN_BYTES;
 use thicket_sim::fault_schedule::{FaultPhase, FaultSchedule, FaultStep};
 pub use thicket_sim::lag::{LagHistogram, LagSummary};
 use thicket_sim::link_model::{ChannelAccess, LinkModel, Output, Transmission};
@@ -38,6 +41,18 @@ pub struct Offer {
     pub from: usize,
     pub bytes: usize,
     pub fingerprint: u32,
+}
+
+impl Offer {
+    fn new(time_us: u64, link: usize, from: usize, datagram: &[u8]) -> Self {
+        Self {
+            time_us,
+            link,
+            from,
+            bytes: datagram.len(),
+            fingerprint: thicket_server::testing::get_fingerprint(datagram),
+        }
+    }
 }
 
 /// What the emulator observed since the previous call of [`Emulator::take_observations`].
@@ -221,6 +236,7 @@ fn forward_datagrams(mut poll: mio::Poll, state: &Mutex<State>) -> Result<()> {
         for (token, datagram) in datagrams {
             state.unroutable_datagrams += u64::from(state.route_datagram(token, datagram).is_none());
         }
+        state.serve_dial_modems(clock.get_now_us());
         state.advance_model(clock.get_now_us());
         state.complete_until_us = poll_start_us;
         if let Some(tunnel) = &mut state.options.tunnel {
@@ -241,10 +257,30 @@ impl State {
                     self.unroutable_datagrams += u64::from(!self.options.proxies.deliver_arrival(&arrival));
                     self.lag.add_sample(arrival.time_us, self.options.clock.get_now_us());
                 }
+                Output::Modem(report) => {
+                    self.options.proxies.dial_modems.deliver_report(self.links.get_links(), report)
+                }
                 Output::Transmission(frame) => self.transmissions.extend(self.options.is_recording.then_some(frame)),
             }
         }
         self.model_time_us
+    }
+
+    /// Their sockets are read at each iteration and wake nothing, since a call's steps take seconds.
+    fn serve_dial_modems(&mut self, time_us: u64) {
+        for input in self.options.proxies.dial_modems.read_inputs() {
+            let time_us = self.advance_model(time_us);
+            match input {
+                ModemInput::Request { frequency, node, request } => {
+                    self.links.request_modem(time_us, frequency, node, request)
+                }
+                ModemInput::Frame { link, from, frame } => {
+                    let is_recorded = self.options.is_recording && frame.len() > MAX_TOKEN_BYTES;
+                    self.offers.extend(is_recorded.then(|| Offer::new(time_us, link, from, &frame)));
+                    self.offer_frame(time_us, link, from, frame);
+                }
+            }
+        }
     }
 
     /// Offers a datagram to its link. Returns `None` if its sender is unknown or the tunnel did not accept it.
@@ -265,15 +301,7 @@ impl State {
         // The transmission of a net's frame refers to its offer by the model's time.
         let time_us =
             if self.links.get_links()[link].net.is_some() { time_us.max(self.model_time_us) } else { time_us };
-        if *is_recording {
-            self.offers.push(Offer {
-                time_us,
-                link,
-                from,
-                bytes: datagram.payload.len(),
-                fingerprint: thicket_server::testing::get_fingerprint(&datagram.payload),
-            });
-        }
+        self.offers.extend(is_recording.then(|| Offer::new(time_us, link, from, &datagram.payload)));
         let is_routed = match proxies.get_endpoint(self.links.get_links()[link].get_peer(from)) {
             Endpoint::Remote(host) => tunnel.as_ref()?.send_frame(host, link, &datagram.payload),
             _ => true,

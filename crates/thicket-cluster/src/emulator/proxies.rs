@@ -11,6 +11,7 @@ use anyhow::{Context, Result, bail};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use rustc_hash::FxHashMap;
 
+use super::dial::DialModems;
 use super::socket::TimestampingSocket;
 use thicket_sim::link_model::Arrival;
 use thicket_sim::scenario::{Media, Medium, Scenario};
@@ -36,6 +37,7 @@ pub struct Proxies {
     proxies: Vec<Proxy>,
     /// The proxy that a local node uses for a link, by (link, node).
     proxy_indexes: FxHashMap<(usize, usize), usize>,
+    pub(super) dial_modems: DialModems,
     endpoints: Vec<Endpoint>,
     nodes_by_fixed_address: FxHashMap<SocketAddr, usize>,
     learned_addresses: FxHashMap<usize, SocketAddr>,
@@ -76,12 +78,23 @@ impl Proxies {
             let socket = TimestampingSocket::bind(offset_port(first_address, index)?)?;
             proxies.push(Proxy { socket, links_by_sender, learned_sender });
         }
-        Ok(Self { proxies, proxy_indexes, endpoints, nodes_by_fixed_address, learned_addresses: FxHashMap::default() })
+        let dial_modems = DialModems::bind(scenario, &endpoints, first_address.ip())?;
+        Ok(Self {
+            proxies,
+            proxy_indexes,
+            dial_modems,
+            endpoints,
+            nodes_by_fixed_address,
+            learned_addresses: FxHashMap::default(),
+        })
     }
 
-    /// Returns the address at which the local `node` reaches the other end of `link`, or the net of `link`.
+    /// Returns the address at which the local `node` reaches the other end of `link`, or the net of `link`. With `dial`, it
+    /// is the command port of the node's modem.
     pub fn get_peer_address(&self, link: usize, node: usize) -> SocketAddr {
-        self.proxies[self.proxy_indexes[&(link, node)]].socket.address
+        self.dial_modems
+            .find_address(link, node)
+            .unwrap_or_else(|| self.proxies[self.proxy_indexes[&(link, node)]].socket.address)
     }
 
     pub(super) fn get_endpoint(&self, node: usize) -> Endpoint {
@@ -109,7 +122,10 @@ impl Proxies {
     }
 
     /// Returns false if the receiver is local and the datagram could not be sent to it.
-    pub(super) fn deliver_arrival(&self, arrival: &Arrival) -> bool {
+    pub(super) fn deliver_arrival(&mut self, arrival: &Arrival) -> bool {
+        if self.dial_modems.deliver_arrival(arrival) {
+            return true;
+        }
         let destination = match self.endpoints[arrival.to] {
             Endpoint::Fixed(address) => Some(address),
             Endpoint::Learned => self.learned_addresses.get(&arrival.to).copied(),
@@ -139,7 +155,7 @@ fn group_links(
     endpoints: &[Endpoint],
 ) -> BTreeMap<ProxyTarget, FxHashMap<usize, usize>> {
     let mut groups: BTreeMap<_, FxHashMap<_, _>> = BTreeMap::new();
-    for (link_index, link) in scenario.links.iter().enumerate() {
+    for (link_index, link) in scenario.links.iter().enumerate().filter(|(_, link)| link.dial.is_none()) {
         for sender in link.get_ends().into_iter().filter(|&node| !matches!(endpoints[node], Endpoint::Remote(_))) {
             let mut targets =
                 (0..).map(|parallel_index| ProxyTarget::Node { node: link.get_peer(sender), parallel_index });

@@ -152,6 +152,7 @@ impl NetFlooding {
                     self.stations.entry((frame.net, frame.from)).or_default().buffered_frame_count -= 1;
                     self.offer_batch(network, (frame.net, frame.from));
                 }
+                Output::Modem(_) => {}
                 Output::Arrival(arrival) if arrival.is_duplicate || arrival.is_corrupted => {}
                 Output::Arrival(arrival) => {
                     let batch = &mut self.batches[self.frame_batches[arrival.frame_id as usize]];

@@ -141,7 +141,13 @@ impl Engine {
             );
             match neighbor {
                 Neighbor::Link(link) if self.forest.has_neighbor(link) => {
-                    self.links.enqueue_record(link, Record::Optional { kind: LINK_FILE_KIND, body: record.encode() });
+                    let position = self
+                        .links
+                        .enqueue_record(link, Record::Optional { kind: LINK_FILE_KIND, body: record.encode() });
+                    // An advisory record would wait for a call with another reason.
+                    if self.links[link].is_on_demand() && !self.links[link].is_mailbox() {
+                        self.links[link].expedite_records(position);
+                    }
                 }
                 Neighbor::Link(_) => {}
                 Neighbor::Net(peer) => {

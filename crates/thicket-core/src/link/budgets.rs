@@ -209,8 +209,10 @@ impl Links {
     pub fn is_waiting_for_allowance(&self, now: Instant, link: LinkId) -> bool {
         let times = self.get_allowance_times(link);
         now < times.upkeep_at.max(times.frame_at)
-            || (self[link].path.is_peer_paced.contains(&true) || self[link].is_on_demand())
+            || (self[link].path.is_peer_paced.contains(&true) || self[link].is_mailbox())
                 && !self.is_processed(link, self.get_last_position(link))
+            || self[link].is_on_demand()
+                && self[link].session.as_ref().is_some_and(|session| session.control.needs_acknowledgement())
     }
 
     /// Returns whether an allowance of `link` may soon have no bytes even for an expedited record.

@@ -191,6 +191,10 @@ impl Channel {
         (self.get_latency_us(link) * factor).round() as u64
     }
 
+    pub(super) fn draw_duration_us(&mut self, range_us: Range<u64>) -> u64 {
+        self.rng.random_range(range_us)
+    }
+
     /// Flips one bit of `datagram` with probability `corrupt`, and returns whether it did.
     pub(super) fn draw_corruption(&mut self, link: &Link, datagram: &mut [u8]) -> bool {
         let is_corrupted = link.corrupt > 0.0 && !datagram.is_empty() && self.rng.random_bool(link.corrupt);

@@ -11,8 +11,10 @@ impl LinkModel {
             // A collision on a net is decided only at the end of the frame.
             let wire_bytes = if link.net.is_some() { 0 } else { link.get_wire_bytes(0) };
             let airtime_us = compute_serialization_us(wire_bytes, channel.degradation.bps.unwrap_or(link.bps));
+            // A connected modem answers its program at once.
+            let delay_us = if link.dial.is_some() { 0 } else { airtime_us + channel.get_min_delay_us(link) };
             for node in link.get_ends() {
-                lookaheads_us[node] = lookaheads_us[node].min(airtime_us + channel.get_min_delay_us(link));
+                lookaheads_us[node] = lookaheads_us[node].min(delay_us);
             }
         }
         lookaheads_us

@@ -171,6 +171,8 @@ impl OfferMeters {
         let wire_bytes = link.get_wire_bytes(bytes);
         let transmitter = media.find_transmitter(links, medium, from).expect("the sender is attached to the medium");
         self.get_meters(medium)[transmitter].record_offer(time_us, wire_bytes, link.bps, link.budget, &mut violations);
+        // A connected modem reports its buffer, and that paces the sender.
+        violations.exceeds_line_rate &= link.dial.is_none();
         let modem_index = nodes[from].find_modem(link);
         if let Some(modem_index) = modem_index {
             let (modem, meter) = (&nodes[from].modems[modem_index], &mut self.by_modem[from][modem_index]);

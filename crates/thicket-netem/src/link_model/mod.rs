@@ -4,6 +4,7 @@
 //! the time that [`LinkModel::poll_timeout`] returns. Times are in microseconds and must not decrease between calls.
 //! Nodes, links and nets are indexes into the scenario.
 
+mod calls;
 mod channel;
 mod fade;
 mod faults;
@@ -22,12 +23,17 @@ use slab::Slab;
 
 use crate::event_queue::EventQueue;
 use crate::scenario::{FaultKind, Link, MICROSECONDS_PER_SECOND, Media, Medium, Node, Scenario, ValidationError};
+use calls::Calls;
+pub use calls::{ModemEvent, ModemReport, ModemRequest, list_frequencies};
 use channel::Channel;
 pub use channel::LinkCounters;
 pub use meter::{Offer, OfferMeters, OfferViolations};
 use modem::SharedModem;
 use net::NetChannel;
 pub use net::{ChannelAccess, NetCounters, Transmission};
+
+/// The events of connected modems follow all others of their time.
+const CALL_EVENT_RANK: u64 = u64::MAX;
 
 /// Returns the time that `wire_bytes` take at `bps`, rounded down so that a sender paced at `bps` builds no backlog.
 pub fn compute_serialization_us(wire_bytes: u64, bps: u32) -> u64 {
@@ -87,6 +93,7 @@ impl Arrival {
 pub enum Output {
     Arrival(Arrival),
     Transmission(Transmission),
+    Modem(ModemReport),
 }
 
 /// The result of an offer, for the driver's records. A node must not learn it.
@@ -107,6 +114,8 @@ pub enum DropReason {
     BufferOverflow,
     /// `loss`, `bit_error_rate` or `fade`.
     Loss,
+    /// The link has `dial`, and no call.
+    NoCall,
 }
 
 #[derive(Clone)]
@@ -141,6 +150,7 @@ pub struct LinkModel {
     /// By link.
     mailboxes: BTreeMap<usize, mailbox::MailboxState>,
     report_count: u64,
+    calls: Calls,
     /// Indexed by node, then like [`Node::modems`].
     modems: Vec<Vec<SharedModem>>,
     meters: OfferMeters,
@@ -173,6 +183,7 @@ impl LinkModel {
                 .map(|index| (index, Default::default()))
                 .collect(),
             report_count: 0,
+            calls: Calls::new(links),
             nets: nets.map(|(net, members)| NetChannel::new(net, members, links, &mut seed_rng)).collect(),
             modems: nodes
                 .iter()
@@ -221,6 +232,9 @@ impl LinkModel {
             _ if violations.exceeds_mtu => Some(DropReason::ExceedsMtu),
             _ if violations.exceeds_budget && self.meters.enforces_budgets => Some(DropReason::ExceedsBudget),
             Medium::Link(link) if self.links[link].mailbox.is_some() => self.enqueue_mailbox_frame(link, frame).err(),
+            Medium::Link(link) if self.links[link].dial.is_some() => {
+                (!self.enqueue_call_frame(link, frame)).then_some(DropReason::NoCall)
+            }
             Medium::Link(link_index) => self.transmit_frame(link_index, frame).err(),
             Medium::Net(net) => self.enqueue_net_frame(net, frame).err(),
         };
@@ -238,12 +252,16 @@ impl LinkModel {
 
     /// Returns the time of the next event, and its rank among the events of that time.
     pub fn peek_event(&self) -> Option<(u64, u64)> {
-        self.net_events.peek_key().into_iter().chain(self.arrivals.peek_key()).min()
+        let call_key = self.calls.get_next_time_us().map(|time_us| (time_us, CALL_EVENT_RANK));
+        self.net_events.peek_key().into_iter().chain(self.arrivals.peek_key()).chain(call_key).min()
     }
 
     /// Processes the event of [`Self::peek_event`], which need not have an output.
     pub fn process_event(&mut self) -> Option<Output> {
-        if self.peek_event() == self.arrivals.peek_key() {
+        let key = self.peek_event();
+        if key?.1 == CALL_EVENT_RANK {
+            return self.process_call_event();
+        } else if key == self.arrivals.peek_key() {
             let (time_us, key) = self.arrivals.pop()?;
             return self.complete_arrival(time_us, key).map(Output::Arrival);
         }
@@ -293,6 +311,9 @@ impl LinkModel {
         if link.net != previous.net {
             let (name, net, expected) = (&link.name, &link.net, &previous.net);
             return Err(ValidationError(format!("net of link {name:?} is {net:?}, expected {expected:?}")));
+        }
+        if link.dial != previous.dial {
+            return Err(ValidationError(format!("dial of link {:?} cannot be changed", link.name)));
         }
         if link.fade != previous.fade {
             self.channels[link_index].set_fade(link.fade);

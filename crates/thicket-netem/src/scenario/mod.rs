@@ -18,7 +18,7 @@ use std::path::PathBuf;
 pub use fault::{Fault, FaultKind, LinkDegradation, NodeFault, NodeSelector};
 pub use names::{NameIndex, ScenarioNames};
 pub use net::{Media, Medium, Net, NetMembers, PERSISTENCE_RANGE, SLOT_RANGE_MS};
-pub use topology::{Budget, Fade, HalfDuplex, Link, Modem, Node, Position, Room, RoomUser};
+pub use topology::{Budget, Dial, Fade, HalfDuplex, Link, Modem, Node, Position, Room, RoomUser};
 pub use validation::ValidationError;
 pub use workload::{Action, ActionKind, MAX_BODY_BYTES, PresenceStatus, Priority};
 

@@ -55,6 +55,41 @@ pub struct Fade {
     pub mean_duration_s: f64,
 }
 
+/// Makes a link one between connected modems. The defaults are those measured on Mercury.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Dial {
+    /// Each node has one modem for all its links with this value, and only one of all those links has a call at a time.
+    pub frequency: String,
+    /// From the start of a request that is answered until both ends are connected.
+    pub connect_s: f64,
+    pub disconnect_s: f64,
+    /// A modem holds its requests back for this long after it has heard the callee dial or answer another station.
+    pub hold_s: f64,
+    /// Whether the modems at both ends report that the frequency is in use.
+    pub busy_detector: bool,
+    /// As in a server's configuration.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub batch_s: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub check_interval_s: Option<f64>,
+}
+
+impl Default for Dial {
+    fn default() -> Self {
+        let (batch_s, check_interval_s) = (None, None);
+        Self {
+            frequency: String::new(),
+            connect_s: 8.5,
+            disconnect_s: 7.5,
+            hold_s: 195.0,
+            busy_detector: true,
+            batch_s,
+            check_interval_s,
+        }
+    }
+}
+
 /// A link between nodes `a` and `b`. Each value applies to each direction.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -113,6 +148,8 @@ pub struct Link<NodeId = usize> {
     /// Makes it a link over Iridium SBD, whose modem is at `b`. `loss` is then the probability that a transfer or a ring alert fails.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mailbox: Option<MailboxConfig>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dial: Option<Dial>,
     /// The longest silence of each end, as for a server behind a NAT.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub a_keep_alive_s: Option<f64>,
@@ -145,6 +182,7 @@ impl<NodeId> Link<NodeId> {
             modem: None,
             net: None,
             mailbox: None,
+            dial: None,
             a_keep_alive_s: None,
             b_keep_alive_s: None,
         }
@@ -185,6 +223,7 @@ impl<NodeId> Link<NodeId> {
             modem: self.modem.clone(),
             net: self.net.clone(),
             mailbox: self.mailbox,
+            dial: self.dial.clone(),
             a_keep_alive_s: self.a_keep_alive_s,
             b_keep_alive_s: self.b_keep_alive_s,
         }

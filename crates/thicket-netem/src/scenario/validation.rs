@@ -44,6 +44,7 @@ impl Scenario {
         check_names("rooms", self.rooms.iter().map(|room| &room.name))?;
         check_list("nodes", &self.nodes, check_node)?;
         check_list("links", &self.links, |link| check_link(link, &self.nodes).and(self.check_net_name(link)))?;
+        check_parallel_dials(&self.links)?;
         let nets = self.nets.iter().zip(Media::new(self).nets);
         check_list("nets", nets, |(net, members)| self.check_net(net, &members))?;
         check_list("rooms", &self.rooms, |room| match room.created_at_s {
@@ -244,7 +245,35 @@ fn check_link(link: &Link, nodes: &[Node]) -> Result<(), String> {
             return Err("mailbox is set, so the link cannot have net, modem or half_duplex".to_owned());
         }
     }
+    check_dial(link)?;
     check_budget(link.budget)
+}
+
+fn check_dial(link: &Link) -> Result<(), String> {
+    let Some(dial) = &link.dial else { return Ok(()) };
+    if link.net.is_some() || link.modem.is_some() || link.budget.is_some() || link.mailbox.is_some() {
+        return Err("dial is set, so the link cannot have net, modem, budget or mailbox".to_owned());
+    }
+    check_range("dial.connect_s", dial.connect_s, TIME_RANGE_S)?;
+    check_range("dial.hold_s", dial.hold_s, TIME_RANGE_S)?;
+    check_range("dial.disconnect_s", dial.disconnect_s, TIME_RANGE_S)?;
+    dial.batch_s.map_or(Ok(()), |value| check_range("dial.batch_s", value, thicket_config::BATCH_RANGE_S))?;
+    dial.check_interval_s
+        .map_or(Ok(()), |value| check_range("dial.check_interval_s", value, thicket_config::CHECK_INTERVAL_RANGE_S))
+}
+
+/// A call names its peer and not its link.
+fn check_parallel_dials(links: &[Link]) -> Result<(), String> {
+    let mut names = std::collections::BTreeMap::new();
+    for (link, dial) in links.iter().filter_map(|link| Some((link, link.dial.as_ref()?))) {
+        if let Some(other) = names.insert((&dial.frequency, link.a.min(link.b), link.a.max(link.b)), &link.name) {
+            return Err(format!(
+                "links {other:?} and {:?} join the same nodes, so dial.frequency must differ",
+                link.name
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// Checks that `link` has the values of `other` in the fields that all links of a net share.

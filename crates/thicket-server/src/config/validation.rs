@@ -4,6 +4,7 @@ use super::resolve::{validate_link, validate_net};
 use super::sbd_validation::check_sbd_adapter;
 use super::udp_validation::check_udp_values;
 use super::{LinkConfig, NetConfig, ServerConfig};
+use crate::links::dial;
 use crate::links::kiss::Route;
 use crate::problems::Problems;
 
@@ -41,7 +42,7 @@ impl ServerConfig {
         problems.check_names("links", self.links.iter().map(|link| &link.name));
         for (index, link) in self.links.iter().enumerate() {
             let mut link_problems = self.find_link_problems(link);
-            if !check_sbd_adapter(link, &self.links[..index], &mut link_problems) {
+            if link.dial.is_some() || !check_sbd_adapter(link, &self.links[..index], &mut link_problems) {
                 check_adapter(link, &self.links[..index], &mut link_problems);
             }
             if let Some(udp) = link.udp.as_ref().filter(|udp| udp.remote.is_none()) {
@@ -169,6 +170,12 @@ fn check_frame_sizes(sizes: [u32; 3], problems: &mut Problems) {
 /// Checks that `link` has one adapter, and that its datagrams can be told from those of `earlier_links`.
 fn check_adapter(link: &LinkConfig, earlier_links: &[LinkConfig], problems: &mut Problems) {
     match (&link.udp, &link.kiss) {
+        (None, None) if link.dial.is_some() && link.get_mailbox().is_none() => {
+            check_dial(link, earlier_links, problems)
+        }
+        _ if link.dial.is_some() => {
+            problems.add_problem("exactly one of udp, kiss, dial, sbd and direct_ip must be set".to_owned())
+        }
         (Some(udp), None) => check_udp_values(udp, earlier_links.iter().flat_map(|other| &other.udp), problems),
         (None, Some(kiss)) => {
             let Some(route) = problems.record_error("kiss", Route::new(kiss)) else { return };
@@ -184,5 +191,27 @@ fn check_adapter(link: &LinkConfig, earlier_links: &[LinkConfig], problems: &mut
             }
         }
         _ => problems.add_problem("exactly one of udp and kiss must be set".to_owned()),
+    }
+}
+
+fn check_dial(link: &LinkConfig, earlier_links: &[LinkConfig], problems: &mut Problems) {
+    link.dial.iter().for_each(|config| drop(problems.record_error("dial", dial::Settings::new(config))));
+    problems.check_value(
+        link.budget.is_none(),
+        "budget",
+        link.budget,
+        "unset with dial, since the modem repeats bytes uncounted",
+    );
+    problems.check_value(
+        link.modem.is_none(),
+        "modem",
+        &link.modem,
+        "unset with dial, since links on one device take turns anyway",
+    );
+    for other in earlier_links {
+        problems.record_error(
+            format_args!("dial conflicts with link {:?}", other.name),
+            dial::Settings::check_shared_modem(link, other),
+        );
     }
 }

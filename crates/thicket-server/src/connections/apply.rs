@@ -33,6 +33,17 @@ pub(crate) fn apply_entry(
                     .with_context(|| describe_missing(&link.name))?
                     .apply_to_sbd(sbd);
             }
+            if let Some(dial) = &mut link.dial {
+                // A radio's further link has the same address.
+                let others =
+                    config.links.iter().filter_map(|other| Some((other.name != link.name, other.dial.as_ref()?)));
+                let others = others.filter(|(is_other, other)| {
+                    other.driver == dial.driver && (!is_other || other.address == dial.address)
+                });
+                let current = others.min_by_key(|(is_other, _)| *is_other).map(|(_, other)| Device::from_dial(other));
+                devices.get(&link.name).or(current.as_ref()).into_iter().for_each(|device| device.apply_to_dial(dial));
+                ensure!(dial.get_tcp_address().is_some() || dial.serial.is_some(), describe_missing(&link.name));
+            }
             match index {
                 Some(index) => config.links[index] = link,
                 None => config.links.push(link),

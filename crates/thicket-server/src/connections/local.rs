@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::unlisted::{LinkRequest, UnlistedLink};
 use super::{ConnectionSources, apply_entry};
 use crate::config::{
-    ArdopConfig, KissConfig, LoadedFiles, NetConfig, RemoteAddress, SbdConfig, ServerConfig, is_default,
+    ArdopConfig, DialConfig, KissConfig, LinkConfig, LoadedFiles, NetConfig, RemoteAddress, SbdConfig, ServerConfig,
+    is_default,
 };
 use crate::files::write_toml;
 use crate::roster::Connection;
@@ -24,7 +25,7 @@ pub struct LocalSettings {
     pub(crate) unlisted_links: BTreeMap<String, UnlistedLink>,
 }
 
-/// Where a KISS, ARDOP or SBD modem is. The fields are those of [`KissConfig`].
+/// Where a KISS, ARDOP, SBD or connected modem is. The fields are those of [`KissConfig`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Device {
@@ -52,6 +53,14 @@ impl Device {
         (sbd.tcp, sbd.serial, sbd.baud) = (self.tcp, self.serial.clone(), self.baud);
     }
 
+    pub(super) fn from_dial(dial: &DialConfig) -> Self {
+        Self { tcp: dial.tcp, serial: dial.serial.clone(), baud: dial.baud, port: 0 }
+    }
+
+    pub(super) fn apply_to_dial(&self, dial: &mut DialConfig) {
+        (dial.tcp, dial.serial, dial.baud) = (self.tcp, self.serial.clone(), self.baud);
+    }
+
     pub(super) fn apply_to_net(&self, net: &mut NetConfig) {
         net.udp = None;
         match self.tcp.filter(|_| net.resolve_ardop().is_some()) {
@@ -73,6 +82,11 @@ impl LocalSettings {
                 .zip(link.kiss.as_mut())
                 .into_iter()
                 .for_each(|(device, kiss)| device.apply_to_kiss(kiss));
+            self.devices
+                .get(&link.name)
+                .zip(link.dial.as_mut())
+                .into_iter()
+                .for_each(|(device, dial)| device.apply_to_dial(dial));
         }
         for net in &mut config.nets {
             self.devices.get(&net.name).into_iter().for_each(|device| device.apply_to_net(net));
@@ -117,7 +131,8 @@ pub fn remove_unlisted_link(files: &LoadedFiles, hub: &str) -> Result<()> {
     change_settings(files, |local| drop(local.unlisted_links.remove(hub)))
 }
 
-/// `name` is that of a link with such a modem, or of a net, which this server has or was sent an update for. On a mobile server, one net stands for all.
+/// `name` is that of a link with such a modem, or of a net, which this server has or was sent an update for. On a mobile server, one net stands for all,
+/// and one link of a connected modem always does.
 pub fn set_device(files: &LoadedFiles, name: &str, device: Device) -> Result<()> {
     let (roster, mut config) = (files.read_effective_roster()?, ServerConfig::clone(&files.config));
     let devices = BTreeMap::from([(name.to_owned(), device.clone())]);
@@ -127,13 +142,24 @@ pub fn set_device(files: &LoadedFiles, name: &str, device: Device) -> Result<()>
         }
     }
     let net_names = Vec::from_iter(config.nets.iter().map(|net| net.name.clone()));
-    let link_names =
-        config.links.iter().filter(|link| link.kiss.is_some() || link.sbd.is_some()).map(|link| &link.name);
+    let link_names = config
+        .links
+        .iter()
+        .filter(|link| link.kiss.is_some() || link.sbd.is_some() || link.dial.is_some())
+        .map(|link| &link.name);
     let names = Vec::from_iter(link_names.chain(&net_names));
     let name = *names
         .iter()
         .find(|other| **other == name)
         .with_context(|| format!("{name:?} is none of the KISS links and nets {names:?}"))?;
     let names = if config.mobile && net_names.contains(name) { net_names.clone() } else { vec![name.clone()] };
-    change_settings(files, |local| local.devices.extend(names.into_iter().map(|name| (name, device.clone()))))
+    let dial = config.links.iter().find(|link| link.name == *name).and_then(|link| link.dial.as_ref());
+    let shares_modem = |link: &&LinkConfig| {
+        link.dial
+            .as_ref()
+            .zip(dial)
+            .is_some_and(|(other, dial)| other.has_same_device(dial) && other.address == dial.address)
+    };
+    let names = names.into_iter().chain(config.links.iter().filter(shares_modem).map(|link| link.name.clone()));
+    change_settings(files, |local| local.devices.extend(names.map(|name| (name, device.clone()))))
 }

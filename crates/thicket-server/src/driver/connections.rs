@@ -157,6 +157,7 @@ impl Driver {
             }
         }
         self.resolved = resolved;
+        self.update_dialers();
         Ok(())
     }
 

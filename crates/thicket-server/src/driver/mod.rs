@@ -2,6 +2,7 @@
 //!
 //! Each iteration takes every queued input, commits once, and only then transmits, publishes events and answers.
 
+mod calls;
 mod connections;
 mod group_commit;
 mod handle;
@@ -58,6 +59,7 @@ pub(crate) struct Driver {
     /// In the order of `files.config.links`, then of `files.config.nets`.
     modems: Vec<Arc<dyn Modem>>,
     adapters: Adapters,
+    dialed_modems: Vec<calls::DialedModem>,
     pending_updates: connections::PendingUpdates,
     unlisted_links: unlisted_links::UnlistedLinks,
     exchanged_devices: modems::ExchangedDevices,
@@ -115,6 +117,7 @@ impl Driver {
         let driver = Self {
             modems: adapters.open_modems(&files.config)?,
             adapters,
+            dialed_modems: Vec::new(),
             pending_updates: Default::default(),
             unlisted_links,
             exchanged_devices: Default::default(),
@@ -152,6 +155,7 @@ impl Driver {
     fn run_until_stopped(mut self, mut inputs: InputReceiver) -> Result<()> {
         self.load_peer_addresses();
         self.load_pause();
+        self.update_dialers();
         let mut timeout = Duration::ZERO;
         loop {
             let batch = inputs
@@ -179,7 +183,9 @@ impl Driver {
             if self.is_roster_stale {
                 self.refresh_roster()?;
             }
-            let idle_interval = (self.node.poll_timeout().min(self.pending_updates.review_at) - self.clock.get_now())
+            let idle_interval =
+                (self.node.poll_timeout().min(self.pending_updates.review_at).min(self.get_dialer_timeout())
+                    - self.clock.get_now())
                 .min(MAX_IDLE_INTERVAL);
             timeout = self.clock.convert_to_real(idle_interval);
         }
@@ -197,6 +203,7 @@ impl Driver {
             let now = self.clock.get_now();
             may_defer &= matches!(input, Input::UdpDatagram { .. });
             match input {
+                Input::Frame(frame) if self.handle_call_input(now, &frame) => {}
                 Input::Frame(_) | Input::UdpDatagram { .. } if self.is_isolated() => {}
                 Input::Frame(frame) => self.handle_frame(now, &frame),
                 Input::UdpDatagram { socket, source, datagram } => {
@@ -227,6 +234,7 @@ impl Driver {
         }
         let final_rollback_count = self.node.get_storage().get_rollback_count();
         self.transmit_datagrams();
+        self.run_dialers();
         self.publish_events();
         self.node.get_storage_mut().sync_change_count();
         for (rollback_count, complete) in completions {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use thicket_core::Instant;
+use thicket_core::{Instant, LinkId};
 use thicket_store::files::count_unfetched_files;
 use thicket_store::retention::get_used_bytes;
 
@@ -51,6 +51,7 @@ impl Driver {
             retired_servers: retired_servers.map(|server| server.name.clone()).collect(),
             links: self.resolved.link_indexes.iter().map(|&index| config.links[index].clone()).collect(),
             net_names: self.resolved.net_indexes.iter().map(|&index| config.nets[index].name.clone()).collect(),
+            calls: (0..self.resolved.link_indexes.len()).map(|link| self.find_call_status(LinkId(link))).collect(),
             is_mobile: config.mobile,
             radio: self.get_radio_status(now),
             modems: config.modems.clone(),

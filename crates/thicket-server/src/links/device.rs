@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
 use thicket_core::MailboxReport;
+use thicket_core::dialing::CallEvent;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -33,7 +34,9 @@ pub(crate) struct ReceivedFrame {
     pub(super) state: Arc<AdapterState>,
     /// The radio port of a multi-port modem, or 0.
     pub(super) port: u8,
-    pub(super) data: Vec<u8>,
+    pub data: Vec<u8>,
+    /// A report of a connected modem, in place of `data`.
+    pub call_event: Option<CallEvent>,
 }
 
 /// How one kind of modem is driven.
@@ -132,7 +135,15 @@ pub(super) struct FrameSink {
 impl FrameSink {
     pub async fn deliver_frame(&self, port: u8, data: Vec<u8>) {
         // Sending fails only while the server stops.
-        drop(self.frames.send(ReceivedFrame { state: self.state.clone(), port, data }).await);
+        drop(self.frames.send(ReceivedFrame { state: self.state.clone(), port, data, call_event: None }).await);
+    }
+
+    pub async fn deliver_call_event(&self, event: CallEvent) {
+        drop(
+            self.frames
+                .send(ReceivedFrame { state: self.state.clone(), port: 0, data: Vec::new(), call_event: Some(event) })
+                .await,
+        );
     }
 
     pub async fn deliver_report(&self, report: MailboxReport) {

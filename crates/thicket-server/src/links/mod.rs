@@ -1,11 +1,12 @@
 //! Adapters that carry the node's datagrams to modems.
 
 pub(crate) mod ardop;
-#[allow(dead_code, reason = "the adapters that use it follow")]
 pub(crate) mod at;
 mod device;
+pub(crate) mod dial;
 mod direct_ip;
 pub(crate) mod kiss;
+mod replies;
 pub(crate) mod sbd;
 pub(crate) mod stream;
 #[cfg(test)]
@@ -19,6 +20,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use anyhow::{Result, bail};
 pub(crate) use device::ReceivedFrame;
 use device::{Device, DeviceTask};
+use dial::DialModem;
 use serde::{Deserialize, Serialize};
 use thicket_core::Instant;
 use tokio::runtime::Handle;
@@ -46,6 +48,11 @@ pub(crate) trait Modem: Send + Sync {
 
     /// The node's thread reads UDP sockets itself, and follows their peers' addresses.
     fn get_udp_link(&self) -> Option<&UdpLink> {
+        None
+    }
+
+    /// The node's thread runs a dialer for each connected modem.
+    fn get_dial_modem(self: Arc<Self>) -> Option<Arc<DialModem>> {
         None
     }
 }
@@ -116,6 +123,7 @@ pub(crate) struct Adapters {
     udp_links: OpenResources<UdpLink>,
     devices: OpenResources<Device>,
     direct_ip_listeners: OpenResources<direct_ip::Listener>,
+    dial_modems: OpenResources<DialModem>,
 }
 
 impl Adapters {
@@ -125,7 +133,19 @@ impl Adapters {
         let (sockets, udp_links, devices) =
             (OpenResources(HashMap::new()), OpenResources(HashMap::new()), OpenResources(HashMap::new()));
         let (runtime, direct_ip_listeners) = (Handle::current(), OpenResources(HashMap::new()));
-        (Self { runtime, clock, received_frames, sockets, udp_links, devices, direct_ip_listeners }, receiver)
+        (
+            Self {
+                runtime,
+                clock,
+                received_frames,
+                sockets,
+                udp_links,
+                devices,
+                direct_ip_listeners,
+                dial_modems: OpenResources(HashMap::new()),
+            },
+            receiver,
+        )
     }
 
     /// Returns a modem for each of `config.links`, then of `config.nets`. Sockets are bound at once, and devices connect later.
@@ -146,6 +166,9 @@ impl Adapters {
             return Ok(Arc::new(sbd::open_modem(self, config)?));
         } else if let Some(config) = &link.direct_ip {
             return Ok(Arc::new(direct_ip::DirectIpModem::open(self, config)));
+        } else if let Some(settings) = link.dial.as_deref().map(dial::Settings::new).transpose()? {
+            let open = || DialModem::open(&self.runtime, settings.clone(), self.received_frames.clone());
+            return Ok(self.dial_modems.get_or_open(format!("{settings:?}"), open));
         }
         Ok(match (&link.udp, &link.kiss) {
             (Some(udp), None) => self.open_udp(format!("link {:?} to {:?}", link.name, link.peer), udp),

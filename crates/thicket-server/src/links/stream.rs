@@ -13,7 +13,7 @@ use rustix::fs::{Mode, OFlags};
 use rustix::termios::tcgetattr;
 use tokio::net::TcpStream;
 use tokio::time::sleep;
-use tokio_serial::SerialStream;
+use tokio_serial::{FlowControl, SerialStream};
 use tokio_util::either::Either;
 
 use super::device::connect_tcp;
@@ -26,7 +26,7 @@ pub(super) type Stream = Either<TcpStream, SerialStream>;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Endpoint {
     Tcp(SocketAddr),
-    Serial { path: PathBuf, baud: u32 },
+    Serial { path: PathBuf, baud: u32, has_flow_control: bool },
 }
 
 impl fmt::Display for Endpoint {
@@ -45,7 +45,9 @@ impl Endpoint {
             (Some(address), None, None) => Self::Tcp(address),
             (Some(_), None, Some(baud)) => bail!("baud is {baud}, but applies only to serial"),
             (None, Some(_), Some(0)) => bail!("baud is 0, but must be positive"),
-            (None, Some(path), baud) => Self::Serial { path: path.to_owned(), baud: baud.unwrap_or(default_baud) },
+            (None, Some(path), baud) => {
+                Self::Serial { path: path.to_owned(), baud: baud.unwrap_or(default_baud), has_flow_control: false }
+            }
             _ => bail!("exactly one of tcp and serial must be set"),
         })
     }
@@ -66,8 +68,10 @@ impl Endpoint {
     pub(super) async fn open_stream(&self) -> io::Result<Stream> {
         match self {
             Self::Tcp(address) => connect_tcp(*address).await.map(Either::Left),
-            Self::Serial { path, baud } => {
-                let mut stream = SerialStream::open(&tokio_serial::new(path.to_string_lossy(), *baud))?;
+            Self::Serial { path, baud, has_flow_control } => {
+                let flow_control = if *has_flow_control { FlowControl::Hardware } else { FlowControl::None };
+                let mut stream =
+                    SerialStream::open(&tokio_serial::new(path.to_string_lossy(), *baud).flow_control(flow_control))?;
                 // A pseudo-terminal keeps `TIOCEXCL` after a crash. The `flock` that remains keeps a second server out.
                 #[cfg(unix)]
                 stream.set_exclusive(false)?;

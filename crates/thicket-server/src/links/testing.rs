@@ -1,7 +1,9 @@
 //! Runs the modems of a configuration without a node.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
+use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 
 use super::*;
@@ -50,4 +52,12 @@ impl TestAdapter {
             }
         }
     }
+}
+
+/// Returns two consecutive ports on a loopback address that no other test uses.
+pub(super) async fn bind_port_pair(address: Option<SocketAddr>) -> [TcpListener; 2] {
+    let [a, b, c, ..] = crate::keys::generate_secret();
+    let address = address.unwrap_or(([127, 1 + a % 254, b, c], 18_515).into());
+    let data_address = SocketAddr::new(address.ip(), address.port() + 1);
+    [TcpListener::bind(address).await.unwrap(), TcpListener::bind(data_address).await.unwrap()]
 }

@@ -78,6 +78,7 @@ impl StatusReport {
     pub(super) fn list_tables(&self) -> impl Iterator<Item = Table> {
         let tables = [
             self.build_link_table(),
+            self.build_call_table(),
             self.build_net_table(),
             self.build_station_table(),
             self.build_condition_table(),
@@ -117,6 +118,24 @@ impl StatusReport {
             ]
         });
         Table::new("Links", header, rows)
+    }
+
+    fn build_call_table(&self) -> Table {
+        let rows = self.links.iter().zip(&self.calls).filter_map(|(config, status)| {
+            let status = status.as_ref()?;
+            let state = if status.is_connected {
+                "connected"
+            } else if status.is_dialing {
+                "dialling"
+            } else {
+                "idle"
+            };
+            let counts =
+                [status.call_count, status.dial_count, status.failure_count.into()].map(|count| count.to_string());
+            let [call_count, dial_count, failure_count] = counts;
+            Some([config.name.clone(), state.to_owned(), call_count, dial_count, failure_count])
+        });
+        Table::new("Calls", ["link", "state", "calls", "attempts", "failed since last heard"], rows)
     }
 
     fn build_net_table(&self) -> Table {

@@ -14,8 +14,8 @@ use super::nets::{Net, convert_shared_links};
 use super::planning::{self, CampPlanning, LinkPlanning};
 use super::spreadsheet::read_rows;
 use crate::config::{
-    KissConfig, LinkConfig, NAT_KEEP_ALIVE_S, RemoteAddress, SBD_BPS, SBD_JITTER, SBD_LATENCY_MS, SBD_UPLINK_MTU_BYTES,
-    SbdConfig, ServerConfig, UdpConfig,
+    DialConfig, KissConfig, LinkConfig, NAT_KEEP_ALIVE_S, RemoteAddress, SBD_BPS, SBD_JITTER, SBD_LATENCY_MS,
+    SBD_UPLINK_MTU_BYTES, SbdConfig, ServerConfig, UdpConfig,
 };
 use crate::files::read_toml;
 use crate::keys::PublicKey;
@@ -24,8 +24,8 @@ use crate::roster::Roster;
 
 const CAMP_FIELDS: [&str; 8] =
     ["public_key", "address", "retired", "keep_config", "latitude", "longitude", "staff", "hours"];
-const LINK_FIELDS: [&str; 10] =
-    ["a", "b", "a_udp", "b_udp", "a_kiss", "b_kiss", "loss", "bit_error_rate", "fade", "hours"];
+const LINK_FIELDS: [&str; 12] =
+    ["a", "b", "a_udp", "b_udp", "a_kiss", "b_kiss", "a_dial", "b_dial", "loss", "bit_error_rate", "fade", "hours"];
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -77,6 +77,8 @@ pub struct Link {
     b_udp: Option<UdpConfig>,
     a_kiss: Option<KissConfig>,
     b_kiss: Option<KissConfig>,
+    a_dial: Option<DialConfig>,
+    b_dial: Option<DialConfig>,
     #[serde(flatten)]
     pub planning: LinkPlanning,
     /// Fields of [`LinkConfig`], copied to both ends.
@@ -130,6 +132,16 @@ impl Link {
             };
             self.settings = defaults.into_iter().chain(std::mem::take(&mut self.settings)).collect();
         }
+    }
+
+    /// Returns the settings of the connected modem at the end `camp`, with the address of the other end.
+    pub fn find_dial(&self, camp: &str) -> Option<DialConfig> {
+        let (own, other) = if camp == self.a { (&self.a_dial, &self.b_dial) } else { (&self.b_dial, &self.a_dial) };
+        let mut dial = own.clone()?;
+        if let Some(other) = other.as_ref().filter(|_| dial.peer_address.is_empty()) {
+            dial.peer_address.clone_from(&other.address);
+        }
+        Some(dial)
     }
 
     /// Returns the camp and the TNC of each end that has one.
@@ -209,7 +221,11 @@ impl FederationFile {
         [(a, b, &link.a_udp, &link.a_kiss), (b, a, &link.b_udp, &link.b_kiss)].map(
             |(camp, peer, udp, kiss)| match udp {
                 Some(udp) => udp.keep_alive_s,
-                None if kiss.is_none() && !link.is_sbd() && peer.address.is_some() => {
+                None if kiss.is_none()
+                    && !link.is_sbd()
+                    && link.find_dial(&camp.name).is_none()
+                    && peer.address.is_some() =>
+                {
                     build_udp_config(camp, peer).ok()?.keep_alive_s
                 }
                 None => None,
@@ -306,8 +322,8 @@ pub(super) fn parse_settings<T: DeserializeOwned>(
 }
 
 pub(super) fn build_link(link: &Link, peer: &str) -> Result<LinkConfig> {
-    if let Some(field) = ["peer", "udp", "kiss"].into_iter().find(|&field| link.settings.contains_key(field)) {
-        bail!("{field} differs between the two ends; use a, b, a_udp, b_udp, a_kiss or b_kiss");
+    if let Some(field) = ["peer", "udp", "kiss", "dial"].into_iter().find(|&field| link.settings.contains_key(field)) {
+        bail!("{field} differs between the two ends; use a, b, a_udp, b_udp, a_kiss, b_kiss, a_dial or b_dial");
     }
     parse_settings(&link.settings, &[("name", &link.get_name()), ("peer", peer)], &LINK_FIELDS)
 }
@@ -315,12 +331,22 @@ pub(super) fn build_link(link: &Link, peer: &str) -> Result<LinkConfig> {
 /// Appends `link` to the configurations of both of its ends.
 fn add_link(configs: &mut [ServerConfig], link: &Link, [a, b]: [&Camp; 2]) -> Result<()> {
     let mut has_modem = false;
+    let drivers = [&link.a_dial, &link.b_dial].map(|dial| dial.as_ref().map(|dial| dial.driver));
+    ensure!(
+        drivers[0] == drivers[1] || a.keep_config || b.keep_config,
+        "a_dial and b_dial must both be set, with the same driver"
+    );
     for (camp, peer, udp, kiss) in [(a, b, &link.a_udp, &link.a_kiss), (b, a, &link.b_udp, &link.b_kiss)] {
         let Some(config) = configs.iter_mut().find(|config| config.name == camp.name) else { continue };
-        let mut end = LinkConfig { udp: udp.clone(), kiss: kiss.clone(), ..build_link(link, &peer.name)? };
+        let mut end = LinkConfig {
+            udp: udp.clone(),
+            kiss: kiss.clone(),
+            dial: link.find_dial(&camp.name).map(Box::new),
+            ..build_link(link, &peer.name)?
+        };
         if link.is_sbd() {
             select_sbd_adapter(&mut end, camp.name == link.a)?;
-        } else if udp.is_none() && kiss.is_none() {
+        } else if udp.is_none() && kiss.is_none() && end.dial.is_none() {
             end.udp = Some(build_udp_config(camp, peer)?);
         }
         end.modem = end.modem.filter(|name| config.modems.iter().any(|modem| modem.name == *name));

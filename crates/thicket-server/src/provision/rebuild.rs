@@ -171,7 +171,7 @@ fn add_link_end(links: &mut Vec<Table>, camp: &str, link: &LinkConfig) -> Result
         links.len() - 1
     });
     for (field, value) in Table::try_from(link)?.into_iter().filter(|(field, _)| field != "peer") {
-        let field = if ["udp", "kiss"].contains(&field.as_str()) { format!("{end}_{field}") } else { field };
+        let field = if ["udp", "kiss", "dial"].contains(&field.as_str()) { format!("{end}_{field}") } else { field };
         links[index].entry(field).or_insert(value);
     }
     Ok(())

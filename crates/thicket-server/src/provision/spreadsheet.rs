@@ -14,8 +14,19 @@ use crate::spreadsheet::{MAX_TITLE_ROWS, Sheet, describe_line};
 
 const IGNORED_COLUMNS: [&str; 4] = ["note", "notes", "comment", "comments"];
 /// These are never numbers, even if a cell looks like one.
-const TEXT_FIELDS: [&str; 9] =
-    ["name", "a", "b", "modem", "hours", "public_key", "callsign", "peer_callsign", "serial"];
+const TEXT_FIELDS: [&str; 11] = [
+    "name",
+    "a",
+    "b",
+    "modem",
+    "hours",
+    "public_key",
+    "callsign",
+    "peer_callsign",
+    "serial",
+    "address",
+    "peer_address",
+];
 /// In these fields, three digits after a point or comma are not a fraction.
 const INTEGER_SUFFIXES: [&str; 6] = ["bps", "_ms", "bytes", "staff", "window_s", "interval_s"];
 const FRACTIONAL_SUFFIXES: [&str; 6] = ["latitude", "longitude", "jitter", "loss", "bit_error_rate", "duration_s"];

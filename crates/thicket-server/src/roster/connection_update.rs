@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Roster;
 use super::conflicts::REBUILD_ADVICE;
-use crate::config::{BudgetConfig, KissConfig, LinkConfig, NetConfig, SbdConfig, is_default};
+use crate::config::{BudgetConfig, DialConfig, KissConfig, LinkConfig, NetConfig, SbdConfig, is_default};
 
 /// Encoded as TOML, so that a later setting needs no new format.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,6 +81,10 @@ impl Connection {
             link: LinkConfig {
                 kiss: link.kiss.clone().map(remove_device),
                 sbd: link.sbd.as_ref().map(|sbd| SbdConfig { imei: sbd.imei, ..SbdConfig::default() }),
+                dial: link
+                    .dial
+                    .clone()
+                    .map(|dial| Box::new(DialConfig { tcp: None, serial: None, baud: None, ..*dial })),
                 ..link.clone()
             },
         }

@@ -12,6 +12,8 @@ use crate::config::LinkConfig;
 const CONNECT_TIMEOUT_S: f64 = 180.0;
 /// A queue of this length means that the peer is behind.
 const MAX_QUEUE_DELAY_S: f64 = 120.0;
+/// A dialled link may wait this much longer for the calls of other stations.
+const MAX_CALL_WAIT_S: f64 = 480.0;
 const MAX_LISTED_SERVER_COUNT: usize = 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -138,6 +140,7 @@ fn find_reachability_alert(report: &StatusReport) -> Option<Alert> {
 fn find_link_alert(report: &StatusReport, config: &LinkConfig, status: &LinkStatus) -> Option<Alert> {
     let silence_s = status.last_heard_s.unwrap_or(report.uptime_s).max(status.disconnected_s);
     let is_budget_spent = status.remaining_budget_bytes.is_some_and(|bytes| bytes < config.get_mtu_bytes().into());
+    let call_wait_s = config.dial.as_ref().map_or(0.0, |dial| dial.batch_s.unwrap_or(0.0) + MAX_CALL_WAIT_S);
     let (kind, problem, duration_s, action) = match &status.state {
         LinkState::Standby => return None,
         _ if report.radio.quiet_names.contains(&config.name) => return None,
@@ -162,7 +165,7 @@ fn find_link_alert(report: &StatusReport, config: &LinkConfig, status: &LinkStat
             let action = "Check the modem and antenna, and whether the other camp's server is running.";
             ("silent", "is silent".to_owned(), silence_s, action)
         }
-        LinkState::Up if status.queue_delay_s >= MAX_QUEUE_DELAY_S => {
+        LinkState::Up if status.queue_delay_s >= MAX_QUEUE_DELAY_S + call_wait_s => {
             let problem = format!(
                 "has a queue of {}, with up to {} messages",
                 format_seconds(status.queue_delay_s),

@@ -5,6 +5,7 @@ mod alerts;
 pub use alerts::Alert;
 pub(crate) use alerts::AlertTracker;
 use serde::{Deserialize, Serialize};
+use thicket_core::dialing::CallStatus;
 use thicket_core::{LinkId, LinkState, LinkStatus, NetStatus, ServerId, Status};
 
 use crate::config::{BudgetConfig, LinkConfig, ModemConfig};
@@ -32,6 +33,9 @@ pub struct StatusReport {
     pub busiest_rooms: Vec<String>,
     /// The enabled links, in the order of `node.links`, which is empty while storage fails.
     pub links: Vec<LinkConfig>,
+    /// For each of `links`, unless it has no `dial`.
+    #[serde(default)]
+    pub calls: Vec<Option<CallStatus>>,
     pub modems: Vec<ModemConfig>,
     /// In the order of `node.nets`.
     pub net_names: Vec<String>,

@@ -17,6 +17,7 @@ mod counters;
 mod damage;
 mod delivery;
 mod delivery_queries;
+mod dialled_links;
 mod early_images;
 mod federation;
 mod files;

@@ -298,21 +298,6 @@ async fn start_mobile_team() -> (Deployment, Air, [Server; 3]) {
 }
 
 #[tokio::test]
-#[ignore = "a slow machine gives the message time to arrive"]
-#[should_panic(expected = "the former net lacks the message")]
-async fn known_issue_message_of_a_retuned_team_reaches_its_former_net_late() {
-    let (_deployment, air, [north, south, team]) = start_mobile_team().await;
-    // The former parent has to be below the new one in the trees.
-    air.tune_radio("team", 1);
-    assert_delivery(&north, &team, "order").await;
-    assert_delivery(&team, &north, "before").await;
-    air.tune_radio("team", 0);
-    assert_delivery(&team, &north, "after").await;
-    wait_for_hours(&south, 30.0 / 3600.0).await;
-    assert_eq!(read_texts(&south).len(), 3, "the former net lacks the message");
-}
-
-#[tokio::test]
 async fn mobile_team_joins_whichever_of_its_nets_it_hears() {
     let (_deployment, air, [north, south, team]) = start_mobile_team().await;
     for (index, frequency) in [0, 1, 0].into_iter().enumerate() {

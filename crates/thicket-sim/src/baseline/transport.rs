@@ -91,7 +91,7 @@ impl<'a, Packet> Transport<'a, Packet> {
     pub fn new(scenario: &'a Scenario, seed: u64) -> Self {
         let create_sender =
             || Sender { stream: Stream::new(), is_scheduled: false, budget_pacer: BudgetPacer::default() };
-        let links = scenario.links.iter().map(|link| Link { net: None, ..link.clone() }).collect();
+        let links = scenario.links.iter().map(|link| Link { net: None, dial: None, ..link.clone() }).collect();
         Self {
             scenario,
             model: LinkModel::new(&Scenario { nodes: scenario.nodes.clone(), links, ..Scenario::default() }, seed),

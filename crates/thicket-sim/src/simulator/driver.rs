@@ -6,7 +6,7 @@ use super::host::{Environment, Host, HostOutput};
 use super::observer::{LinkOffer, Observation};
 use super::{EventKey, EventSource, SimulationError, Simulator};
 use crate::history::HistoryEvent;
-use crate::link_model::{Arrival, Output};
+use crate::link_model::{Arrival, ModemReport, Output};
 use crate::scenario::{ActionKind, MICROSECONDS_PER_SECOND, Medium};
 
 const CLIENT_TIMEOUT_US: u64 = 30 * MICROSECONDS_PER_SECOND;
@@ -54,6 +54,7 @@ impl Simulator<'_> {
                 self.add_observation(Observation::Transmission(transmission));
                 return Ok(());
             }
+            Some(Output::Modem(report)) => return self.deliver_modem_report(report),
             None => return Ok(()),
         };
         if self.arrival_filter.as_mut().is_some_and(|filter| !filter(&mut arrival)) {
@@ -67,6 +68,15 @@ impl Simulator<'_> {
             host.socket_buffer.push(arrival);
         }
         Ok(())
+    }
+
+    pub(super) fn deliver_modem_report(&mut self, report: ModemReport) -> Result<(), SimulationError> {
+        let host = &mut self.hosts[report.node];
+        if host.condition.is_paused {
+            host.modem_reports.extend(host.node.is_some().then_some(report));
+            return Ok(());
+        }
+        self.drive_host(report.node, |host, environment| host.handle_modem_report(environment, report))
     }
 
     /// Passes a datagram to its receiver now, if the receiver is running.
@@ -154,6 +164,12 @@ impl Simulator<'_> {
             HostOutput::StationFrame(link, transmit) => self.offer_station_frame(node, link, transmit),
             HostOutput::NetFrame(net, transmit) => {
                 self.offer_to_modem(net, node, transmit.datagram, transmit.messages, None)
+            }
+            HostOutput::ModemRequest { frequency, request } => {
+                self.links.request_modem(self.now_us, frequency, node, request)
+            }
+            HostOutput::CallToken { link, token } => {
+                self.links.offer_frame(self.now_us, Medium::Link(link), node, token);
             }
             HostOutput::Event(event) => match &mut self.event_filter {
                 Some(filter) => {

@@ -10,6 +10,7 @@ use super::observer::Observation;
 use super::{Disk, SimulationError, Simulator};
 use crate::fault_schedule::{FaultPhase, FaultStep};
 use crate::history::HistoryEvent;
+use crate::link_model::ModemRequest;
 use crate::scenario::{FaultKind, Link, NodeFault, ValidationError};
 
 impl Simulator<'_> {
@@ -67,6 +68,7 @@ impl Simulator<'_> {
         host.clock.restart(self.now_us, &mut self.seed_rng);
         let now = host.clock.get_instant(self.now_us);
         host.node = Some(Node::new(host.config.clone(), disk, self.seed_rng.random(), now, unix_time_s)?);
+        host.start_dialers(self.scenario, &mut self.seed_rng);
         self.configure_modems(node);
         self.expire_timeout(node);
         Ok(())
@@ -76,6 +78,10 @@ impl Simulator<'_> {
     pub fn stop_node(&mut self, node: usize) {
         let host = &mut self.hosts[node];
         host.socket_buffer.clear();
+        host.modem_reports.clear();
+        for frequency in mem::take(&mut host.dialers).into_keys() {
+            self.links.request_modem(self.now_us, frequency, node, ModemRequest::Detach);
+        }
         if let Some(core) = host.node.take() {
             self.stopped_totals.add_status(&core.get_status(host.clock.get_instant(self.now_us)));
             host.detached_disk = core.into_storage();
@@ -119,6 +125,9 @@ impl Simulator<'_> {
         }
         for arrival in mem::take(&mut self.hosts[node].socket_buffer) {
             self.deliver_datagram(&arrival)?;
+        }
+        for report in mem::take(&mut self.hosts[node].modem_reports) {
+            self.deliver_modem_report(report)?;
         }
         let (lines, other_lines) =
             self.blocked_lines.iter().partition(|&&line| self.scenario.workload[line].node == node);

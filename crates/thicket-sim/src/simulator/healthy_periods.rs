@@ -99,6 +99,7 @@ pub(super) fn is_eligible(scenario: &Scenario, link: &Link) -> bool {
     link.loss + link.bit_error_rate + link.corrupt == 0.0
         && link.fade.is_none()
         && link.mailbox.is_none()
+        && link.dial.is_none()
         && link.budget.is_none()
         && modems.all(|modem| modem.budget.is_none())
 }

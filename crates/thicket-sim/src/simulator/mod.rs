@@ -325,6 +325,11 @@ impl<'a> Simulator<'a> {
             && self.get_checker_mut().is_delivery_complete()
     }
 
+    /// Returns `None` unless `node` is running and `link`, one of its links in the scenario, has `dial`.
+    pub fn get_call_status(&self, node: usize, link: usize) -> Option<thicket_core::dialing::CallStatus> {
+        self.hosts[node].get_call_status(self.hosts[node].get_link_id(link))
+    }
+
     pub fn get_scenario(&self) -> &'a Scenario {
         self.scenario
     }

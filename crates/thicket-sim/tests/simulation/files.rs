@@ -10,7 +10,7 @@ use thicket_core::{
     Attachment, BitClass, BusyReason, Draft, Federation, FileDraft, FileFormat, FileState, FileStatus, MAX_FILE_BYTES,
     MAX_FILE_CACHE_BYTES, MAX_FILE_REQUESTS, MessageKind, Priority, RoomId, SendError, ServerId, Storage, StoredChunk,
 };
-use thicket_sim::scenario::{Budget, Link, NodeFault, Room, Scenario, convert_us_to_seconds};
+use thicket_sim::scenario::{Budget, Dial, Link, NodeFault, Room, Scenario, convert_us_to_seconds};
 use thicket_sim::simulator::Simulator;
 
 use crate::nets::build_fed_net;
@@ -145,6 +145,16 @@ fn build_branched_chain() -> Scenario {
     let mut scenario = build_network(1200, [(0, 1), (1, 2), (2, 3), (1, 4), (2, 5), (2, 6)]);
     scenario.links[2].bps = 100;
     scenario
+}
+
+#[test]
+fn request_for_a_photo_makes_a_connected_modem_dial() {
+    let mut scenario = build_chain(2, 1000);
+    scenario.links[0].dial = Some(Dial::default());
+    let mut clients = Clients::start(&scenario);
+    let photo = clients.post_file(0, PHOTO_BYTES);
+    clients.advance_time(1800.0);
+    clients.fetch_file(1, &photo, 120.0);
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod allowances;
 mod announcements;
 mod bundles;
 mod catch_up;
+mod connected_modems;
 mod contacts;
 mod couriers;
 mod defective_nodes;

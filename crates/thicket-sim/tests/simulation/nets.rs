@@ -3,6 +3,7 @@
 mod access;
 pub mod fixtures;
 mod gaps;
+mod mobile;
 mod operations;
 mod overload;
 mod replication;

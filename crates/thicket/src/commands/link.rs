@@ -47,7 +47,7 @@ enum Subcommand {
         config: ConfigArgument,
         hub: String,
     },
-    /// Say where the KISS, ARDOP or SBD modem of one of this server's links or nets is
+    /// Say where the KISS, ARDOP, SBD or connected modem of one of this server's links or nets is
     #[command(group = clap::ArgGroup::new("address").required(true))]
     Device {
         #[command(flatten)]

@@ -3,7 +3,7 @@ use std::fs;
 use nix::sys::signal::{Signal, kill};
 use serde_json::json;
 use thicket_sim::checker::check_files;
-use thicket_sim::scenario::{ActionKind, FaultKind, Net, NodeSelector, Room, Scenario, convert_us_to_seconds};
+use thicket_sim::scenario::{ActionKind, Dial, FaultKind, Net, NodeSelector, Room, Scenario, convert_us_to_seconds};
 
 use crate::support::{Program, RING_SIZE, create_scenario, list_node_processes, read_json, wait_until};
 
@@ -51,6 +51,23 @@ fn keeps_promises_under_every_fault_kind() {
     let figures = &read_json(directory.path().join("out/report.json"))["protocol"]["cluster"];
     assert!(figures["emulator_lag"]["count"].as_u64() > Some(0));
     assert!(figures["nodes"]["n2"]["peak_private_bytes"].as_u64() > Some(0));
+}
+
+#[test]
+fn delivers_over_connected_modems_through_a_cut() {
+    let directory = create_scenario(120, json!([{"at_s": 100, "duration_s": 120, "kind": "cut_link", "link": "l01"}]));
+    let mut scenario = Scenario::load(&directory.path().join("scenario.json")).unwrap();
+    // Only a call reaches n1, whose one modem serves both of its links.
+    for link in scenario.links.iter_mut().filter(|link| link.get_ends().contains(&1)) {
+        (link.dial, link.budget, link.modem) = (Some(Dial::default()), None, None);
+    }
+    scenario.drain_s = 3600.0;
+    scenario.save(directory.path()).unwrap();
+
+    Program::spawn(directory.path(), "cluster run scenario.json --out out --time-scale 40 --trace").expect_success();
+
+    let result = check_files(&scenario, &directory.path().join("out"), 1).unwrap();
+    assert!(result.violations.is_empty() && result.undelivered_count == 0 && result.replies.ack >= 20, "{result:?}");
 }
 
 #[test]

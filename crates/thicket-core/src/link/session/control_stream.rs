@@ -28,6 +28,8 @@ pub struct ControlSender {
     records: VecDeque<Record>,
     batched_count: u64,
     acknowledged_count: u64,
+    /// The position of the last record that is not advisory. It includes the advisory ones that this has overtaken.
+    required_position: u64,
     /// The segments from the first unacknowledged one onward.
     segments: VecDeque<SentSegment>,
     first_index: u64,
@@ -38,12 +40,21 @@ pub struct ControlSender {
 impl ControlSender {
     /// Returns the value that [`Self::get_acknowledged_count`] reaches when the peer has processed `record`.
     pub fn enqueue_record(&mut self, record: Record) -> u64 {
+        let is_advisory = record.is_advisory();
         if let Some(index) = self.find_superseded(&record) {
             self.records[index] = record;
         } else {
             self.records.insert(self.find_insertion_index(&record), record);
         }
+        if !is_advisory {
+            self.required_position = self.get_last_position();
+        }
         self.get_last_position()
+    }
+
+    /// Returns whether something may wait for the peer's acknowledgement: a caller of [`Self::enqueue_record`], or soon the window.
+    pub fn needs_acknowledgement(&self) -> bool {
+        self.acknowledged_count < self.required_position || self.segments.len() >= 1 << (SEGMENT_INDEX_BITS - 1)
     }
 
     pub fn get_last_position(&self) -> u64 {

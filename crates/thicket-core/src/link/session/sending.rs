@@ -190,7 +190,9 @@ impl Session {
         let needs_answer = has_content && std::mem::take(&mut self.needs_answer);
         let is_request = is_request
             || needs_answer && !self.liveness.is_waiting()
-            || path.is_on_demand() && (has_content || self.is_paused(path))
+            || has_content && path.get_config().mailbox.is_some()
+            || path.is_on_demand()
+                && (is_time_critical || has_content && self.control.needs_acknowledgement() || self.is_paused(path))
             || is_time_critical && is_after_pause && !self.liveness.is_waiting()
             || self.should_request_early(path, starts_at, has_content);
         header.requests_acknowledgement = is_request
@@ -220,7 +222,9 @@ impl Session {
         } else {
             (ADVISORY_DELAY_FACTOR * delay_s).min(delay_s.max(MAX_ADVISORY_DELAY_S))
         };
-        let request_at = if has_content { end.time.add_seconds(delay_s) } else { Instant::NEVER };
+        // On an on-demand link, the next frame exposes the loss of advisory records soon enough.
+        let needs_verdict = has_content && (header.requests_acknowledgement || !path.is_on_demand());
+        let request_at = if needs_verdict { end.time.add_seconds(delay_s) } else { Instant::NEVER };
         let body = is_protected.then_some(body).map(|mut body| {
             body.write_bits(0u8, plaintext.get_bit_count().wrapping_neg() as u32 % 8);
             body.into_payload()

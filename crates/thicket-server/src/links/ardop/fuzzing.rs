@@ -2,7 +2,8 @@
 
 use futures_util::FutureExt;
 
-use super::replies::{ReplyReader, read_data_block};
+use super::read_data_block;
+use crate::links::replies::ReplyReader;
 
 /// Reads `input` as the stream of each port, until its end or an error.
 pub fn check_ardop_streams(input: &[u8]) {

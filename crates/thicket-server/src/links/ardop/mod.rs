@@ -5,7 +5,6 @@
 
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
-mod replies;
 #[cfg(test)]
 mod tests;
 
@@ -14,13 +13,13 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use replies::{ReplyReader, read_data_block};
-use tokio::io::{AsyncRead, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::time::{sleep, timeout};
 
 use super::Adapters;
 use super::device::{DeviceModem, FrameQueue, FrameSink, IO_TIMEOUT, Protocol, connect_tcp};
+use super::replies::ReplyReader;
 
 /// The modem may not answer while it transmits, which takes up to 6 s for a frame and 3 s for its periodic identification.
 const TRANSMISSION_TIMEOUT: Duration = Duration::from_secs(15);
@@ -169,4 +168,11 @@ impl Connection {
             )))
         })
     }
+}
+
+/// Returns the content of the next block if that is an intact FEC frame. Other tags mark damaged frames and identifications.
+async fn read_data_block(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Option<Vec<u8>>> {
+    let mut block = vec![0; reader.read_u16().await?.into()];
+    reader.read_exact(&mut block).await?;
+    Ok(block.strip_prefix(b"FEC").map(<[u8]>::to_vec))
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use tokio::io::{AsyncBufReadExt, AsyncReadExt};
-use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
@@ -34,14 +33,6 @@ struct ModemDouble {
     task: JoinSet<()>,
 }
 
-/// Returns two consecutive ports on a loopback address that no other test uses.
-async fn bind_ports(address: Option<SocketAddr>) -> [TcpListener; 2] {
-    let [a, b, c, ..] = crate::keys::generate_secret();
-    let address = address.unwrap_or(([127, 1 + a % 254, b, c], 18_515).into());
-    let data_address = SocketAddr::new(address.ip(), address.port() + 1);
-    [TcpListener::bind(address).await.unwrap(), TcpListener::bind(data_address).await.unwrap()]
-}
-
 /// Returns the replies to `command`, other than `FECSEND`.
 fn run_command(state: &mut ModemState, command: &str) -> String {
     match command.split_once(' ') {
@@ -59,7 +50,7 @@ fn run_command(state: &mut ModemState, command: &str) -> String {
 
 impl ModemDouble {
     async fn start(address: Option<SocketAddr>, callsign: &str) -> Self {
-        let listeners = bind_ports(address).await;
+        let listeners = bind_port_pair(address).await;
         let address = listeners[0].local_addr().unwrap();
         let settings =
             [("MYCALL", callsign), ("PROTOCOLMODE", "ARQ")].map(|(name, value)| (name.to_owned(), value.to_owned()));

@@ -83,7 +83,7 @@ async fn serial_reconnects_after_device_is_replaced() {
 #[tokio::test]
 async fn serial_port_is_locked_without_the_exclusive_flag() {
     let directory = tempfile::tempdir().unwrap();
-    let endpoint = Endpoint::Serial { path: directory.path().join("tty"), baud: 9600 };
+    let endpoint = Endpoint::Serial { path: directory.path().join("tty"), baud: 9600, has_flow_control: false };
     let _master = create_serial_device(&directory.path().join("tty"));
     let Either::Right(stream) = endpoint.open_stream().await.unwrap() else { panic!("the endpoint is serial") };
     assert!(!stream.exclusive());

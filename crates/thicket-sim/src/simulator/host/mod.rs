@@ -2,16 +2,19 @@
 
 mod actions;
 mod clock;
+mod dialers;
 mod rooms;
 mod table;
 mod tree_samples;
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, RwLock};
 
 pub(super) use clock::NodeClock;
 pub(super) use rooms::{HostRooms, ScenarioRooms};
 use rustc_hash::FxHashMap;
 pub(super) use table::HostTable;
+use thicket_core::dialing::Dialer;
 use thicket_core::{
     Config, Event, Instant, LinkId, MailboxReport, MessageId, MessageKind, NetId, NetTransmit, Node, Transmit,
 };
@@ -24,7 +27,7 @@ use super::text::TextCache;
 use super::{Disk, EventKey, EventSource};
 use crate::checker::Fragment;
 use crate::fault_schedule::NodeCondition;
-use crate::link_model::Arrival;
+use crate::link_model::{Arrival, ModemReport, ModemRequest};
 use crate::scenario::{MICROSECONDS_PER_SECOND, Media, Medium, Scenario};
 
 /// A node with more timeouts and transmissions than this in one second of virtual time is in a busy loop.
@@ -59,6 +62,15 @@ pub(super) enum HostOutput {
     StationFrame(StationLink, Transmit),
     /// The first field is an index in the scenario's nets.
     NetFrame(usize, NetTransmit),
+    /// `frequency` is an index in [`list_frequencies`](crate::link_model::list_frequencies).
+    ModemRequest {
+        frequency: usize,
+        request: ModemRequest,
+    },
+    CallToken {
+        link: usize,
+        token: Vec<u8>,
+    },
     Event(Event),
     Observation(Observation),
     /// The node has exceeded [`MAX_EVENTS_PER_SECOND`].
@@ -89,6 +101,12 @@ pub(super) struct Host {
     pub condition: NodeCondition,
     /// Datagrams that arrived during a pause.
     pub socket_buffer: Vec<Arrival>,
+    /// The same for the reports of connected modems.
+    pub modem_reports: Vec<ModemReport>,
+    /// By frequency, as the following. Empty while the node is stopped.
+    pub dialers: BTreeMap<usize, Dialer>,
+    /// The scenario's link that had the last call.
+    called_links: BTreeMap<usize, usize>,
     pub rooms: HostRooms,
     /// The time of the last input, which may be ahead of the simulator's.
     pub now_us: u64,
@@ -119,6 +137,9 @@ impl Host {
             detached_disk: disk,
             condition: NodeCondition::default(),
             socket_buffer: Vec::new(),
+            modem_reports: Vec::new(),
+            dialers: BTreeMap::new(),
+            called_links: BTreeMap::new(),
             rooms: HostRooms::default(),
             now_us: 0,
             timeout_us: u64::MAX,
@@ -178,6 +199,9 @@ impl Host {
     pub fn deliver_datagram(&mut self, environment: &Environment, mut arrival: Arrival) {
         let (now, link_id, datagram) = (self.get_instant(), self.get_link_id(arrival.link), arrival.datagram);
         arrival.datagram = Vec::new();
+        if self.find_dialer(link_id).is_some_and(|dialer| dialer.handle_frame(&datagram) != Some(link_id)) {
+            return self.flush_node(environment);
+        }
         let Some(core) = &mut self.node else { return };
         if environment.scenario.links[arrival.link].mailbox.is_some() && MailboxReport::decode(&datagram).is_some() {
             core.handle_datagram(now, link_id, &datagram);
@@ -188,11 +212,16 @@ impl Host {
         let (ids, is_late) = match environment.media.get_medium(arrival.link) {
             Medium::Link(_) => {
                 let late_count = core.count_late_frames(link_id);
-                let ids = core.handle_datagram(now, link_id, &datagram).unwrap_or_default();
+                let ids = core.handle_datagram(now, link_id, &datagram);
                 fragments.extend_from_slice(core.list_last_fragments(link_id));
                 pulled_ids.extend_from_slice(core.list_last_pulled_ids(link_id));
                 changes.extend(core.get_storage_mut().inserted_changes.drain(..).filter(|_| is_healthy));
-                (Some(ids), core.count_late_frames(link_id) > late_count)
+                let is_late = core.count_late_frames(link_id) > late_count;
+                self.find_dialer(link_id)
+                    .filter(|_| ids.is_some())
+                    .into_iter()
+                    .for_each(Dialer::record_authentic_frame);
+                (Some(ids.unwrap_or_default()), is_late)
             }
             Medium::Net(net) => (self.handle_net_datagram(environment, net, arrival.from, &datagram), false),
         };
@@ -286,6 +315,12 @@ impl Host {
                 return;
             }
         }
+        while let Some(output) = self.poll_dialers(now) {
+            self.outputs.push(output);
+            if !self.count_activity() {
+                return;
+            }
+        }
         while let Some(event) = self.node.as_mut().and_then(Node::poll_event) {
             if matches!(&event, Event::Shown(message, _) if message.kind == MessageKind::Directory) {
                 self.rooms.schedule_review(self.now_us);
@@ -293,6 +328,7 @@ impl Host {
             self.outputs.push(HostOutput::Event(event));
         }
         let timeout = self.node.as_ref().map_or(Instant::NEVER, Node::poll_timeout);
+        let timeout = self.dialers.values().map(Dialer::poll_timeout).fold(timeout, Instant::min);
         self.timeout_us = self.clock.find_time_us(timeout).max(self.now_us);
     }
 

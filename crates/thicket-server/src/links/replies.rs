@@ -1,4 +1,4 @@
-//! Parses what an ARDOP modem sends on its two ports.
+//! Parses the lines on the command port of an ARDOP or VARA modem.
 
 use std::io;
 
@@ -17,7 +17,7 @@ impl<R: AsyncRead + Unpin> ReplyReader<R> {
         Self { reader: BufReader::new(reader), line: Vec::new() }
     }
 
-    /// Returns the first word of the next line, and the rest. A `FAULT` is an error. Safe to cancel.
+    /// Returns the first word of the next line, and the rest. ARDOP's `FAULT` is an error. Safe to cancel.
     pub async fn read_reply(&mut self) -> io::Result<(String, String)> {
         let limit = (MAX_LINE_BYTES - self.line.len()) as u64;
         (&mut self.reader).take(limit).read_until(b'\r', &mut self.line).await?;
@@ -27,7 +27,7 @@ impl<R: AsyncRead + Unpin> ReplyReader<R> {
             _ if line.len() < MAX_LINE_BYTES => return Err(io::ErrorKind::UnexpectedEof.into()),
             _ => {
                 return Err(io::Error::other(format!(
-                    "a reply exceeds {MAX_LINE_BYTES} bytes, so this is no ARDOP modem"
+                    "a reply exceeds {MAX_LINE_BYTES} bytes, so this is no command port"
                 )));
             }
         }
@@ -37,11 +37,4 @@ impl<R: AsyncRead + Unpin> ReplyReader<R> {
             (name, value) => Ok((name.to_owned(), value.to_owned())),
         }
     }
-}
-
-/// Returns the content of the next block if that is an intact FEC frame. Other tags mark damaged frames and identifications.
-pub(super) async fn read_data_block(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Option<Vec<u8>>> {
-    let mut block = vec![0; reader.read_u16().await?.into()];
-    reader.read_exact(&mut block).await?;
-    Ok(block.strip_prefix(b"FEC").map(<[u8]>::to_vec))
 }
