@@ -18,6 +18,8 @@ and shows up in the bill; `traffic_and_restarts_of_other_camps_are_not_billed` t
 | The first message of an unnamed log then took a round trip, and one more for each predecessor | The room peers' logs are named in frames that are sent anyway, with their whole chain |
 | One filtered range per 48 stored messages filled dozens of frames before a text from a busy server | One range for the whole run |
 | With one budget for both directions, one end's paced requests starved the other end's answers | Answers and prompt records are not paced |
+| The gateway can hand over a message in a transfer that the modem reports as failed. A lost first frame then stalled the session until the check-in | An unacknowledged start is retried after 15 minutes. The adapter reports an interruption if a ring alert yields a failure and then no message |
+| As the only third server, the camp was sent the second copies of other rooms: 98 transfers in 12 hours (real processes) | Such messages stay unsent instead |
 | A fetching transfer could carry the pending acknowledgement | Rejected: it saves about 8 items a day if such a transfer is billed as a check, and costs about 28 if not |
 
 ## What is billed
@@ -38,3 +40,5 @@ used, since the four elements that are needed take 120 lines.
 - In the `week` preset of 30 servers, with a fault every 10 minutes, an idle day cost about 170 frames: searches for holders, notices of lost disks and
   changes of root. Ranks have been withheld since; the rest is open.
 - A transfer has the modem's buffer for one message, so catching up moves about 270 bytes in 20 s, all billed. Use a bundle after a long absence.
+- A restart costs about 700 billed bytes, and may take them from the reserve for urgent messages.
+- A frame that is lost without a report, later in a session, is noticed after 75 minutes if it has a message, and otherwise with the next frame.

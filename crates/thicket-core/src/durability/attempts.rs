@@ -273,6 +273,8 @@ impl Attempts {
         builder: &mut SelectionBuilder,
     ) -> Option<(Hop, Route)> {
         let (mut target, mut bit_count) = (None::<(Hop, bool)>, 0);
+        // A copy down a mailbox link is billed, but for such a server so is every retry without one.
+        let has_only_mailboxes = context.hops.iter().all(|hop| hop.deferral_s > 0.0);
         for (index, message) in messages.iter().enumerate() {
             let (sequence, may_use_budget) = (message.id.sequence, context.is_overdue(message));
             let attempts = self.get_attempts(message);
@@ -281,6 +283,7 @@ impl Attempts {
                 tried.len() < MAX_OFFERED_NEIGHBORS
                     && !tried.contains(&hop.server)
                     && hop.accepts_copies(may_use_budget)
+                    && (hop.deferral_s == 0.0 || has_only_mailboxes || context.view.is_upward(hop, tree))
             };
             if target.is_none() {
                 // A neighbour that has the message can only pass it on, so it comes after the others that cost no budget.

@@ -254,8 +254,10 @@ fn find_next_hop(
 ) -> Option<Hop> {
     let mut hops = list_onward_hops(view, origin, source);
     let tree = view.get_tree(LogId { origin, incarnation: query.selection.0.last()?.0 });
-    // A query would be billed on a mailbox link, so it goes down one only once nobody else has stored its messages.
-    hops.retain(|hop| hop.deferral_s == 0.0 || view.is_upward(hop, tree) || matches!(query.route, Route::Store { .. }));
+    // A query is billed on a mailbox link, so it goes down one only with copies whose retries would be billed too.
+    let is_from_mailbox = matches!(source, Neighbor::Link(link) if view.links[link].is_mailbox());
+    let may_be_billed = is_from_mailbox && matches!(query.route, Route::Store { .. });
+    hops.retain(|hop| hop.deferral_s == 0.0 || view.is_upward(hop, tree) || may_be_billed);
     match query.route {
         Route::Follow => view.find_following_hop(&hops, tree, messages),
         Route::Toward(server) => view.find_hop_toward(&hops, tree, server),

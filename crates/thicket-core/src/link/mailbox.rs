@@ -219,6 +219,9 @@ impl Link {
             return self.get_retry_time(check_in_s);
         } else if self.mailbox.needs_request || content.needs_acknowledgement {
             return Instant::default();
+        } else if self.is_session_starting() {
+            // If the first frame is lost, the peer lacks the session or the `Hello`, and sends nothing that would expose the loss.
+            return self.get_retry_time(check_in_s);
         }
         let overdue_at = self.mailbox.awaited_frames.front().map_or(Instant::NEVER, |&(_, deadline, _)| deadline);
         overdue_at.min(self.heard_at.unwrap_or_default().add_seconds(check_in_s))

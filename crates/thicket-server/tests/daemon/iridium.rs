@@ -27,6 +27,8 @@ pub struct IridiumState {
     pub missed_ring_count: u32,
     /// The next message is read with a wrong byte.
     pub corrupts_message: bool,
+    /// The next message leaves the gateway in a transfer that the modem reports as failed.
+    pub loses_message: bool,
     /// The status with which the gateway refuses every message.
     pub refusal: Option<i16>,
     pub billed_messages: u32,
@@ -183,6 +185,16 @@ impl Shared {
             if state.failing_count > 0 {
                 state.failing_count -= 1;
                 return b"\r\n+SBDIX: 32, 7, 2, 0, 0, 0\r\n".to_vec();
+            }
+            if !state.downlink_queue.is_empty() && std::mem::take(&mut state.loses_message) {
+                state.downlink_queue.pop_front();
+                state.downlink_number += 1;
+                let message = build_uplink_message(&state.imei, state.downlink_number, &state.uplink_buffer);
+                tokio::spawn({
+                    let hub_address = self.hub_address;
+                    async move { deliver_message(hub_address, &message).await }
+                });
+                return b"\r\n+SBDIX: 18, 7, 2, 0, 0, 0\r\n".to_vec();
             }
             state.downlink_buffer = state.downlink_queue.pop_front().unwrap_or_default();
             let (has_uplink, has_downlink) = (!state.uplink_buffer.is_empty(), !state.downlink_buffer.is_empty());

@@ -91,6 +91,14 @@ async fn texts_cross_despite_failed_transfers_missed_rings_and_a_corrupted_messa
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn message_that_a_failed_transfer_has_taken_from_the_gateway_is_sent_again() {
+    let mut field = Field::start().await;
+    field.iridium.lock_state().loses_message = true;
+    field.exchange_texts(["second order", "second report"]).await;
+    assert!(!field.iridium.lock_state().loses_message);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn modem_is_reported_and_used_again_after_it_is_unplugged_reconfigured_or_exchanged() {
     let mut field = Field::start().await;
     field.iridium.unplug_modem().await;

@@ -184,6 +184,20 @@ fn busy_federation_behind_the_hub_is_not_billed() {
     }
 }
 
+#[test]
+fn camp_gets_no_copies_of_other_rooms_although_it_is_the_only_third_server() {
+    let mut field = Field::attach_camp(build_chain(2, 1200), 0);
+    field.scenario.rooms.push(Room::new("town".to_owned(), vec![0, 1]));
+    for index in 0..24 {
+        let at_s = READY_S + 1800.0 * index as f64;
+        field.scenario.add_room_message(at_s, index % 2, field.room + 1, Priority::Normal, "report");
+    }
+    let mut simulator = start_simulator(&field.scenario);
+    run_until_second(&mut simulator, READY_S);
+    assert_at_most(field.measure_bill(&mut simulator, READY_S + DAY_S).count_items(), 4.0);
+    assert_eq!(simulator.get_status(0).unwrap().unsent_count, Some(12));
+}
+
 fn lists_camp_as_unreachable(simulator: &Simulator, field: &Field) -> bool {
     simulator.get_status(0).unwrap().unreachable_servers.contains(&ServerId(field.camp as u16))
 }
@@ -239,6 +253,29 @@ fn message_of_a_log_that_was_closed_while_the_camp_was_off_arrives() {
     field.add_text(READY_S + HOUR_S, 1, Priority::Normal, "report");
     field.scenario.add_node_fault(READY_S + 2.0 * HOUR_S, Some(60.0), 1, NodeFault::Kill);
     assert_delivery(&field, start_simulator(&field.scenario), READY_S + 5.0 * HOUR_S);
+}
+
+#[test]
+fn unreported_loss_of_any_frame_after_a_restart_is_repaired() {
+    for (restarts_hub, lost_index) in
+        [false, true].into_iter().flat_map(|is_hub| (0..7).map(move |index| (is_hub, index)))
+    {
+        let mut field = Field::with_chain();
+        field.scenario.links[field.link].loss = 0.0;
+        let node = if restarts_hub { field.hub } else { field.camp };
+        field.scenario.add_node_fault(READY_S, Some(10.0), node, NodeFault::Kill);
+        field.add_text(READY_S + 20.0, 0, Priority::Urgent, "evacuate");
+        let (mut simulator, link, mut frame_count) = (start_simulator(&field.scenario), field.link, 0);
+        let events = EventLog::attach_to(&mut simulator);
+        run_until_second(&mut simulator, READY_S);
+        simulator.set_arrival_filter(move |arrival| {
+            let is_frame = arrival.link == link && arrival.datagram.len() > 1;
+            frame_count += usize::from(is_frame);
+            !is_frame || frame_count != lost_index + 1
+        });
+        run_until_second(&mut simulator, READY_S + 1200.0);
+        assert!(events.find_shown_time_s(field.camp, "evacuate").is_some(), "{restarts_hub} {lost_index}");
+    }
 }
 
 #[test]

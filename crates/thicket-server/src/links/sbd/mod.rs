@@ -164,6 +164,8 @@ impl Connection<'_> {
             }
             return Ok(());
         }
+        // The gateway can complete a transfer that the modem reports as failed, and then no longer has its message.
+        let is_message_lost = self.progress.has_mail && self.progress.failure_count > 0 && !result.has_message;
         (self.progress.failure_count, self.progress.retry_at) = (0, None);
         self.outgoing.state.set_error(None);
         // A message that the modem cannot take would otherwise cause mailbox checks without end.
@@ -183,6 +185,9 @@ impl Connection<'_> {
             self.port.read_response("AT+SBDRB", IO_TIMEOUT).await?.into_lines("AT+SBDRB")?;
         }
         self.progress.is_transfer_open = false;
+        if is_message_lost {
+            self.incoming.deliver_report(MailboxReport::Interrupted).await;
+        }
         if was_sent && self.progress.datagrams.is_empty() {
             self.incoming.deliver_report(MailboxReport::Emptied).await;
         }
