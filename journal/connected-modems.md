@@ -37,6 +37,17 @@ Real processes, with four modems on the rig's clean channel, which then runs at 
 - **Data precedes `CONNECTED`** at the callee, so the decoder is reset at the end of a call and not at its start.
 - **Servers that start together dialled in the same second,** since only later waits were random.
 
+`tests/modems/run_calls.py`: 100 messages from a hub and three stations in one room, in about 10 minutes. The hub's modem aborts one call, and its server gets half a frame. Each run showed all 300 deliveries once and in order.
+
+| Version, seed | p50 | p90 | Slowest | Calls, with the first ones |
+|---|---:|---:|---:|---:|
+| First, 1 | 434 s | 744 s | 908 s | 13 |
+| With the changes of the table below, 501 | 157 s | 315 s | 510 s | 16 |
+| 502 | 127 s | 249 s | 464 s | 21 |
+| 503 | 138 s | 266 s | 456 s | 19 |
+
+A test with other doubles found that a station's urgent message waited for the whole backoff after a long cut: a server that has left its trees queues nothing for its link. Its own backlog now counts, and that was not run on Mercury.
+
 ## What the simulator showed
 
 - **Buffer reports are stale.** Taking each for the whole truth, a dialer that wrote 8 frames got 8 rising reports and refilled after each. A cut then lost 25 frames. It now counts what no report includes yet.

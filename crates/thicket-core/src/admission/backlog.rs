@@ -218,6 +218,10 @@ impl Backlog {
         (self.messages.len() + self.stored_messages.len() + unread.sum::<usize>()) as u64
     }
 
+    pub fn has_urgent_messages(&self) -> bool {
+        self.urgent_bits.total > 0
+    }
+
     pub fn is_half_full(&self) -> bool {
         self.all_bits.total >= MAX_BACKLOG_BITS / 2
     }

@@ -18,6 +18,8 @@ pub(super) struct Peer {
     is_heard: bool,
     /// Whether the modem has held the last attempt back.
     is_deferred: bool,
+    /// When the peer was last dialled for an urgent message, unless it has been heard since or the modem has held that back.
+    urgent_attempt_at: Option<Instant>,
 }
 
 impl Peer {
@@ -31,6 +33,7 @@ impl Peer {
             is_failing: false,
             is_heard: false,
             is_deferred: false,
+            urgent_attempt_at: None,
         }
     }
 
@@ -50,14 +53,17 @@ impl Peer {
         let normal_at = if self.is_reachable() { demand.normal_at.add_seconds(batch_s) } else { self.ended_at };
         let check_at = demand.upkeep_at.max(self.ended_at).add_seconds(UPKEEP_DELAY_S.min(check_s) * self.wait_share);
         let deferral_s = if self.is_deferred { DEFERRAL_S * self.wait_share } else { 0.0 };
+        let is_tried = self.urgent_attempt_at.is_some_and(|time| demand.urgent_at <= time);
+        let urgent_backoff_s = if is_tried { URGENT_BACKOFF_SHARE * backoff_s } else { 0.0 };
         [
-            demand.urgent_at.max(self.ended_at.add_seconds(deferral_s.max(URGENT_BACKOFF_SHARE * backoff_s))),
+            demand.urgent_at.max(self.ended_at.add_seconds(deferral_s.max(urgent_backoff_s))),
             normal_at.min(check_at).max(self.ended_at.add_seconds(deferral_s.max(backoff_s))),
         ]
     }
 
     /// Returns the timeout of the attempt. It grows, because a modem tries its slowest modes last. `random` is between 0 and 1.
-    pub fn start_attempt(&mut self, random: f64) -> f64 {
+    pub fn start_attempt(&mut self, now: Instant, is_urgent: bool, random: f64) -> f64 {
+        self.urgent_attempt_at = is_urgent.then_some(now).or(self.urgent_attempt_at);
         (self.status.dial_count, self.is_failing, self.is_deferred) = (self.status.dial_count + 1, true, false);
         let timeout_s = FIRST_DIAL_TIMEOUT_S * f64::from(self.status.failure_count.saturating_add(1));
         timeout_s.min(MAX_DIAL_TIMEOUT_S) * (1.0 + random)
@@ -81,10 +87,11 @@ impl Peer {
     }
 
     pub fn defer_attempt(&mut self) {
-        (self.is_failing, self.is_deferred) = (false, true);
+        (self.is_failing, self.is_deferred, self.urgent_attempt_at) = (false, true, None);
     }
 
     pub fn record_contact(&mut self) {
+        self.urgent_attempt_at = None;
         (self.status.failure_count, self.is_failing, self.is_heard) = (0, false, true);
     }
 

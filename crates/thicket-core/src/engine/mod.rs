@@ -140,6 +140,8 @@ pub(crate) struct Engine {
     recovery: Recovery,
     /// When to take more of the messages that a restore has queued.
     restore_at: Instant,
+    /// When this server last saved an urgent message of its own, or else started.
+    own_urgent_at: Instant,
     pub receipts: ReceiptQueries,
     pub admission: Admission,
     reachability: Reachability,
@@ -188,6 +190,7 @@ impl Engine {
             start_recovery: StartRecovery::new(now),
             recovery: Recovery::load(store),
             restore_at: recovery::find_restore_time(now, store),
+            own_urgent_at: now,
             catch_up: CatchUp::default(),
             completeness: Completeness::new(&logs),
             freshness: Freshness::default(),

@@ -12,7 +12,12 @@ impl Engine {
         self.call_replicator(now, store, |replicator, view| replicator.discard_exhausted_scans(view, link));
         let (data_at, urgent_at) =
             (self.replicator.get_waiting_time(link), self.replicator.get_urgent_waiting_time(link));
-        self.links.get_demand(now, link, data_at.min(self.files.get_due_time(link)), urgent_at)
+        let mut demand = self.links.get_demand(now, link, data_at.min(self.files.get_due_time(link)), urgent_at);
+        // A server that is cut off has left its trees, so no request queues its messages for the link.
+        if !self.links[link].is_reachable() && self.admission.backlog.has_urgent_messages() && !self.is_connected(now) {
+            demand.urgent_at = self.own_urgent_at;
+        }
+        demand
     }
 
     pub fn poll_link_transmit(&mut self, now: Instant, store: &mut Store, link: LinkId) -> Option<Transmit> {

@@ -237,6 +237,9 @@ impl Engine {
         self.write_timeline(now, store);
         while let Some(WrittenMessage { log, message, author }) = self.logs.poll_written() {
             self.admission.backlog.add_user_message(log, &message, &author);
+            if message.kind.is_chat() && message.priority == crate::message::Priority::Urgent {
+                self.own_urgent_at = now;
+            }
             self.publish_message(now, store, log, &message, true);
         }
         self.admission.backlog.requesting_user = None;

@@ -144,6 +144,21 @@ fn dead_station_is_reported_and_dialled_ever_more_rarely() {
 }
 
 #[test]
+fn urgent_message_dials_at_once_during_the_backoff_after_a_long_cut() {
+    for (origin, seed) in (1..=3).flat_map(|seed| [(0, seed), (1, seed)]) {
+        let (mut scenario, healed_s) = (build_star(1, Dial::default()), SETTLED_S + 6.0 * 3600.0);
+        scenario.add_cut(SETTLED_S, healed_s - SETTLED_S, 0);
+        (0..2).for_each(|node| scenario.add_message(SETTLED_S + 10.0, node, "report"));
+        scenario.add_room_message(SETTLED_S + 20.0, origin, ALL_NODES_ROOM, Priority::Urgent, "earlier order");
+        scenario.add_room_message(healed_s + 10.0, origin, ALL_NODES_ROOM, Priority::Urgent, "order");
+        let mut simulator = start_with_seed(&scenario, seed);
+        let events = EventLog::attach_to(&mut simulator);
+        run_until_second(&mut simulator, healed_s + 300.0);
+        assert!(events.find_shown_time_s(1 - origin, "order").is_some(), "origin={origin} seed={seed}");
+    }
+}
+
+#[test]
 fn trees_leave_a_dialled_link_that_is_cut() {
     let mut scenario = build_star(2, Dial::default());
     let dial = Some(Dial { frequency: "other".to_owned(), ..Dial::default() });
