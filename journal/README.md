@@ -11,6 +11,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [tree-balance.md](tree-balance.md) | Parent choice, the number of trees, and the cost of a move |
 | [layout.md](layout.md) | Roots and trees planned from the map, capacity, and the cold start of 1,000 servers |
 | [capacity.md](capacity.md) | Header bits behind a queue, feedback from queues, and the number of trees |
+| [full-links.md](full-links.md) | Why links stay full among 3,000 servers; age and memory |
 | [fades.md](fades.md) | Silent links in the trees, stalls, and why there is no second supplier |
 | [announcements.md](announcements.md) | Lazy announcements, pulls, destinations and detours around short fades |
 | [spreading.md](spreading.md) | An origin that sends most of the traffic |

@@ -94,7 +94,7 @@ The worst server's p99 on `headquarters` seemed to have risen since 0.3.0. It ha
 ## Memory in open rooms
 
 These are real processes. A server that joins 4,000 open rooms in two minutes reached 220 MB, and then waited for a message for over 100 s, when the run was ended. Each join sends a `Graft` in each tree, and each unacknowledged one keeps a copy of the subtree's rooms.
-If further changes wait while 16 are unacknowledged, and then share one record, it needs 88 MB, of which 74 are there from the start, and the message arrives at once. That is commit 33ab1cd0, whose change is not applied, since the simulation tests have not run on it.
+If further changes wait while 16 are unacknowledged, and then share one record, it needs 88 MB, of which 74 are there from the start, and the message arrives at once. That change is [now applied](full-links.md#memory).
 
 ## Open bugs
 
@@ -102,13 +102,15 @@ If further changes wait while 16 are unacknowledged, and then share one record, 
   The relay itself was sent no report for an hour. In the second, the root lost its disk twice, and the side beyond one of its metered links got no report. Reports go only to links that are not silent, and a paced link nearly always is.
   Merged grafts shorten the first queue. The fix is for a tree to leave such a link, or for the list to carry its age.
 - **A holder outside the origin's scope that loses its disk without noticing** counts for up to 6 hours, until its next check. Fuzz seed 1522 with `--nets` showed it at 51448d25, before simulated nodes sent notices of their disk losses.
-- **A founding camp that is added to a room lacks the history in strangers' scoped logs.** Fetching a recent range is not enough: it must follow that log to its end, or it could show a text without its withdrawal.
+
+A founding camp that was added to a room also lacked the history in strangers' scoped logs. Following those like a room peer was rejected, since old messages would be shown as new or as recovered. It now backfills whole logs, newest first
+and for as long as they grow (`log/stranger_history.rs`), so no text comes without its withdrawal.
 
 ## What stands in the way
 
 | Cost | Measurement | Next step |
 |---|---|---|
-| Nothing has run at full load with scopes above 600 servers | 1,000 servers at full load take 13 core-minutes | `mixed-faults` with 2,500, `peak` and `power-loss` with 3,000, and `new-rooms` with 2,000, each with and without |
+| The threshold of 1,500 is an estimate | [3,000 servers](full-links.md) have run only with scopes | `new-rooms` with 2,000, with and without |
 | `Unreachable` reaches every link | 3 to 4 bps among 1,000, so about 9 among 2,500 by proportion | Send strangers' changes to a thin link every 5 minutes, in the denser code of a long list |
 | Restarted camps go on reporting that they catch up while others restart | 408 of 440 at the end of the nightly run | Not traced. `StartRecovery` counts each new log as activity |
 | A relay names to its parent every log that it has ever relayed in this run | The median server knows 620 logs among 2,500, where about 390 are room peers by the roster | It forgets them only at a start |
