@@ -22,6 +22,25 @@ const CORE_LAYERS: &[&[&str]] = &[
     &["status", "token_bucket", "trace"],
 ];
 
+const SERVER_LAYERS: &[&[&str]] = &[
+    &["lib"],
+    &["server"],
+    &["clients", "operator"],
+    &["api", "matrix", "ntfy"],
+    &["http"],
+    &["provision", "repair", "retention", "service"],
+    &["context"],
+    &["driver"],
+    &["status", "testing"],
+    &["loaded_config"],
+    &["accounts", "connections"],
+    &["room_names", "validation"],
+    &["links", "roster", "text"],
+    &["config"],
+    &["keys"],
+    &["clock", "files", "mutex", "problems", "spreadsheet", "web"],
+];
+
 const BASE_LAYERS: &[&[&str]] = &[
     &["lib"],
     &["storage", "wire"],
@@ -62,6 +81,11 @@ fn core_modules_import_only_from_lower_layers() {
 #[test]
 fn base_modules_import_only_from_lower_layers() {
     check_layers("thicket-base", BASE_LAYERS, ("storage", "message"));
+}
+
+#[test]
+fn server_modules_import_only_from_lower_layers() {
+    check_layers("thicket-server", SERVER_LAYERS, ("service", "driver"));
 }
 
 /// `known_import` is a module and one that it imports, which shows that the code was parsed.

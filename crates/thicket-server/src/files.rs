@@ -12,7 +12,9 @@ use tempfile::{NamedTempFile, PersistError};
 pub use thicket_config::decode_text;
 use thicket_store::get_parent_directory;
 
-use crate::keys::is_private_key;
+/// The first words of the files with private keys.
+pub(crate) const SERVER_KEY_LABEL: &str = "thicket-server-private-key";
+pub(crate) const COALITION_KEY_LABEL: &str = "thicket-coalition-private-key";
 
 /// Returns the UTF-8 content of `path` without its byte order mark.
 pub fn read_text(path: &Path) -> Result<String> {
@@ -33,7 +35,9 @@ pub(crate) fn read_private_text(path: &Path) -> Result<String> {
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let text = read_text(path)?;
     // A parse error would quote the key.
-    ensure!(!is_private_key(&text), "{} is a private key file, not a TOML file", path.display());
+    let is_private_key =
+        [SERVER_KEY_LABEL, COALITION_KEY_LABEL].iter().any(|label| text.trim_start().starts_with(label));
+    ensure!(!is_private_key, "{} is a private key file, not a TOML file", path.display());
     toml::from_str(&text).with_context(|| format!("{} is invalid", path.display()))
 }
 

@@ -10,7 +10,7 @@ use hex::FromHex;
 use serde::{Deserialize, Serialize};
 use thicket_core::Key;
 
-use crate::files::{create_private_file, read_private_text};
+use crate::files::{COALITION_KEY_LABEL, SERVER_KEY_LABEL, create_private_file, read_private_text};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -49,7 +49,7 @@ impl From<PublicKey> for String {
 pub struct ServerKey(pub Key);
 
 impl ServerKey {
-    const LABEL: &str = "thicket-server-private-key";
+    const LABEL: &str = SERVER_KEY_LABEL;
 
     pub fn generate() -> Self {
         Self(generate_secret())
@@ -73,7 +73,7 @@ impl ServerKey {
 pub struct CoalitionKey(pub(crate) SigningKey);
 
 impl CoalitionKey {
-    const LABEL: &str = "thicket-coalition-private-key";
+    const LABEL: &str = COALITION_KEY_LABEL;
 
     pub fn generate() -> Self {
         Self(SigningKey::from_bytes(&generate_secret()))
@@ -91,10 +91,6 @@ impl CoalitionKey {
     pub fn get_public_key(&self) -> PublicKey {
         PublicKey(self.0.verifying_key().to_bytes())
     }
-}
-
-pub(crate) fn is_private_key(text: &str) -> bool {
-    [ServerKey::LABEL, CoalitionKey::LABEL].iter().any(|label| text.trim_start().starts_with(label))
 }
 
 /// Returns 32 bytes from the operating system's random number generator.

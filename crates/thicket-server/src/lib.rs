@@ -12,6 +12,7 @@ pub mod files;
 mod http;
 pub mod keys;
 mod links;
+pub mod loaded_config;
 mod matrix;
 mod mutex;
 mod ntfy;
@@ -28,6 +29,7 @@ pub mod spreadsheet;
 pub mod status;
 pub mod testing;
 pub mod text;
+mod validation;
 mod web;
 
 #[cfg(fuzzing)]

@@ -2,13 +2,14 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
 use thicket_core::{Config, Event, MessageKind};
 
-use crate::config::{LoadedFiles, ResolvedConfig, ServerConfig};
+use crate::config::ServerConfig;
+use crate::loaded_config::{LoadedFiles, ResolvedConfig};
 
 /// Returns the configuration that a server would give its node, for a test that drives the node itself.
 pub fn load_node_config(config: ServerConfig) -> anyhow::Result<Config> {
@@ -16,24 +17,7 @@ pub fn load_node_config(config: ServerConfig) -> anyhow::Result<Config> {
     Ok(ResolvedConfig::new(&files, &files.read_effective_roster()?)?.core)
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct TestingConfig {
-    /// The protocol's clock runs this many times faster than real time, and so do its links' rates.
-    pub time_scale: f64,
-    /// [`TraceRecord`]s are appended to this file as JSON lines.
-    pub trace_file: Option<PathBuf>,
-    /// [`InjectedFaults`] are read from this file before each batch of inputs. An absent file means no fault.
-    pub fault_file: Option<PathBuf>,
-}
-
-impl Default for TestingConfig {
-    fn default() -> Self {
-        Self { time_scale: 1.0, trace_file: None, fault_file: None }
-    }
-}
-
-/// The JSON content of [`TestingConfig::fault_file`].
+/// The JSON content of `testing.fault_file`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct InjectedFaults {

@@ -54,13 +54,13 @@ impl ClientConfig {
         tls_paths.chain(&mut self.service_token_file).for_each(|path| *path = base_directory.join(&path));
     }
 
-    pub(super) fn check_listen_address(&self, listen: SocketAddr, problems: &mut Problems) {
+    pub(crate) fn check_listen_address(&self, listen: SocketAddr, problems: &mut Problems) {
         let is_allowed = listen.ip().is_loopback() || self.tls.is_some() || self.allow_plain_http;
         let rule = "a loopback address unless client.tls is set or client.allow_plain_http is true";
         problems.check_value(is_allowed, "listen", listen, rule);
     }
 
-    pub(super) fn check_files(&self, problems: &mut Problems) {
+    pub(crate) fn check_files(&self, problems: &mut Problems) {
         problems.record_error("client.service_token_file", self.load_service_tokens());
         problems.record_error("client.tls", self.load_tls());
         problems.record_error("client.on_urgent", self.check_urgent_command());

@@ -1,12 +1,7 @@
 //! One server's configuration file. `docs/manual/configuration.md` describes every field.
 
-mod certificate;
+pub(crate) mod certificate;
 mod client;
-mod loaded;
-mod resolve;
-mod sbd_validation;
-mod udp_validation;
-mod validation;
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -14,13 +9,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 pub use client::*;
-pub use loaded::LoadedFiles;
-pub(crate) use resolve::ResolvedConfig;
 use serde::{Deserialize, Serialize};
 pub use thicket_config::*;
 
 use crate::files::{read_toml, write_toml};
-pub use crate::testing::TestingConfig;
 
 pub const DEFAULT_HTTP_PORT: u16 = 8008;
 
@@ -177,6 +169,23 @@ impl ServerConfig {
             .chain(&mut self.testing.fault_file)
             .for_each(|path| *path = base_directory.join(&path));
         self.client.resolve_paths(base_directory);
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TestingConfig {
+    /// The protocol's clock runs this many times faster than real time, and so do its links' rates.
+    pub time_scale: f64,
+    /// Trace records are appended to this file as JSON lines.
+    pub trace_file: Option<PathBuf>,
+    /// Injected faults are read from this file before each batch of inputs. An absent file means no fault.
+    pub fault_file: Option<PathBuf>,
+}
+
+impl Default for TestingConfig {
+    fn default() -> Self {
+        Self { time_scale: 1.0, trace_file: None, fault_file: None }
     }
 }
 

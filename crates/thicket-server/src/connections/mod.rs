@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 pub(crate) use apply::{apply_entry, find_endangered_peers, reconcile_entry};
-pub use local::{Device, LocalSettings, add_unlisted_link, remove_unlisted_link, set_device};
+pub use local::{Device, LocalSettings};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use unlisted::LinkRequest;

@@ -7,10 +7,11 @@ use anyhow::Result;
 use thicket_core::{Instant, LinkId, Message, MessageKind, ServerId};
 
 use super::Driver;
-use crate::config::{ResolvedConfig, ServerConfig};
+use crate::config::ServerConfig;
 use crate::connections::trials::{Trial, decode_check, encode_check};
 use crate::connections::{find_endangered_peers, reconcile_entry};
 use crate::keys::generate_secret;
+use crate::loaded_config::ResolvedConfig;
 use crate::roster::{Connection, ConnectionUpdate, Roster};
 
 /// Trials are reviewed, and sockets bound again, this often.

@@ -31,9 +31,10 @@ use thicket_store::client::messages::find_unknown_text_model;
 use tokio::sync::{broadcast, mpsc, watch};
 
 use crate::clock::Clock;
-use crate::config::{LinkConfig, LoadedFiles, ResolvedConfig};
+use crate::config::LinkConfig;
 use crate::keys::generate_secret;
 use crate::links::{Adapters, Modem, ReceivedFrame};
+use crate::loaded_config::{LoadedFiles, ResolvedConfig};
 use crate::roster::Roster;
 use crate::status::AlertTracker;
 use crate::testing::{InjectedFaults, TraceEvent, TraceWriter};

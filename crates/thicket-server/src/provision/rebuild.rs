@@ -9,10 +9,11 @@ use toml::{Table, Value};
 
 use super::connections::record_existing_connections;
 use super::{COALITION_KEY_FILE_NAME, ROSTER_FILE_NAME};
-use crate::config::{LinkConfig, LoadedFiles, NetConfig, ServerConfig};
+use crate::config::{LinkConfig, NetConfig, ServerConfig};
 use crate::connections::apply_entry;
 use crate::files::{create_directory, read_toml, write_toml};
 use crate::keys::{CoalitionKey, PublicKey};
+use crate::loaded_config::LoadedFiles;
 use crate::roster::{Connection, Dispute, DisputedNumber, Roster, RosterServer};
 
 pub const FEDERATION_FILE_NAME: &str = "federation.toml";

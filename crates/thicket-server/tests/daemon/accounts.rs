@@ -84,7 +84,7 @@ fn plain_http_beyond_loopback_needs_a_setting() {
     let deployment = Deployment::new(SINGLE_CAMP);
     let mut config = deployment.load_config("hq");
     config.listen = "0.0.0.0:0".parse().unwrap();
-    let load_files = thicket_server::config::LoadedFiles::load;
+    let load_files = thicket_server::loaded_config::LoadedFiles::load;
     assert_contains(load_files(config.clone()).err().unwrap(), &["listen is 0.0.0.0:0", "client.allow_plain_http"]);
     config.client.allow_plain_http = true;
     assert!(load_files(config).is_ok());

@@ -3,8 +3,9 @@
 use std::os::unix::fs::PermissionsExt;
 
 use thicket_server::accounts::generate_token;
-use thicket_server::config::{LoadedFiles, ServerConfig};
+use thicket_server::config::ServerConfig;
 use thicket_server::keys::ServerKey;
+use thicket_server::loaded_config::LoadedFiles;
 
 use crate::support::*;
 

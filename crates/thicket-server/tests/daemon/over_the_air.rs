@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 
 use thicket_core::LinkState;
 use thicket_server::Server;
-use thicket_server::config::{LoadedFiles, RemoteAddress};
-use thicket_server::connections::{Device, LinkRequest, add_unlisted_link, remove_unlisted_link, set_device};
+use thicket_server::config::RemoteAddress;
+use thicket_server::connections::{Device, LinkRequest};
+use thicket_server::loaded_config::{LoadedFiles, add_unlisted_link, remove_unlisted_link, set_device};
 use thicket_server::provision::{ServerExport, rebuild_directory};
 
 use crate::air::Air;

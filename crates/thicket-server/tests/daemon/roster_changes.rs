@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use serde_json::{Value, json};
 use thicket_core::MessageId;
 use thicket_server::Server;
-use thicket_server::config::LoadedFiles;
 use thicket_server::keys::{PublicKey, ServerKey};
+use thicket_server::loaded_config::LoadedFiles;
 use thicket_server::provision::replace_coalition_key;
 
 use crate::client::*;

@@ -1,6 +1,6 @@
 //! `thicket config`: validates a server's files.
 
-use thicket_server::config::LoadedFiles;
+use thicket_server::loaded_config::LoadedFiles;
 
 use super::operator_client::ConfigArgument;
 use crate::output::print_line;

@@ -6,8 +6,9 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use thicket_cluster::emulator::control::LinkCommand;
-use thicket_server::config::{BudgetConfig, LoadedFiles, RemoteAddress, SECONDS_PER_DAY};
-use thicket_server::connections::{Device, LinkRequest, add_unlisted_link, remove_unlisted_link, set_device};
+use thicket_server::config::{BudgetConfig, RemoteAddress, SECONDS_PER_DAY};
+use thicket_server::connections::{Device, LinkRequest};
+use thicket_server::loaded_config::{LoadedFiles, add_unlisted_link, remove_unlisted_link, set_device};
 
 use super::operator_client::{ConfigArgument, OperatorClient};
 use crate::output::{print_line, print_text};

@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use thicket_server::config::LoadedFiles;
 use thicket_server::files::{read_text, read_toml};
 use thicket_server::keys::PublicKey;
+use thicket_server::loaded_config::LoadedFiles;
 use thicket_server::provision::{FEDERATION_FILE_NAME, ServerExport, rebuild_directory, replace_coalition_key};
 use thicket_server::roster::Dispute;
 

@@ -1,6 +1,6 @@
 //! Checks the `udp` field of a link or a net.
 
-use super::UdpConfig;
+use crate::config::UdpConfig;
 use crate::problems::Problems;
 
 const KEEP_ALIVE_RANGE_S: std::ops::RangeInclusive<f64> = 5.0..=86_400.0;

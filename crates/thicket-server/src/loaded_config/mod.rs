@@ -1,12 +1,17 @@
 //! A configuration together with the content of the files that it names.
 
+mod local_changes;
+mod resolve;
+
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
+pub use local_changes::{add_unlisted_link, remove_unlisted_link, set_device};
+pub(crate) use resolve::ResolvedConfig;
 use thicket_store::{DATABASE_FILE_NAME, ReaderPool, ServerIdentity, list_roster_payloads};
 
-use super::ServerConfig;
-use super::certificate::CertificatePeriods;
+use crate::config::ServerConfig;
+use crate::config::certificate::CertificatePeriods;
 use crate::connections::ConnectionSources;
 use crate::keys::{PublicKey, ServerKey};
 use crate::problems::Problems;

@@ -1,9 +1,14 @@
 //! The checks that need only the configuration file.
 
-use super::resolve::{validate_link, validate_net};
-use super::sbd_validation::check_sbd_adapter;
-use super::udp_validation::check_udp_values;
-use super::{LinkConfig, NetConfig, ServerConfig};
+mod core_limits;
+mod sbd;
+mod udp;
+
+use core_limits::{validate_link, validate_net};
+use sbd::check_sbd_adapter;
+use udp::check_udp_values;
+
+use crate::config::{LinkConfig, NetConfig, ServerConfig};
 use crate::links::dial;
 use crate::links::kiss::Route;
 use crate::problems::Problems;

@@ -1,6 +1,6 @@
 //! The checks of a link with `sbd` or `direct_ip`.
 
-use super::LinkConfig;
+use crate::config::LinkConfig;
 use crate::links::sbd::build_endpoint;
 use crate::problems::Problems;
 
