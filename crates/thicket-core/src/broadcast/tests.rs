@@ -53,6 +53,13 @@ impl Node {
     }
 }
 
+/// Returns a new normal message in `SHARED_ROOM`.
+fn build_message(log: LogId, sequence: u32) -> Message {
+    let (user, payload) = ("amina".into(), vec![0].into());
+    let draft = Draft { room: SHARED_ROOM, kind: MessageKind::Text, priority: Priority::Normal, user, payload };
+    Message { sent_minute: MINUTE, ..draft.into_message(MessageId { log, sequence }, MINUTE, BUILTIN_TEXT_MODEL) }
+}
+
 fn build_interest(servers: &[u16]) -> Interest {
     let mut interest = Interest::default();
     interest.apply_graft(&Vec::from_iter(servers.iter().copied().map(ServerId)), &[]);
@@ -378,17 +385,7 @@ fn catch_up_starts_with_oldest_messages_although_their_log_is_longest() {
     stream.outgoing.add_request(stream.log, &(20..41).into(), 0b10);
     let id = LogId { origin: ServerId(1), incarnation: 1 };
     let log = stream.node.logs.find_or_add_log(&mut stream.node.store, id, LogDescriptor::default());
-    let draft = Draft {
-        room: SHARED_ROOM,
-        kind: MessageKind::Text,
-        priority: Priority::Normal,
-        user: "amina".into(),
-        payload: vec![0].into(),
-    };
-    let message = Message {
-        sent_minute: MINUTE,
-        ..draft.into_message(MessageId { log: id, sequence: 1 }, 0, BUILTIN_TEXT_MODEL)
-    };
+    let message = build_message(id, 1);
     stream.node.logs.store_message(&mut stream.node.store, log, &Arc::new(message));
     stream.outgoing.add_request(log, &(1..2).into(), 0b10);
     let view = stream.node.get_view();
@@ -434,17 +431,7 @@ fn jump_of_room_clock_does_not_lengthen_requested_messages() {
             for (sequence, room_clock, audience) in
                 [(100 + sequence, 100_100 + jump, None), (sequence, 100_000, Some(1))]
             {
-                let draft = Draft {
-                    room: SHARED_ROOM,
-                    kind: MessageKind::Text,
-                    priority: Priority::Normal,
-                    user: "amina".into(),
-                    payload: vec![0].into(),
-                };
-                let message = Message {
-                    room_clock,
-                    ..draft.into_message(MessageId { log: LOG, sequence }, MINUTE, BUILTIN_TEXT_MODEL)
-                };
+                let message = Message { room_clock, ..build_message(LOG, sequence) };
                 writer.write_answer(
                     (&node.config.federation, MINUTE),
                     &node.logs[log],
