@@ -83,6 +83,9 @@ one, and to the next after 15 minutes without progress. The switch back from urg
 Three cases needed care. A position that an enclosure has set can be ahead of a missing message, so the exit frontier omits it. A concurrent change can lift a text to the exit's boundary, and only its origin can tell that it is still
 due. A membership from before 0.4.0 counts from clock 0, so the first version would have offered everything before its invitation. Reading found that, and the fuzzer could not, since it has no old rooms.
 
+A text that reached the members only after their offers, from an origin that had left or died, was never offered. A member now offers the ID of each text of an earlier span when it shows it. That a removed camp gets nothing until it returns
+is intended, for the reason in the table, and is no longer a known issue.
+
 The fuzzer's oracle excused every text for a server with an exit from a large room. It now demands them once the server is back and a member shows them. With the exit frontier disabled, 3 of 156 seeds with large rooms fail.
 
 ## Texts that have expired at the inviter
@@ -112,8 +115,7 @@ the ranks, count and bytes that the inviter's messages leave of the window. An o
    at each invitation. The larger savings are in `revocations.rs`, if authority were derived, and in the 370 lines that convert earlier releases' records.
 3. A return to an open room reads its whole history to find each origin's last message. Pages would race with the backfill that moves those messages. Stored positions would replace the read, for one write a message.
 4. A returning server is offered the IDs of all revisions from its absences, at about 18 bytes each from up to four members. After a disk loss, its exit frontier stays empty for that membership, so it is offered the IDs of all its texts too.
-5. A text that reaches the members only after their offers, and whose origin has left or died by then, is not offered. The server lacks it if it has passed it during its absence. No seed has shown that.
-6. Earlier keys still go to an invitee, so the limits bind only an unmodified server.
-7. A room that hides earlier messages relies on a clock step of 1,024. An inviter that is further behind, or has missed another boundary, sets its boundary too low. Messages that it has not received are then readable in a large
+5. Earlier keys still go to an invitee, so the limits bind only an unmodified server.
+6. A room that hides earlier messages relies on a clock step of 1,024. An inviter that is further behind, or has missed another boundary, sets its boundary too low. Messages that it has not received are then readable in a large
    room, or at a camp that has another member.
-8. Two cases with disk losses at both servers of a room stay open: a lost removal, and a destroyed creation. Both have scripted tests in the known issues.
+7. Two cases with disk losses at both servers of a room stay open: a lost removal, and a destroyed creation. Both have scripted tests in the known issues.

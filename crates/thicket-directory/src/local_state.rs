@@ -71,6 +71,8 @@ pub(super) struct Task {
     pub examined_rank: Option<u64>,
     /// These messages, once they are stored.
     pub due_ids: BTreeSet<MessageId>,
+    /// An offer of these messages of its earlier spans, which this server has shown only after its return.
+    pub late_ids: BTreeSet<MessageId>,
 }
 
 impl Task {

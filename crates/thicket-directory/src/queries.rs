@@ -178,7 +178,8 @@ impl Directory {
         }
     }
 
-    /// Queues the query that the newly shown `message` needs, and the offers of it if it is a revision.
+    /// Queues the query that the newly shown `message` needs, and the offers of it if it is a revision, or from an earlier span of a server
+    /// that has returned. That server may have passed it during its absence.
     pub(super) fn review_shown_message(&mut self, now: Instant, room: &mut Room, message: &Message) {
         if let Some((timeout_at, _)) = self.requests.get_mut(&room.id).filter(|(_, ids)| ids.contains(&message.id)) {
             *timeout_at = now.add_seconds(REQUEST_TIMEOUT_S);
@@ -189,14 +190,29 @@ impl Directory {
             }
             room.queue_query(message.get_rank());
         }
-        if message.kind.is_revision() {
-            let (is_own, seniors) = (message.id.log.origin == self.server, room.list_senior_members());
-            for server in room.list_servers().into_iter().filter(|&server| server != self.server) {
-                if !room.is_delivered(server, message)
-                    && (is_own || message.room_clock < room.get_offered_end_clock(self.server, server, &seniors))
-                {
+        // A refill shows messages that this server has offered before.
+        let may_be_late = message.room == room.id && !self.is_refilling();
+        let has_returned = |server| room.state.count_exits(server) > 0;
+        let mut servers = room.list_servers();
+        servers.retain(|&server| {
+            server != self.server && (message.kind.is_revision() || may_be_late && has_returned(server))
+        });
+        let seniors = if servers.is_empty() { Vec::new() } else { room.list_senior_members() };
+        for server in servers {
+            if message.id.log.origin != self.server
+                && message.room_clock >= room.get_offered_end_clock(self.server, server, &seniors)
+            {
+                continue;
+            }
+            if !room.is_delivered(server, message) {
+                if message.kind.is_revision() {
                     room.edit_task(server).queue_offer(message.get_rank());
                 }
+            } else if may_be_late
+                && !message.is_addressed_to(server)
+                && room.find_entry_clock(server) > Some(message.room_clock)
+            {
+                room.extension.tasks.entry(server).or_default().late_ids.insert(message.id);
             }
         }
     }

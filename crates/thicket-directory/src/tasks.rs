@@ -59,7 +59,9 @@ impl Directory {
             None => Default::default(),
         };
         for (server, mut task) in tasks {
-            let (mut messages, offers) = self.select_messages(store, (room, server), &task, &page, compare_messages);
+            let (mut messages, mut offers) =
+                self.select_messages(store, (room, server), &task, &page, compare_messages);
+            offers.extend(std::mem::take(&mut task.late_ids).into_iter().map(|id| OfferedMessage { id, target: None }));
             // A lost disk can return an erased enclosure before its messages.
             task.due_ids.retain(|&id| store.read_message(id).map(|message| messages.push(message)).is_none());
             messages.retain(|message| !store.is_enclosed(server, message.id));

@@ -97,6 +97,41 @@ fn thief_of_replaced_key_withdraws_nothing() {
     assert_eq!([0, 1, 2].map(|index| cluster.is_shown(index, forgery)), [false; 3]);
 }
 
+impl Cluster {
+    /// Calls `send_message` at a copy of server 2 from before the replacement of its key. Server 0 administers the room, and gets
+    /// the message before the roster update. Returns whether server 1, which gets it afterwards, shows it.
+    fn is_shown_with_replaced_key(send_message: impl FnOnce(&mut Self, RoomId, MessageId) -> MessageId) -> bool {
+        let mut cluster = Self::new();
+        let room = cluster.create_signed_room(Access::Open, &["jean@1", "jean@2"]);
+        let order = cluster.send_text("jean@2", room, "cross the river").unwrap().id;
+        cluster.synchronize_all();
+        let mut copy =
+            cluster.start_server(2, cluster.servers[2].private_key, cluster.servers[2].store.storage.clone());
+        std::mem::swap(&mut cluster.servers[2], &mut copy);
+        let id = send_message(&mut cluster, room, order);
+        cluster.servers[2] = copy;
+        cluster.pass_whole_log(0, 2);
+        cluster.replace_key(2, [99; 32]);
+        cluster.synchronize_all();
+        cluster.is_shown(1, id)
+    }
+}
+
+#[test]
+#[should_panic(expected = "the text is shown")]
+fn known_issue_text_with_a_replaced_key_is_shown_as_history() {
+    let send_text = |cluster: &mut Cluster, room, _| cluster.send_text("jean@2", room, "turn back").unwrap().id;
+    assert!(!Cluster::is_shown_with_replaced_key(send_text), "the text is shown");
+}
+
+#[test]
+#[should_panic(expected = "the withdrawal applies")]
+fn known_issue_withdrawal_with_a_replaced_key_applies_if_it_precedes_the_update_at_an_administering_server() {
+    let withdraw_order =
+        |cluster: &mut Cluster, room, order| cluster.force_relation("jean@2", room, MessageKind::WITHDRAWAL, order).id;
+    assert!(!Cluster::is_shown_with_replaced_key(withdraw_order), "the withdrawal applies");
+}
+
 #[test]
 fn verified_withdrawal_applies_after_retirement_and_restore() {
     let (mut cluster, _, withdrawal) = Cluster::create_withdrawal(Access::Open, "amina@0", &[0]);

@@ -260,6 +260,25 @@ fn returning_server_gets_an_overtaken_text_whose_origin_has_left() {
 }
 
 #[test]
+fn returning_server_gets_an_overtaken_text_of_a_dead_origin_that_reaches_the_members_after_its_return() {
+    let mut cluster = Cluster::new();
+    let room = create_room(&mut cluster, 14, false);
+    let live_indexes = Vec::from_iter((0..14).filter(|&index| index != 2));
+    cluster.send_text("jean@2", room, "due").unwrap();
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    [0, 2].into_iter().for_each(|origin| cluster.pass_whole_log(1, origin));
+    for (author, change) in [("amina@0", Change::Invite(get_user("jean@1"))), ("jean@1", Change::Join)] {
+        cluster.synchronize_servers(&live_indexes);
+        cluster.change_room(author, room, change).unwrap();
+    }
+    cluster.synchronize_servers(&live_indexes);
+    assert_eq!([0, 1].map(|index| count_texts(&cluster, index, "due")), [0, 0]);
+    live_indexes.iter().for_each(|&index| cluster.pass_whole_log(index, 2));
+    cluster.synchronize_servers(&live_indexes);
+    assert_eq!([0, 1].map(|index| count_texts(&cluster, index, "due")), [1, 1]);
+}
+
+#[test]
 fn returning_server_requests_a_text_from_the_next_member_if_the_first_does_not_answer() {
     let mut cluster = Cluster::new();
     let room = overtake_texts(&mut cluster, 1, false);

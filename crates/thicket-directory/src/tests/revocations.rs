@@ -345,6 +345,16 @@ impl Cluster {
         (cluster, room)
     }
 
+    /// Wipes server 0, which has removed `jean@1` from `room`. It catches up before the messages of that user's server arrive.
+    fn recover_wiped_remover(&mut self, room: RoomId) {
+        self.wipe_server(0);
+        self.call_directory(0, |directory, _, store| directory.handle_rollback(store));
+        self.pass_whole_log(0, 0);
+        self.finish_catch_up(0);
+        (0..8).for_each(|_| self.synchronize_all());
+        assert!(self.get_room(2, room).is_removed(&get_user("jean@1")));
+    }
+
     fn finish_catch_up(&mut self, index: usize) {
         self.call_directory(index, |directory, now, store| {
             directory.finish_recovery(now, store);
@@ -373,6 +383,33 @@ fn known_issue_removed_administrators_change_stays_if_it_arrives_while_the_remov
     cluster.synchronize_all();
     cluster.finish_catch_up(0);
     cluster.synchronize_all();
+    assert!(cluster.get_room(2, room).is_restricted(), "the restriction stays lifted");
+}
+
+#[test]
+#[should_panic(expected = "the restriction stays lifted")]
+fn known_issue_removed_administrators_change_stays_if_the_removers_disk_loss_destroys_its_notice() {
+    let (mut cluster, room) = Cluster::create_room_with_two_administrators(Access::Open);
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    // The notice follows the removal's record.
+    cluster.messages.pop();
+    cluster.change_room("jean@1", room, Change::SetRestricted(false)).unwrap();
+    cluster.recover_wiped_remover(room);
+    assert!(cluster.get_room(2, room).is_restricted(), "the restriction stays lifted");
+}
+
+#[test]
+#[should_panic(expected = "the restriction stays lifted")]
+fn known_issue_removed_administrators_change_stays_after_a_disk_loss_if_the_remover_knew_over_500() {
+    let (mut cluster, room) = Cluster::create_room_with_two_administrators(Access::Open);
+    for index in 0..501 {
+        let change = Change::SetRole { user: get_user("jean@2"), role: Role::Poster, is_granted: index % 2 == 0 };
+        cluster.change_room("jean@1", room, change).unwrap();
+    }
+    cluster.synchronize_all();
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    cluster.change_room("jean@1", room, Change::SetRestricted(false)).unwrap();
+    cluster.recover_wiped_remover(room);
     assert!(cluster.get_room(2, room).is_restricted(), "the restriction stays lifted");
 }
 
