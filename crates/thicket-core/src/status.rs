@@ -340,6 +340,10 @@ pub struct Status {
     pub up_to_date_age_s: Option<f64>,
     /// The same for the messages of every server that was not unreachable, also of one that is rarely heard.
     pub all_up_to_date_age_s: Option<f64>,
+    /// The reachable servers beyond a link that can be silent for over a quarter of an hour, so that its failure goes unnoticed, in
+    /// ascending order. These are all others if they are too many to report.
+    #[serde(default)]
+    pub rarely_heard_servers: Vec<ServerId>,
     /// An upper bound of the sequence numbers that this node or a supplier knows to exist, and that are not yet shown or known
     /// to be for other rooms.
     pub missing_count: u64,

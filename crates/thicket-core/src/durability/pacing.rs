@@ -12,7 +12,7 @@ pub struct Pacing {
     /// From when a query may follow new messages, and from when it may follow those that have had a query or a holder.
     routine_at: Instant,
     repeat_at: Instant,
-    /// For how long this server has to be idle to ignore both. It is infinite on a net and under a budget.
+    /// For how long this server has to be idle to ignore both. It is infinite under a budget.
     idle_delay_s: f64,
     /// Each query that has ignored them spends one interval.
     idle_share: TokenBucket,
@@ -67,6 +67,6 @@ impl Pacing {
         } else if is_exempt {
             self.idle_share.spend_seconds(now, self.interval_s);
         }
-        self.idle_delay_s = if hop.is_unpaced() { IDLE_BITS / bps } else { f64::INFINITY };
+        self.idle_delay_s = if hop.has_budget { f64::INFINITY } else { IDLE_BITS / bps };
     }
 }

@@ -43,7 +43,7 @@ pub const OTHER_TRAFFIC_TIMEOUT_S: f64 = 60.0;
 pub const MAX_DEFERRED_INTERVALS: f64 = 6.0;
 /// A server that has seen no message for this time is idle.
 pub const IDLE_DELAY_S: f64 = 5.0;
-/// Once a link without a budget could also have carried this many bits meanwhile, a query over it ignores those intervals, so
+/// Once a hop without a budget could also have carried this many bits meanwhile, a query over it ignores those intervals, so
 /// that the count falls soon after the last message. Each such query multiplies the delay by the factor, which each interval undoes.
 pub const IDLE_BITS: f64 = 6000.0;
 pub const IDLE_DELAY_FACTOR: f64 = 3.0;

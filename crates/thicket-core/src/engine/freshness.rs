@@ -2,10 +2,13 @@
 
 use super::Engine;
 use super::health::TREE;
-use crate::health::{ReportPeer, Supplier};
-use crate::message::{LinkId, NetId, NetPeer};
+use crate::health::{ReportPeer, Role, Supplier};
+use crate::message::{NetId, NetPeer, ServerId};
 use crate::time::Instant;
 use crate::wire::health::HealthRecord;
+
+/// A report on a net waits for its sender's turn, and may need a repair.
+const NET_REPORT_CYCLES: f64 = 2.0;
 
 impl Engine {
     fn list_suppliers(&self, now: Instant) -> Vec<Supplier> {
@@ -14,10 +17,15 @@ impl Engine {
         let links = self.links.get_active().iter().filter(|link| trees.iter().any(|links| links.contains(link)));
         let mut suppliers = Vec::from_iter(links.map(|&link| Supplier {
             peer: ReportPeer::Link(link),
-            silence_s: self.links[link].heard_at.map_or(0.0, |time| now.get_seconds_since(time)),
+            silence_s:
+                self.links[link].session.as_ref().map_or(0.0, |session| now.get_seconds_since(session.current_at))
+                    + self.links[link].path.get_response_timeout_s(),
             is_parent: self.forest.is_parent(link),
-            is_reporter: trees[TREE].contains(&link),
-            is_upstream_reporter: self.forest.get_supplying_parent(TREE) == Some(link),
+            role: match trees[TREE].contains(&link) {
+                false => None,
+                true if self.forest.get_supplying_parent(TREE) == Some(link) => Some(Role::Parent),
+                true => Some(Role::Child),
+            },
         }));
         for (index, status) in self.nets.get_status(now, |_| 0.0).into_iter().enumerate() {
             let net = NetId(index);
@@ -29,29 +37,46 @@ impl Engine {
                 let child = heard.is_child.then_some(ReportPeer::NetChild(NetPeer { net, station }));
                 suppliers.extend(uplink.or(child).zip(heard.last_heard_s).map(|(peer, silence_s)| Supplier {
                     peer,
-                    silence_s,
+                    silence_s: silence_s + NET_REPORT_CYCLES * status.cycle_s,
                     is_parent: uplink.is_some(),
-                    is_reporter: true,
-                    is_upstream_reporter: uplink.is_some(),
+                    role: Some(if uplink.is_some() { Role::Parent } else { Role::Child }),
                 }));
             }
         }
         suppliers
     }
 
-    pub(super) fn report_freshness(&mut self, now: Instant, heard_links: &[LinkId]) {
+    pub(super) fn report_freshness(&mut self, now: Instant) {
         let suppliers = self.list_suppliers(now);
-        let is_complete = !self.is_cut_off(now) && !self.is_history_incomplete(now) && self.get_lag(now).is_none();
-        self.freshness.record_silences(now, &suppliers, is_complete);
-        let reporters = suppliers.iter().filter(|supplier| match supplier.peer {
-            ReportPeer::Link(link) => supplier.is_reporter && heard_links.contains(&link),
-            _ => supplier.is_parent,
+        self.freshness.record_silences(now, &suppliers, |peer| match peer {
+            ReportPeer::Link(link) => self.forest.list_descendants(link).collect(),
+            ReportPeer::NetChild(child) => self.broadcaster.list_child_servers(child),
+            ReportPeer::NetParent(_) | ReportPeer::NetChildren(_) => Vec::new(),
         });
-        let nets = self.list_supplied_nets().into_iter().map(|net| (ReportPeer::NetChildren(net), true));
-        for (peer, is_child) in reporters.map(|supplier| (supplier.peer, !supplier.is_upstream_reporter)).chain(nets) {
-            if let Some(levels) = self.freshness.poll_report(now, peer, is_child) {
-                self.send_report(peer, HealthRecord::Silence(levels));
+        if !self.is_cut_off(now) && !self.is_history_incomplete(now) && self.get_lag(now).is_none() {
+            self.freshness.renew_claim(now, self.config.server);
+        }
+        let reporters = suppliers.iter().filter(|supplier| !matches!(supplier.peer, ReportPeer::NetChild(_)));
+        let reporters = reporters.filter_map(|supplier| Some((supplier.peer, supplier.role? == Role::Parent)));
+        let nets = self.list_supplied_nets().into_iter().map(|net| (ReportPeer::NetChildren(net), false));
+        for (peer, is_parent) in reporters.chain(nets) {
+            if self.freshness.review_report(now, peer, is_parent) || !matches!(peer, ReportPeer::Link(_)) {
+                self.send_silence_report(now, peer);
             }
         }
+    }
+
+    /// Call it before each frame on a link, so that a report needs no frame of its own.
+    pub(super) fn send_silence_report(&mut self, now: Instant, peer: ReportPeer) {
+        if let Some(report) = self.freshness.take_report(now, peer) {
+            self.send_report(peer, HealthRecord::Silence(report));
+        }
+    }
+
+    pub(super) fn list_rarely_heard_servers(&self) -> Vec<ServerId> {
+        let list_all = || (0..self.get_server_index_end()).map(|index| ServerId(index as u16)).collect();
+        let servers = self.freshness.list_rarely_heard(self.config.server).unwrap_or_else(list_all).into_iter();
+        let is_absent = |server| self.logs.is_server_retired(server) || self.reachability.is_unreachable(server);
+        servers.filter(|&server| server != self.config.server && !is_absent(server)).collect()
     }
 }

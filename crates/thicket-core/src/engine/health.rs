@@ -44,7 +44,7 @@ impl Engine {
                 self.completeness.has_recent_report |= self.has_delayed_messages();
                 self.delay_reports.handle_report(peer, delays)
             }
-            Some(HealthRecord::Silence(levels)) => self.freshness.handle_report(peer, levels),
+            Some(HealthRecord::Silence(report)) => self.freshness.handle_report(peer, report),
             None => {}
         }
         Ok(())
@@ -111,7 +111,7 @@ impl Engine {
         self.report_lag(now, store, &heard_links);
         self.report_backlogs(now, store, &heard_links);
         self.report_delays(now, store, &heard_links);
-        self.report_freshness(now, &heard_links);
+        self.report_freshness(now);
     }
 
     /// A parent's report goes on to the children in its own tree only. A tree has no cycle, so a report cannot sustain itself.

@@ -67,6 +67,7 @@ impl Engine {
             is_catching_up: self.is_history_incomplete(now),
             up_to_date_age_s: self.freshness.get_ages_s(now).map(|[age_s, _]| age_s),
             all_up_to_date_age_s: self.freshness.get_ages_s(now).map(|[_, age_s]| age_s),
+            rarely_heard_servers: self.list_rarely_heard_servers(),
             missing_count,
             catch_up_remaining_s: self.catch_up.estimate_remaining_s(),
             unsent_count: Some(

@@ -1,56 +1,71 @@
 //! The time as of which a node is up to date.
 //!
 //! A link that fails while it is idle delays messages without any report, until its next probe. So a node claims nothing beyond
-//! what it has heard. Each neighbour gives it a bound on the silence of the links on that neighbour's side. The bound holds as of
-//! the neighbour's last frame, and changes rarely, so a steady federation sends no record and any silence ages the claim.
+//! what it has heard. Each neighbour gives it a bound on the age of what that neighbour has heard of its own side, which holds as of
+//! the neighbour's last frame. Each hop adds a bound on the silence of its link, and so has that long to pass on a higher bound.
+//! The bounds change rarely, so a steady federation sends no record and any silence ages the claim.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::ReportPeer;
+use crate::message::ServerId;
 use crate::time::Instant;
-use crate::wire::health::SilenceLevels;
+use crate::wire::health::SilenceReport;
 
-/// The bound of level 0, which needs no report, and the factor from each level to the next.
-const BASE_BOUND_S: f64 = 600.0;
-const LEVEL_FACTOR: f64 = 1.5;
-/// A bound includes this time for the report of a higher one, or of messages that wait, to arrive.
-const REPORT_DELAY_S: f64 = 240.0;
-/// A link keeps its level until its silence has stayed below half of that for this many times the bound.
+/// A message that has been on its way for this long has arrived, or its recipients know that it waits.
+const DELIVERY_DELAY_S: f64 = 360.0;
+/// The lowest bound on a link's silence, and the factor from each to the next.
+const MIN_LINK_MINUTES: u32 = 1;
+const LINK_BOUND_FACTOR: f64 = 1.5;
+/// A link's bound rises this long before its silence reaches it. That covers the time until the next sample.
+const REPORT_DELAY_S: f64 = 20.0;
+/// A link keeps its bound until its silence has stayed below half of that for this many times the bound, and at least for the minimum.
 const HOLD_FACTOR: f64 = 3.0;
+const MIN_HOLD_S: f64 = 900.0;
+/// The servers beyond a link with a higher bound are rarely heard.
+const MAX_FREQUENT_MINUTES: u32 = 20;
 /// A neighbour that has left the trees counts for this long, until the servers beyond it are listed as unreachable.
 const DEPARTURE_DELAY_S: f64 = 300.0;
-/// A report with no higher level follows the previous one after this time.
+/// A lower bound is reported only after this time, and if it is below this share of the previous one.
 const LOWERING_INTERVAL_S: f64 = 300.0;
+const LOWERING_SHARE: f64 = 0.75;
 
-fn get_bound_s(level: u32) -> f64 {
-    BASE_BOUND_S * LEVEL_FACTOR.powi(level as i32)
-}
-
-fn find_level(silence_s: f64) -> u32 {
-    (0..SilenceLevels::MAX)
-        .find(|&level| silence_s + REPORT_DELAY_S <= get_bound_s(level))
-        .unwrap_or(SilenceLevels::MAX)
+fn find_link_minutes(silence_s: f64) -> u32 {
+    let mut bounds = std::iter::successors(Some(MIN_LINK_MINUTES), |&minutes| {
+        (minutes < SilenceReport::MAX_MINUTES).then(|| (LINK_BOUND_FACTOR * f64::from(minutes)).ceil() as u32)
+    });
+    let is_sufficient = |&minutes: &u32| silence_s + REPORT_DELAY_S <= 60.0 * f64::from(minutes);
+    bounds.find(is_sufficient).unwrap_or(SilenceReport::MAX_MINUTES)
 }
 
 /// A neighbour in any tree.
 #[derive(Clone, Copy)]
 pub struct Supplier {
     pub peer: ReportPeer,
-    /// The time since its last frame.
+    /// An upper bound of the time since it sent the last frame that has arrived.
     pub silence_s: f64,
+    /// Whether it is the parent in some tree.
     pub is_parent: bool,
-    /// Whether it is a neighbour, and whether it is the parent, in the one tree that carries the reports. That has no cycle, so a
-    /// report cannot sustain itself.
-    pub is_reporter: bool,
-    pub is_upstream_reporter: bool,
+    /// Its role in the one tree that carries the reports. That has no cycle, so a report cannot sustain itself.
+    pub role: Option<Role>,
 }
 
-/// The last sample of a supplier.
-struct Entry {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Parent,
+    Child,
+}
+
+/// What a node knows of the servers on the side of one supplier.
+struct Side {
     supplier: Supplier,
-    received: SilenceLevels,
-    link_level: u32,
     sampled_at: Instant,
+    link_minutes: u32,
+    /// The servers below the supplier in any tree, if its link is rarely heard.
+    rare_descendants: Vec<ServerId>,
+    /// The supplier's report when it last had a role, and that time.
+    report: SilenceReport,
+    reported_at: Instant,
 }
 
 /// The ages of a claim to be up to date, when it was made.
@@ -62,26 +77,31 @@ struct Claim {
 
 #[derive(Default)]
 pub struct Freshness {
-    received: BTreeMap<ReportPeer, SilenceLevels>,
+    received: BTreeMap<ReportPeer, SilenceReport>,
     /// The report that each peer believes, or `None` if that is unknown, and when it was told.
-    sent: BTreeMap<ReportPeer, (Option<SilenceLevels>, Instant)>,
-    /// The level of each supplier's own link, if it is not 0, and until when it is kept.
-    link_levels: BTreeMap<ReportPeer, (u32, Instant)>,
-    entries: BTreeMap<ReportPeer, Entry>,
+    sent: BTreeMap<ReportPeer, (Option<SilenceReport>, Instant)>,
+    /// The reports that wait for the next frame to their peer.
+    due: BTreeMap<ReportPeer, SilenceReport>,
+    /// The bound of each supplier's own link, if it is not the lowest, and until when it is kept.
+    link_bounds: BTreeMap<ReportPeer, (u32, Instant)>,
+    sides: BTreeMap<ReportPeer, Side>,
+    /// Whether the parent has yet to report. A child need not, since it may be a leaf.
+    awaits_parent: bool,
     claim: Option<Claim>,
 }
 
 impl Freshness {
-    pub fn handle_report(&mut self, peer: ReportPeer, levels: SilenceLevels) {
-        self.received.insert(peer, levels);
+    pub fn handle_report(&mut self, peer: ReportPeer, report: SilenceReport) {
+        self.received.insert(peer, report);
     }
 
     pub fn end_session(&mut self, peer: ReportPeer) {
         self.received.remove(&peer);
         self.sent.remove(&peer);
+        self.due.remove(&peer);
     }
 
-    /// Makes the next report to `peer` due, whatever it says, if it has had one.
+    /// Makes the next report to `peer` due, whatever it says.
     pub fn repeat_report(&mut self, peer: ReportPeer) {
         self.sent.entry(peer).and_modify(|(sent, _)| *sent = None);
     }
@@ -91,52 +111,139 @@ impl Freshness {
         self.claim.map(|claim| claim.ages_s.map(|age_s| age_s + now.get_seconds_since(claim.made_at)))
     }
 
-    /// Call it periodically. `is_complete` says that the node is connected and knows of no missing message.
-    pub fn record_silences(&mut self, now: Instant, suppliers: &[Supplier], is_complete: bool) {
-        self.entries.retain(|_, entry| now.get_seconds_since(entry.sampled_at) < DEPARTURE_DELAY_S);
-        self.link_levels.retain(|_, (_, held_until)| now < *held_until);
-        for &supplier @ Supplier { peer, silence_s, .. } in suppliers {
-            let level = self.link_levels.get(&peer).map_or(0, |&(level, _)| level).max(find_level(silence_s));
-            if level > 0 && find_level(2.0 * silence_s) >= level {
-                self.link_levels.insert(peer, (level, now.add_seconds(HOLD_FACTOR * get_bound_s(level))));
-            }
-            let mut received = self.received.get(&peer).copied().filter(|_| supplier.is_reporter).unwrap_or_default();
-            received.upstream *= u32::from(supplier.is_upstream_reporter);
-            self.entries.insert(peer, Entry { supplier, received, link_level: level, sampled_at: now });
+    /// Returns the servers that `server`, this one, rarely hears of, or `None` if that can be any.
+    pub fn list_rarely_heard(&self, server: ServerId) -> Option<BTreeSet<ServerId>> {
+        self.combine_sides(|_| true).rare_servers.filter(|servers| !servers.contains(&server))
+    }
+
+    fn update_link_bound(&mut self, now: Instant, &Supplier { peer, silence_s, .. }: &Supplier) -> u32 {
+        let minutes = self.link_bounds.get(&peer).map_or(0, |&(minutes, _)| minutes).max(find_link_minutes(silence_s));
+        if minutes > MIN_LINK_MINUTES && find_link_minutes(2.0 * silence_s) >= minutes {
+            let hold_s = MIN_HOLD_S.max(HOLD_FACTOR * 60.0 * f64::from(minutes));
+            self.link_bounds.insert(peer, (minutes, now.add_seconds(hold_s)));
         }
-        if is_complete {
-            let mut ages_s = [BASE_BOUND_S; 2];
-            for Entry { supplier, received, .. } in self.entries.values() {
-                if supplier.is_parent {
-                    ages_s[0] = ages_s[0].max(supplier.silence_s + get_bound_s(received.upstream));
-                }
-                ages_s[1] = ages_s[1].max(supplier.silence_s + get_bound_s(received.all));
-            }
-            let previous_s = self.get_ages_s(now).unwrap_or(ages_s);
-            self.claim = Some(Claim { made_at: now, ages_s: [0, 1].map(|index| ages_s[index].min(previous_s[index])) });
+        minutes
+    }
+
+    /// Call it periodically. `list_descendants` returns the servers below a peer in any tree.
+    pub fn record_silences(
+        &mut self,
+        now: Instant,
+        suppliers: &[Supplier],
+        list_descendants: impl Fn(ReportPeer) -> Vec<ServerId>,
+    ) {
+        let is_recent = |time| now.get_seconds_since(time) < DEPARTURE_DELAY_S;
+        self.sides.retain(|_, side| is_recent(side.sampled_at));
+        self.link_bounds.retain(|_, (_, held_until)| now < *held_until);
+        self.awaits_parent = false;
+        for &supplier @ Supplier { peer, role, .. } in suppliers {
+            let link_minutes = self.update_link_bound(now, &supplier);
+            let fits_role = |report: &&SilenceReport| {
+                role.is_some_and(|role| (role == Role::Parent) == report.upstream_minutes.is_some())
+            };
+            let received = self.received.get(&peer).filter(fits_role);
+            self.awaits_parent |= received.is_none() && role == Some(Role::Parent);
+            let previous = self.sides.remove(&peer).filter(|side| is_recent(side.reported_at));
+            let (report, reported_at) = match (received, previous) {
+                (Some(report), _) => (report.clone(), now),
+                (None, Some(side)) => (side.report, side.reported_at),
+                (None, None) => (SilenceReport::default(), now),
+            };
+            let rare_descendants =
+                if link_minutes > MAX_FREQUENT_MINUTES { list_descendants(peer) } else { Vec::new() };
+            let side = Side { supplier, sampled_at: now, link_minutes, rare_descendants, report, reported_at };
+            self.sides.insert(peer, side);
         }
     }
 
-    /// Returns the report that is due for `peer`, and records it as sent.
-    pub fn poll_report(&mut self, now: Instant, peer: ReportPeer, is_child: bool) -> Option<SilenceLevels> {
-        let mut levels = SilenceLevels::default();
-        for &Entry { supplier, received, link_level, .. } in self.entries.values() {
-            if supplier.peer != peer {
-                let upstream = if is_child && supplier.is_parent { link_level.max(received.upstream) } else { 0 };
-                levels = SilenceLevels {
-                    upstream: levels.upstream.max(upstream),
-                    all: levels.all.max(link_level).max(received.all),
-                };
+    /// Call it after [`Self::record_silences`], if this node, `server`, is connected and knows of no missing message.
+    pub fn renew_claim(&mut self, now: Instant, server: ServerId) {
+        if self.awaits_parent {
+            return;
+        }
+        let mut ages_s = [DELIVERY_DELAY_S; 2];
+        for Side { supplier, report, .. } in self.sides.values() {
+            let get_age_s = |minutes| DELIVERY_DELAY_S + supplier.silence_s + 60.0 * f64::from(minutes);
+            ages_s[1] = ages_s[1].max(get_age_s(report.all_minutes));
+            if supplier.is_parent {
+                ages_s[0] = ages_s[0].max(get_age_s(report.upstream_minutes.unwrap_or(0)));
+            }
+            // A rarely heard link is above this server in a tree that carries no reports.
+            if report.rare_servers.as_ref().is_some_and(|servers| servers.contains(&server)) {
+                ages_s[0] = ages_s[0].max(get_age_s(report.all_minutes));
             }
         }
-        let is_due = self.sent.get(&peer).map_or(levels != SilenceLevels::default(), |&(sent, sent_at)| {
-            let has_risen = sent.is_none_or(|sent| levels.upstream > sent.upstream || levels.all > sent.all);
-            has_risen || sent != Some(levels) && now.get_seconds_since(sent_at) >= LOWERING_INTERVAL_S
-        });
-        is_due.then(|| {
-            self.sent.insert(peer, (Some(levels), now));
-            levels
-        })
+        let previous_s = self.get_ages_s(now).unwrap_or(ages_s);
+        self.claim = Some(Claim { made_at: now, ages_s: [0, 1].map(|index| ages_s[index].min(previous_s[index])) });
+    }
+
+    /// Returns a child's report of the sides that satisfy `is_included`.
+    fn combine_sides(&self, is_included: impl Fn(&Side) -> bool) -> SilenceReport {
+        let mut combined = SilenceReport { upstream_minutes: Some(0), ..SilenceReport::default() };
+        for Side { supplier, link_minutes, rare_descendants, report, .. } in
+            self.sides.values().filter(|side| is_included(side))
+        {
+            let add_link = |minutes: u32| (minutes + link_minutes).min(SilenceReport::MAX_MINUTES);
+            combined.all_minutes = combined.all_minutes.max(add_link(report.all_minutes));
+            if supplier.is_parent {
+                let upstream_minutes = add_link(report.upstream_minutes.unwrap_or(0));
+                combined.upstream_minutes = combined.upstream_minutes.max(Some(upstream_minutes));
+            }
+            let is_rare_parent = supplier.is_parent && *link_minutes > MAX_FREQUENT_MINUTES;
+            let sets = combined.rare_servers.zip(report.rare_servers.as_ref()).filter(|_| !is_rare_parent);
+            combined.rare_servers = sets
+                .map(|(servers, reported)| servers.iter().chain(reported).chain(rare_descendants).copied().collect())
+                .filter(|servers: &BTreeSet<_>| servers.len() <= SilenceReport::MAX_SERVER_COUNT);
+        }
+        combined
+    }
+
+    /// Decides whether a report is due for `peer`, which is this node's `Parent` or else a child. Returns `true` if the peer can claim
+    /// nothing before it has that report. Any other can wait for the next frame, since only a frame renews the previous one.
+    pub fn review_report(&mut self, now: Instant, peer: ReportPeer, is_parent: bool) -> bool {
+        // Only reports from below go up, so that a former parent's cannot return to it.
+        let is_below = |side: &Side| {
+            side.report.upstream_minutes.is_none() && (side.supplier.role.is_some() || !side.supplier.is_parent)
+        };
+        let mut report = self.combine_sides(|side| side.supplier.peer != peer && (!is_parent || is_below(side)));
+        report.upstream_minutes = report.upstream_minutes.filter(|_| !is_parent);
+        let sent = self.sent.get(&peer).and_then(|(sent, sent_at)| Some((sent.as_ref()?, *sent_at)));
+        let sent = sent.filter(|(sent, _)| sent.upstream_minutes.is_none() == is_parent);
+        let is_due = match sent {
+            Some((sent, sent_at)) => {
+                report = damp_report(sent, report, now.get_seconds_since(sent_at) >= LOWERING_INTERVAL_S);
+                report != *sent
+            }
+            None if is_parent => report != SilenceReport::default(),
+            None => !self.awaits_parent,
+        };
+        let is_first = sent.is_none();
+        match is_due {
+            true => self.due.insert(peer, report),
+            false => self.due.remove(&peer),
+        };
+        is_due && is_first
+    }
+
+    /// Returns the report that is due for `peer`, and records it as sent.
+    pub fn take_report(&mut self, now: Instant, peer: ReportPeer) -> Option<SilenceReport> {
+        self.due.remove(&peer).inspect(|report| _ = self.sent.insert(peer, (Some(report.clone()), now)))
+    }
+}
+
+/// Returns a report that covers `current`, and differs from `sent` only where that is too low or, if `may_lower`, far too high.
+fn damp_report(sent: &SilenceReport, current: SilenceReport, may_lower: bool) -> SilenceReport {
+    let damp_bound = |(sent, current): (u32, u32)| {
+        if may_lower && f64::from(current) < LOWERING_SHARE * f64::from(sent) { current } else { sent.max(current) }
+    };
+    let is_covered = match (&sent.rare_servers, &current.rare_servers) {
+        (None, _) => true,
+        (Some(sent), current) => current.as_ref().is_some_and(|current| sent.is_superset(current)),
+    };
+    SilenceReport {
+        upstream_minutes: sent.upstream_minutes.zip(current.upstream_minutes).map(damp_bound),
+        all_minutes: damp_bound((sent.all_minutes, current.all_minutes)),
+        rare_servers: if is_covered && !may_lower { sent.rare_servers.clone() } else { current.rare_servers },
     }
 }
 
@@ -145,27 +252,45 @@ mod tests {
     use super::*;
     use crate::message::LinkId;
 
+    const PEER: ReportPeer = ReportPeer::Link(LinkId(0));
+    const OTHER: ReportPeer = ReportPeer::Link(LinkId(1));
+
     #[test]
     fn rarely_probed_link_is_reported_ahead_of_its_silence_and_then_no_more() {
-        let (mut freshness, mut bound_s, mut report_times_s) = (Freshness::default(), BASE_BOUND_S, Vec::new());
-        let [peer, child] = [0, 1].map(|index| ReportPeer::Link(LinkId(index)));
+        let (mut freshness, mut report, mut report_times_s) =
+            (Freshness::default(), SilenceReport::default(), Vec::new());
         for time_s in (0..60_000).step_by(10) {
             // The link is probed every 2,000 s, and later has traffic.
             let silence_s = if time_s < 40_000 { f64::from(time_s % 2000) } else { 0.0 };
-            let suppliers =
-                [Supplier { peer, silence_s, is_parent: true, is_reporter: true, is_upstream_reporter: true }];
+            let supplier = Supplier { peer: PEER, silence_s, is_parent: false, role: Some(Role::Child) };
             let now = Instant::default().add_seconds(time_s.into());
-            freshness.record_silences(now, &suppliers, true);
-            if let Some(levels) = freshness.poll_report(now, child, true) {
-                bound_s = get_bound_s(levels.upstream);
+            freshness.record_silences(now, &[supplier], |_| vec![ServerId(7)]);
+            freshness.review_report(now, OTHER, true);
+            if let Some(due) = freshness.take_report(now, OTHER) {
+                report = due;
                 report_times_s.push(time_s);
             }
-            assert!(silence_s + REPORT_DELAY_S <= bound_s, "time_s={time_s}");
-            assert_eq!(freshness.poll_report(now, peer, false), None);
+            assert!(silence_s + REPORT_DELAY_S <= 60.0 * f64::from(report.all_minutes), "time_s={time_s}");
+            assert!(!(2000..40_000).contains(&time_s) || report.rare_servers == Some([ServerId(7)].into()));
         }
-        assert_eq!(
-            (&report_times_s[..4], report_times_s.len(), bound_s),
-            (&[370, 670, 1120, 1790][..], 5, BASE_BOUND_S)
-        );
+        assert_eq!(report_times_s[..9], [0, 50, 110, 170, 290, 470, 710, 1070, 1610]);
+        assert_eq!((report_times_s.len(), report), (10, SilenceReport { all_minutes: 1, ..SilenceReport::default() }));
+    }
+
+    #[test]
+    fn parent_must_report_before_a_claim_and_its_bound_grows_by_that_of_its_link() {
+        let (mut freshness, now) = (Freshness::default(), Instant::default());
+        let supplier = Supplier { peer: PEER, silence_s: 100.0, is_parent: true, role: Some(Role::Parent) };
+        let sample = |freshness: &mut Freshness| {
+            freshness.record_silences(now, &[supplier], |_| Vec::new());
+            freshness.renew_claim(now, ServerId(0));
+            freshness.review_report(now, OTHER, false);
+            (freshness.get_ages_s(now), freshness.take_report(now, OTHER))
+        };
+        let build_report =
+            |minutes, all_minutes| SilenceReport { upstream_minutes: Some(minutes), all_minutes, ..Default::default() };
+        assert_eq!(sample(&mut freshness), (None, None));
+        freshness.handle_report(PEER, build_report(2, 10));
+        assert_eq!(sample(&mut freshness), (Some([580.0, 1060.0]), Some(build_report(4, 12))));
     }
 }

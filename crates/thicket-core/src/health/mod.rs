@@ -11,7 +11,7 @@ mod survey;
 
 pub(crate) use backlog::{BACKLOG_DELAY_S, BacklogReports, round_paced_count};
 pub(crate) use delays::DelayReports;
-pub(crate) use freshness::{Freshness, Supplier};
+pub(crate) use freshness::{Freshness, Role, Supplier};
 pub(crate) use lag::LagReports;
 pub(crate) use reachability::{Reachability, Route};
 pub(crate) use survey::{Survey, SurveyView};

@@ -59,6 +59,8 @@ pub const BROADBAND_WINDOW_PACING: WindowPacing = WindowPacing { unpaced_frames:
 pub const MAX_QUEUE_LENGTH: usize = 1 << 17;
 /// When the window could fill within a round trip, one in this many frames requests an acknowledgement.
 pub const EXTRA_REQUEST_FRAMES: usize = 8;
+/// Control records count as delayed once frames have left some waiting for this long, or if a frame has no space for any.
+pub const MAX_CONTROL_BACKLOG_S: f64 = 30.0;
 /// A frame with only advisory records waits this many times longer for an acknowledgement before it requests one.
 pub const ADVISORY_DELAY_FACTOR: f64 = 8.0;
 /// On a slow modem with many links, that would otherwise be several hours.

@@ -141,6 +141,14 @@ impl Forest {
         self.trees[index].children.get(&link).is_some_and(|child| child.interest.count_servers() == 1)
     }
 
+    /// Iterates over the servers that are reached through the child on `link`, once for each tree.
+    pub fn list_descendants(&self, link: LinkId) -> impl Iterator<Item = ServerId> {
+        self.trees
+            .iter()
+            .filter_map(move |tree| tree.children.get(&link))
+            .flat_map(|child| child.interest.list_servers())
+    }
+
     pub fn get_child_rooms(&self, index: usize, link: LinkId) -> Option<&RoomSet> {
         self.trees[index].children.get(&link).map(|child| &child.rooms)
     }

@@ -12,7 +12,7 @@ pub const PARITY_SPAN: u64 = 12;
 pub const ARRIVAL_UNIT_S: f64 = 0.25;
 pub const ARRIVAL_PERIOD_S: f64 = ARRIVAL_UNIT_S * (1 << ARRIVAL_BITS) as f64;
 const ARRIVAL_BITS: u32 = 12;
-pub const PADDING_BITS: u32 = 24;
+pub const PADDING_BITS: u32 = 22;
 pub const SEGMENT_INDEX_BITS: u32 = 6;
 /// Two segments of this length fit beside a typical header in a frame of 51 bytes, and one beside the longest header
 /// in a frame of the smallest MTU.
@@ -34,6 +34,8 @@ pub struct FrameHeader {
     pub report: TimingReport,
     /// Whether the header has [`PADDING_BITS`] that carry nothing.
     pub is_padded: bool,
+    /// Whether control records are held up at the sender, so that the frame does not show that the receiver has them all.
+    pub has_delayed_records: bool,
 }
 
 /// Consecutive lost frames.
@@ -70,7 +72,8 @@ pub struct TimingReport {
 impl FrameHeader {
     /// Returns the number of bits that the acknowledgement and the losses took.
     pub fn encode(&self, writer: &mut BitWriter) -> usize {
-        let has_report = self.is_padded || self.report != TimingReport::default();
+        let has_rare_flag = self.is_padded || self.has_delayed_records;
+        let has_report = has_rare_flag || self.report != TimingReport::default();
         let is_extended = has_report || self.parity_mask != 0;
         if writer.write_flag(self.requests_acknowledgement || is_extended) && writer.write_flag(is_extended) {
             writer.write_flag(self.requests_acknowledgement);
@@ -80,8 +83,11 @@ impl FrameHeader {
                 writer.write_flag(self.report.has_receive_queue);
                 writer.write_flag(self.report.arrival_time.is_some());
                 self.report.arrival_time.iter().for_each(|&time| writer.write_bits(time, ARRIVAL_BITS));
-                if writer.write_flag(self.is_padded) {
-                    writer.write_bits(0u8, PADDING_BITS);
+                if writer.write_flag(has_rare_flag) {
+                    writer.write_flag(self.has_delayed_records);
+                    if writer.write_flag(self.is_padded) {
+                        writer.write_bits(0u8, PADDING_BITS);
+                    }
                 }
             }
         }
@@ -107,7 +113,9 @@ impl FrameHeader {
                     has_receive_queue: reader.read_flag()?,
                     arrival_time: if reader.read_flag()? { Some(reader.read_bits(ARRIVAL_BITS)? as u16) } else { None },
                 };
-                header.is_padded = reader.read_flag()?;
+                if reader.read_flag()? {
+                    (header.has_delayed_records, header.is_padded) = (reader.read_flag()?, reader.read_flag()?);
+                }
                 reader.read_bits(if header.is_padded { PADDING_BITS } else { 0 })?;
             }
         }

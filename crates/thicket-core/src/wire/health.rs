@@ -16,6 +16,7 @@ const BACKLOG_KIND: u32 = 5;
 const BACKLOG_ORDER: u32 = 4;
 const DELAYS_KIND: u32 = 10;
 const SILENCE_KIND: u32 = 11;
+const SILENCE_ORDER: u32 = 3;
 /// More destinations in one tree are replaced by [`Destination::All`], which bounds the size and the number of reports.
 const MAX_DESTINATION_COUNT: usize = 8;
 
@@ -162,21 +163,44 @@ impl Delays {
     }
 }
 
-/// Bounds on the silence of the trees' links on the sender's side, on a logarithmic scale.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct SilenceLevels {
-    /// For the links from the roots to the sender. It is 0 unless the receiver is a child.
-    pub upstream: u32,
-    pub all: u32,
+/// Bounds on the age of what the sender has heard over the trees' links on its side, as of each of its frames.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SilenceReport {
+    /// For the links from the roots to the sender. It is `None` in a report to a parent.
+    pub upstream_minutes: Option<u32>,
+    pub all_minutes: u32,
+    /// The servers beyond rarely heard links, or `None` if they are too many to list.
+    pub rare_servers: Option<BTreeSet<ServerId>>,
 }
 
-impl SilenceLevels {
-    pub const MAX: u32 = 30;
+/// The report of a leaf.
+impl Default for SilenceReport {
+    fn default() -> Self {
+        Self { upstream_minutes: None, all_minutes: 0, rare_servers: Some(BTreeSet::new()) }
+    }
+}
+
+impl SilenceReport {
+    pub const MAX_MINUTES: u32 = 1 << 22;
+    pub const MAX_SERVER_COUNT: usize = 32;
+
+    fn write(&self, writer: &mut BitWriter) {
+        writer.write_golomb(self.upstream_minutes.map_or(0, |minutes| minutes + 1), SILENCE_ORDER);
+        writer.write_golomb(self.all_minutes, SILENCE_ORDER);
+        writer.write_flag(self.rare_servers.is_some());
+        self.rare_servers.iter().for_each(|servers| write_servers(&Vec::from_iter(servers.iter().copied()), writer));
+    }
 
     fn read(reader: &mut BitReader) -> DecodeResult<Self> {
-        let mut read_level =
-            || Ok(check_below("silence level", reader.read_golomb(0)?, Self::MAX as usize + 1)? as u32);
-        Ok(Self { upstream: read_level()?, all: read_level()? })
+        let (upstream_code, all_minutes) = (reader.read_golomb(SILENCE_ORDER)?, reader.read_golomb(SILENCE_ORDER)?);
+        let upstream_minutes = upstream_code.checked_sub(1);
+        check_below(
+            "silence in minutes",
+            all_minutes.max(upstream_minutes.unwrap_or(0)),
+            Self::MAX_MINUTES as usize + 1,
+        )?;
+        let rare_servers = reader.read_flag()?.then(|| read_servers(reader).map(BTreeSet::from_iter)).transpose()?;
+        Ok(Self { upstream_minutes, all_minutes, rare_servers })
     }
 }
 
@@ -196,7 +220,7 @@ pub enum HealthRecord {
     Lag(Lag),
     Backlog(Backlog),
     Delays(Delays),
-    Silence(SilenceLevels),
+    Silence(SilenceReport),
 }
 
 impl HealthRecord {
@@ -225,9 +249,8 @@ impl HealthRecord {
                 delays.write(&mut writer);
                 DELAYS_KIND
             }
-            Self::Silence(levels) => {
-                writer.write_golomb(levels.upstream, 0);
-                writer.write_golomb(levels.all, 0);
+            Self::Silence(report) => {
+                report.write(&mut writer);
                 SILENCE_KIND
             }
         };
@@ -246,7 +269,7 @@ impl HealthRecord {
             })),
             BACKLOG_KIND => Some(Self::Backlog(Backlog::read(&mut reader)?)),
             DELAYS_KIND => Some(Self::Delays(Delays::read(&mut reader)?)),
-            SILENCE_KIND => Some(Self::Silence(SilenceLevels::read(&mut reader)?)),
+            SILENCE_KIND => Some(Self::Silence(SilenceReport::read(&mut reader)?)),
             _ => None,
         })
     }
@@ -272,7 +295,11 @@ mod tests {
         for (record, expected_kind, expected_bytes) in [
             (HealthRecord::Unreachable(UnreachableReport::All(servers.clone())), 0, &[0x48, 0x50, 0x80][..]),
             (HealthRecord::Unreachable(UnreachableReport::Changes(servers)), 4, &[0x48, 0x50, 0x80]),
-            (HealthRecord::Silence(SilenceLevels { upstream: 0, all: 4 }), 11, &[0x94]),
+            (
+                HealthRecord::Silence(SilenceReport { upstream_minutes: Some(2), all_minutes: 4, rare_servers: None }),
+                11,
+                &[0xbc, 0x00],
+            ),
             (HealthRecord::Lag(Lag { delay_s: 180, message_count: 141 }), 1, &[0xda, 0x63, 0x40]),
             (HealthRecord::Backlog(Backlog { unannounced_count: 5, tree_counts: [(1, 2)].into() }), 5, &[0xab, 0xb0]),
         ] {

@@ -44,6 +44,8 @@ struct RoomSummary {
     room: RoomView,
     /// How many of the room's servers are not known to be unreachable, this one included.
     reachable_server_count: usize,
+    /// How many of them are among the `rarely_heard_servers` of the status.
+    rarely_heard_server_count: usize,
     /// For an administrator of an invite-only room: the invitees whose servers have no such account.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     unknown_invitees: Vec<UserAddress>,
@@ -59,6 +61,7 @@ async fn list_rooms(State(service): ServiceState, session: Session) -> Result<Js
     let counts = service.unread.count_unread(&session, rooms.iter().map(|room| room.id).collect()).await?;
     let summarize_room = |(room, UnreadCount { total, urgent }): (RoomView, _)| RoomSummary {
         reachable_server_count: room.server_count.saturating_sub(service.status.count_unreachable_servers(room.id)),
+        rarely_heard_server_count: service.status.count_rarely_heard_servers(room.id),
         unknown_invitees: service.rooms.list_unknown_invitees(&room),
         room,
         unread_count: total,

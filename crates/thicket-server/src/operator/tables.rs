@@ -269,7 +269,9 @@ impl StatusReport {
 fn describe_freshness(status: &Status) -> String {
     match [status.up_to_date_age_s, status.all_up_to_date_age_s].map(|age_s| age_s.map(format_seconds)) {
         [Some(age), Some(all_age)] if age == all_age => format!("as of {age} ago"),
-        [Some(age), Some(all_age)] => format!("as of {age} ago; for the most rarely heard camp, as of {all_age} ago"),
+        [Some(age), Some(all_age)] => {
+            format!("as of {age} ago; for the most distant or rarely heard camp, as of {all_age} ago")
+        }
         _ => "not confirmed since the start".to_owned(),
     }
 }

@@ -17,16 +17,23 @@ pub struct ServerStatus {
     database: Arc<Database>,
     rooms: Arc<Rooms>,
     feed: Arc<Feed>,
-    /// Their names, as of the last [`Self::fetch_status`].
-    unreachable_servers: Mutex<BTreeSet<String>>,
+    /// As of the last [`Self::fetch_status`].
+    silent_servers: Mutex<SilentServers>,
+}
+
+/// The names of the servers whose messages may be missing without any other sign.
+#[derive(Clone, Default, PartialEq)]
+struct SilentServers {
+    unreachable: BTreeSet<String>,
+    rarely_heard: BTreeSet<String>,
 }
 
 impl ServerStatus {
     pub(super) fn new(context: ServerContext, database: Arc<Database>, rooms: Arc<Rooms>, feed: Arc<Feed>) -> Self {
-        Self { context, database, rooms, feed, unreachable_servers: Mutex::default() }
+        Self { context, database, rooms, feed, silent_servers: Mutex::default() }
     }
 
-    /// Also publishes a notice if the set of reachable servers has changed.
+    /// Also publishes a notice if the set of unreachable or of rarely heard servers has changed.
     pub async fn fetch_status(&self) -> Result<StatusView> {
         let mut status = self.context.node.inspect(|node, now| node.get_status(now)).await?;
         status.is_catching_up |= self.feed.has_backlog();
@@ -35,11 +42,11 @@ impl ServerStatus {
         let reported_names = Vec::from_iter(status.unreachable_servers.iter().map(|&id| roster.get_server_name(id)));
         let is_unreachable =
             |name: &String| name != own_name && (!status.is_connected || reported_names.contains(name));
-        let unreachable_servers: BTreeSet<_> =
-            servers.iter().copied().filter(|name| is_unreachable(name)).cloned().collect();
-        if std::mem::replace(&mut *lock_mutex(&self.unreachable_servers), unreachable_servers.clone())
-            != unreachable_servers
-        {
+        let unreachable: BTreeSet<_> = servers.iter().copied().filter(|name| is_unreachable(name)).cloned().collect();
+        let rarely_heard = status.rarely_heard_servers.iter().map(|&id| roster.get_server_name(id));
+        let rarely_heard = rarely_heard.filter(|name| !unreachable.contains(name)).collect();
+        let silent = SilentServers { unreachable, rarely_heard };
+        if std::mem::replace(&mut *lock_mutex(&self.silent_servers), silent.clone()) != silent {
             self.feed.publish_notice(Notice::Status { is_catching_up: status.is_catching_up });
         }
         let convert_age = |age_s| self.context.node.get_clock().convert_age_to_unix_ms(age_s);
@@ -49,7 +56,8 @@ impl ServerStatus {
             connected: status.is_connected,
             behind_s: status.lag.map(|lag| lag.delay_s),
             server_count: servers.len(),
-            unreachable_servers: unreachable_servers.into_iter().collect(),
+            unreachable_servers: silent.unreachable.into_iter().collect(),
+            rarely_heard_servers: silent.rarely_heard.into_iter().collect(),
             catching_up: status.is_catching_up,
             up_to_date_at_ms: status.up_to_date_age_s.map(convert_age),
             all_up_to_date_at_ms: status.all_up_to_date_age_s.map(convert_age),
@@ -92,10 +100,18 @@ impl ServerStatus {
     }
 
     pub fn count_unreachable_servers(&self, room: RoomId) -> usize {
-        if lock_mutex(&self.unreachable_servers).is_empty() {
+        self.count_room_servers(room, |silent| &silent.unreachable)
+    }
+
+    pub fn count_rarely_heard_servers(&self, room: RoomId) -> usize {
+        self.count_room_servers(room, |silent| &silent.rarely_heard)
+    }
+
+    fn count_room_servers(&self, room: RoomId, select_names: fn(&SilentServers) -> &BTreeSet<String>) -> usize {
+        if select_names(&lock_mutex(&self.silent_servers)).is_empty() {
             return 0;
         }
-        let (servers, unreachable) = (self.rooms.list_room_servers(room), lock_mutex(&self.unreachable_servers));
-        servers.iter().filter(|&name| unreachable.contains(name)).count()
+        let (servers, silent) = (self.rooms.list_room_servers(room), lock_mutex(&self.silent_servers));
+        servers.iter().filter(|&name| select_names(&silent).contains(name)).count()
     }
 }

@@ -437,6 +437,9 @@ pub struct StatusView {
     pub server_count: usize,
     /// The servers to which there is no path now.
     pub unreachable_servers: Vec<String>,
+    /// The other servers beyond a link that can be silent for over a quarter of an hour. Their messages are complete only as of
+    /// `all_up_to_date_at_ms`.
+    pub rarely_heard_servers: Vec<String>,
     /// While this is true, the history may be incomplete.
     pub catching_up: bool,
     /// As of this Unix time the server had all that had reached the centre of the federation. Silence leaves it behind. Null until

@@ -203,9 +203,14 @@ impl<'a> Checker<'a> {
     }
 
     /// Lists the ID of each acknowledged message with each member that does not show it.
-    pub(crate) fn list_unshown_messages(&self) -> impl Iterator<Item = (&str, usize)> {
+    pub(crate) fn list_unshown_messages(&self) -> impl Iterator<Item = (&str, usize, f64)> {
         let pairs = self.deliveries.list_unshown_pairs(&self.context);
-        pairs.map(|(message, node)| (self.context.messages.get_id(message), node))
+        let messages = &self.context.messages;
+        pairs.filter_map(|(message, node)| Some((messages.get_id(message), node, messages.get_send(message)?.saved_s)))
+    }
+
+    pub(crate) fn has_lost_disk(&self, node: usize, time_s: f64) -> bool {
+        self.context.faults.has_lost_disk(node, time_s)
     }
 
     /// Returns the violations found so far. Some kinds are found only by [`Self::finish`].

@@ -13,6 +13,8 @@ pub(super) const SEARCH_PERIOD_US: u64 = 1200 * MICROSECONDS_PER_SECOND;
 const NEIGHBOR_SEARCH_PERIOD_US: u64 = 260 * MICROSECONDS_PER_SECOND;
 /// With less of an allowance left, a node sends only a frame every few minutes, and the trees take the link as cut.
 const MIN_BUDGET_SHARE: f64 = 0.35;
+/// A budget with a longer window is an allowance. A status has the remainder of only those.
+const MAX_STEADY_WINDOW_S: f64 = 3600.0;
 
 /// The copies of messages that `origin` has declared lost.
 pub(super) struct GapCopies {
@@ -83,6 +85,7 @@ impl Simulator<'_> {
             let modem =
                 self.scenario.nodes[node].find_modem(link).map(|modem| &self.scenario.nodes[node].modems[modem]);
             let budgets = link.budget.iter().chain(modem.and_then(|modem| modem.budget.as_ref()));
+            let budgets = budgets.filter(|budget| budget.window_s > MAX_STEADY_WINDOW_S);
             let budget_bytes = budgets.map(|budget| budget.bytes).min().filter(|_| link.net.is_none())?;
             Some(self.get_link_status(node, index)?.remaining_budget_bytes? as f64 / budget_bytes as f64)
         };

@@ -10,8 +10,6 @@ use crate::checker::ViolationKind;
 use crate::scenario::{convert_seconds_to_us, convert_us_to_seconds};
 
 const SAMPLE_INTERVAL_S: f64 = 30.0;
-/// The time as of which a node is up to date allows 4 minutes for a report. Many slow hops take up to this much longer.
-const MAX_REPORT_DELAY_S: f64 = 600.0;
 
 /// What a status denies. A node learns of each only after a while.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,6 +20,8 @@ enum Omission {
     SuppliedMessage(MessageId),
     /// The node is up to date, but lacks a message whose origin reports nothing unsent, and has a path without faults to it.
     ReachableMessage(MessageId),
+    /// The node is up to date for all servers as of a time after this message, whose origin it has not listed as unreachable since.
+    EarlierMessage(MessageId),
     /// There is no path to this server, which is not listed as unreachable.
     Cut(ServerId),
     /// The node is up to date for all servers as of a time at which it had no path to this one, which is not listed as unreachable.
@@ -33,7 +33,7 @@ enum Omission {
 impl Omission {
     fn get_timeout_s(self) -> f64 {
         match self {
-            Self::Silence(_) => 0.0,
+            Self::Silence(_) | Self::EarlierMessage(_) => 0.0,
             Self::HeldMessage(_) => 150.0,
             Self::SuppliedMessage(_) => 600.0,
             Self::ReachableMessage(_) | Self::Reconnection(_) => 1800.0,
@@ -48,6 +48,8 @@ pub(super) struct StatusChecker {
     pub(super) next_sample_us: Option<u64>,
     /// Since when each node has had each omission, in seconds.
     start_times_s: BTreeMap<(usize, Omission), f64>,
+    /// When each node last listed each server as unreachable, in seconds.
+    listed_times_s: BTreeMap<(usize, ServerId), f64>,
 }
 
 struct Sample {
@@ -56,8 +58,10 @@ struct Sample {
     /// The paths that had no fault since the last sample, and those that may have worked at some time in it.
     fault_free_components: Components,
     possible_components: Components,
-    /// Each acknowledged message, with each member that does not show it.
-    unshown_messages: Vec<(MessageId, usize)>,
+    /// Whether each node has lost a disk so far.
+    has_lost_disk: Vec<bool>,
+    /// Each acknowledged message, with each member that does not show it, and the time in seconds at which it was saved.
+    unshown_messages: Vec<(MessageId, usize, f64)>,
 }
 
 impl Simulator<'_> {
@@ -71,7 +75,13 @@ impl Simulator<'_> {
         let (sample, now_s) = (self.take_sample(), convert_us_to_seconds(self.now_us));
         self.check_unsent_counts(&sample, now_s);
         let mut omissions = self.list_cut_omissions(&sample, now_s);
-        for &(id, node) in &sample.unshown_messages {
+        for (node, status) in sample.statuses.iter().enumerate() {
+            let servers = status.iter().flat_map(|status| &status.unreachable_servers);
+            self.status_checker.listed_times_s.extend(servers.map(|&server| ((node, server), now_s)));
+        }
+        for &(id, node, saved_s) in &sample.unshown_messages {
+            let is_denied = self.is_message_denied(&sample, id, node, now_s - saved_s);
+            omissions.extend(is_denied.then_some((node, Omission::EarlierMessage(id))));
             omissions.extend(self.list_message_omissions(&sample, id, node).map(|omission| (node, omission)));
         }
         let previous_times_s = std::mem::take(&mut self.status_checker.start_times_s);
@@ -94,12 +104,16 @@ impl Simulator<'_> {
             self.get_status(node)
                 .filter(|status| !self.hosts[node].condition.is_paused && status.storage_error.is_none())
         };
-        let statuses = (0..self.hosts.len()).map(get_status).collect();
+        let node_count = self.hosts.len();
+        let statuses = (0..node_count).map(get_status).collect();
         let now_s = convert_us_to_seconds(self.now_us);
         let (period_s, is_spent) = (now_s - SAMPLE_INTERVAL_S..now_s, self.list_spent_budgets());
         let checker = self.get_checker_mut();
-        let parse_id = |(id, node): (&str, usize)| (id.parse().expect("the simulator has formatted the ID"), node);
+        let parse_id = |(id, node, saved_s): (&str, _, _)| {
+            (id.parse().expect("the simulator has formatted the ID"), node, saved_s)
+        };
         Sample {
+            has_lost_disk: (0..node_count).map(|node| checker.has_lost_disk(node, now_s)).collect(),
             statuses,
             fault_free_components: checker.find_fault_free_components(&period_s, &is_spent),
             possible_components: checker.find_possible_components(&period_s),
@@ -116,8 +130,9 @@ impl Simulator<'_> {
         let mut counts = vec![0; self.hosts.len()];
         let has_message = |node, id| self.get_disk(node).contents.has_message(id);
         let is_due = |id: MessageId, node: usize| !self.get_roster(id.log.origin.0.into()).servers[node].is_retired;
-        let lacking = sample.unshown_messages.iter().filter(|&&(id, node)| !has_message(node, id) && is_due(id, node));
-        for id in BTreeSet::from_iter(lacking.map(|&(id, _)| id)) {
+        let lacking =
+            sample.unshown_messages.iter().filter(|&&(id, node, _)| !has_message(node, id) && is_due(id, node));
+        for id in BTreeSet::from_iter(lacking.map(|&(id, ..)| id)) {
             let origin = usize::from(id.log.origin.0);
             let mut holders = (0..self.hosts.len()).filter(|&node| node != origin && has_message(node, id));
             counts[origin] += u64::from(holders.nth(1).is_none());
@@ -136,11 +151,27 @@ impl Simulator<'_> {
         }
     }
 
-    fn list_message_omissions(&self, sample: &Sample, id: MessageId, node: usize) -> impl Iterator<Item = Omission> {
+    fn shows_gap(&self, node: usize, id: MessageId) -> bool {
         let is_gap = |entry: &TimelineEntry| matches!(entry, TimelineEntry::Gap(gap) if gap.log == id.log && (gap.start..gap.end).contains(&id.sequence));
+        self.get_disk(node).contents.get_timeline().iter().any(is_gap)
+    }
+
+    /// Returns whether `node` is up to date for the origin of `id` as of a time after that message, which is `age_s` old. After a disk
+    /// loss of its origin, only an unreachable server may have it.
+    fn is_message_denied(&self, sample: &Sample, id: MessageId, node: usize, age_s: f64) -> bool {
+        let (origin, saved_s) = (usize::from(id.log.origin.0), convert_us_to_seconds(self.now_us) - age_s);
+        let claim_age_s = sample.statuses[node].as_ref().and_then(|status| status.all_up_to_date_age_s);
+        claim_age_s.is_some_and(|claim_age_s| claim_age_s < age_s)
+            && self.status_checker.listed_times_s.get(&(node, id.log.origin)).is_none_or(|&listed_s| listed_s < saved_s)
+            && !self.get_roster(node).servers.get(origin).is_none_or(|entry| entry.is_retired)
+            && !sample.has_lost_disk[origin]
+            && !self.shows_gap(node, id)
+    }
+
+    fn list_message_omissions(&self, sample: &Sample, id: MessageId, node: usize) -> impl Iterator<Item = Omission> {
         let status = sample.statuses[node].as_ref().filter(|status| {
             let is_up_to_date = status.is_connected && !status.is_catching_up && status.lag.is_none();
-            is_up_to_date && !self.get_disk(node).contents.get_timeline().iter().any(is_gap)
+            is_up_to_date && !self.shows_gap(node, id)
         });
         let list_omissions = |status: &Status| {
             let (origin, has_message) =
@@ -180,11 +211,7 @@ impl Simulator<'_> {
                 {
                     omissions.push((node, Omission::Cut(server)));
                     let cut_s = self.status_checker.start_times_s.get(&(node, Omission::Cut(server)));
-                    if status
-                        .all_up_to_date_age_s
-                        .zip(cut_s)
-                        .is_some_and(|(age_s, &cut_s)| now_s - age_s > cut_s + MAX_REPORT_DELAY_S)
-                    {
+                    if status.all_up_to_date_age_s.zip(cut_s).is_some_and(|(age_s, &cut_s)| now_s - age_s > cut_s) {
                         omissions.push((node, Omission::Silence(server)));
                     }
                 }

@@ -61,16 +61,19 @@ fn cut_off_server_keeps_its_time_until_it_has_caught_up() {
     scenario.add_fault(START_S + 300.0, Some(1200.0), thicket_sim::scenario::FaultKind::Partition { nodes: vec![5] });
     let mut simulator = start_simulator(&scenario);
     assert_eq!(simulator.get_status(5).unwrap().up_to_date_age_s, None);
-    for (elapsed_s, expected_ages_s) in [(290.0, 600.0..700.0), (1500.0, 1750.0..1900.0), (2700.0, 600.0..900.0)] {
+    let times_s = [290.0, 1500.0, 2700.0].map(|elapsed_s| {
         run_until_second(&mut simulator, START_S + elapsed_s);
-        let [age_s, _] = get_ages_s(&simulator, 5);
-        assert!(expected_ages_s.contains(&age_s), "elapsed_s={elapsed_s} age_s={age_s}");
-    }
+        elapsed_s - get_ages_s(&simulator, 5)[0]
+    });
+    let [before_s, during_s, after_s] = times_s;
+    assert!(
+        before_s > -700.0 && (before_s..before_s + 50.0).contains(&during_s) && after_s > 1500.0,
+        "times_s={times_s:?}"
+    );
 }
 
 #[test]
-#[should_panic(expected = "exceeds the limit")]
-fn known_issue_time_for_all_servers_passes_failure_that_is_many_lossy_hops_away() {
+fn time_for_all_servers_passes_no_failure_that_is_many_lossy_hops_away() {
     let mut scenario = build_chain(12, 1200);
     scenario.links.iter_mut().for_each(|link| link.loss = 0.3);
     let measure_excess_s = |seed: u64| {
@@ -85,10 +88,5 @@ fn known_issue_time_for_all_servers_passes_failure_that_is_many_lossy_hops_away(
         excesses_s.fold(0.0, f64::max)
     };
     let excesses_s = Vec::from_iter((3000..6000).step_by(50).map(measure_excess_s).filter(|&excess_s| excess_s > 0.0));
-    assert!(
-        excesses_s.iter().all(|&excess_s| excess_s <= 900.0),
-        "an excess is above 900 s: excesses_s={excesses_s:?}"
-    );
-    // About 8 of the 60 runs have an excess. The known value is four standard deviations above that.
-    assert_known_excess(excesses_s.len() as f64, 0.0, 19.0);
+    assert_eq!(excesses_s, [0.0; 0]);
 }

@@ -1,5 +1,6 @@
 //! A message that waits at a relay on its way to the root makes its recipients report an incomplete history.
 
+use thicket_core::ServerId;
 use thicket_sim::scenario::{ActionKind, Budget, Modem, NodeFault, Priority, Scenario};
 use thicket_sim::simulator::Simulator;
 
@@ -177,4 +178,27 @@ fn long_message_is_reported_although_the_clock_of_its_origin_is_ahead() {
     run_until_second(&mut simulator, SENT_S + 360.0);
     assert!(simulator.get_disk(MEMBER).contents.get_timeline().is_empty(), "the message has arrived already");
     assert!(simulator.get_status(MEMBER).unwrap().is_catching_up, "the member is up to date after 6 minutes");
+}
+
+#[test]
+fn member_is_warned_while_an_idle_metered_link_has_failed_unnoticed() {
+    for (origin, member) in [(2, 0), (0, 2)] {
+        let mut scenario = build_chain(3, 2000);
+        scenario.links[1].budget = Some(Budget { bytes: 30_000, window_s: 86_400.0 });
+        scenario.links[1].frame_overhead_bytes = 28;
+        let cut_s = START_S + 20_000.0;
+        scenario.add_cut(cut_s, 20_000.0, 1);
+        scenario.add_room_message(cut_s + 1.0, origin, ALL_NODES_ROOM, Priority::Urgent, "order");
+        let mut simulator = start_simulator(&scenario);
+        for elapsed_s in (0..7200).step_by(60).map(f64::from) {
+            run_until_second(&mut simulator, cut_s + elapsed_s);
+            let (status, origin) = (simulator.get_status(member).unwrap(), ServerId(origin as u16));
+            let is_warned =
+                status.rarely_heard_servers.contains(&origin) && status.all_up_to_date_age_s > Some(elapsed_s);
+            assert!(
+                is_warned || status.unreachable_servers.contains(&origin),
+                "member={member} is up to date at elapsed_s={elapsed_s}"
+            );
+        }
+    }
 }

@@ -64,6 +64,10 @@ pub struct Session {
     declared_loss_at: Option<Instant>,
     /// When a late frame may widen the reordering window again.
     next_widening_at: Instant,
+    /// Since when each frame has left control records waiting.
+    control_backlog_at: Instant,
+    /// When the last frame arrived whose sender had no delayed control records, or else the start of the session.
+    pub current_at: Instant,
 }
 
 /// Returns whether no parity is still to come for the frames before this one, so that the receiver may time them out.
@@ -97,6 +101,8 @@ impl Session {
             short_frame_count: Some(0),
             declared_loss_at: None,
             next_widening_at: now,
+            control_backlog_at: Instant::NEVER,
+            current_at: now,
         }
     }
 

@@ -74,6 +74,7 @@ impl Session {
         // Both fields start with the values that have the longest codes, and are set when the frame is finished.
         let reorder_count = (number - self.sent.get_first_unexposed()) as u32;
         let mut header = FrameHeader { requests_acknowledgement: true, reorder_count, ..FrameHeader::default() };
+        header.has_delayed_records = now >= self.control_backlog_at.add_seconds(MAX_CONTROL_BACKLOG_S);
         let acknowledgement = self.window.get_first_unresolved();
         (header.acknowledgement, header.loss_runs) = (acknowledgement as u32, self.window.list_loss_runs());
         // A repeated request may end an outage that took an answer of this node.
@@ -200,6 +201,11 @@ impl Session {
             || has_content && self.needs_extra_request(path, starts_at);
         // An answer on a mailbox link is billed, so only the link's own policy asks for one.
         header.requests_acknowledgement &= is_requested || path.get_config().mailbox.is_none();
+
+        let has_waiting_records = self.control.get_queued_count() > 0;
+        self.control_backlog_at =
+            if has_waiting_records { self.control_backlog_at.min(starts_at) } else { Instant::NEVER };
+        header.has_delayed_records = has_waiting_records && (header.has_delayed_records || body.get_bit_count() <= 1);
 
         let mut plaintext = BitWriter::with_capacity(body.get_bit_count() / 8 + 8);
         let acknowledgement_bits = header.encode(&mut plaintext);

@@ -62,6 +62,7 @@ interface Room {
   may_post: boolean;
   server_count: number;
   reachable_server_count: number;
+  rarely_heard_server_count: number;
   unknown_invitees?: UserAddress[];
   unread_count: number;
   unread_urgent_count: number;
@@ -175,6 +176,7 @@ interface ServerStatus {
   catching_up: boolean;
   missing_count: number;
   catch_up_remaining_s: number | null;
+  rarely_heard_servers: string[];
   up_to_date_at_ms: number | null;
   all_up_to_date_at_ms: number | null;
   behind_s: number | null;

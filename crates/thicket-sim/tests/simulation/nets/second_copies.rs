@@ -143,3 +143,14 @@ fn copies_for_absent_server_take_quarter_of_net_and_delay_no_order() {
             .for_each(|node| assert_at_most(events.find_shown_time_s(node, &format!("order at {at_s}")), at_s + 40.0));
     }
 }
+
+#[test]
+fn count_of_a_station_falls_soon_after_its_last_message_on_an_idle_net() {
+    let mut scenario = build_office_net(&build_direwolf_1200(), 8, &[]);
+    add_messages(&mut scenario, SENT_S..SENT_S + 120.0, 20.0, (HOLDER, ALL_NODES_ROOM), Priority::Normal);
+    let mut simulator = start_simulator(&scenario);
+    let mut elapsed_times_s = (0..900).step_by(10).map(f64::from);
+    let elapsed_s =
+        elapsed_times_s.find(|elapsed_s| get_unsent_count(&mut simulator, HOLDER, SENT_S + 120.0 + elapsed_s) == 0);
+    assert_at_most(elapsed_s, 120.0);
+}

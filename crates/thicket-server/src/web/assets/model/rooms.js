@@ -60,10 +60,11 @@ export async function changeMembership(room, action) {
 }
 
 export const refreshStatus = createRefresher(500, async () => {
-  const listUnreachable = () => (typeof store.status === "object" ? store.status.unreachable_servers.join() : "");
-  const previousServers = listUnreachable();
+  const listSilentServers = ({ status } = store) =>
+    typeof status === "object" ? JSON.stringify([status.unreachable_servers, status.rarely_heard_servers]) : "[[],[]]";
+  const previousServers = listSilentServers();
   store.status = await callApi("GET", "status").catch(() => "unreachable");
-  if (listUnreachable() !== previousServers) refreshRooms();
+  if (listSilentServers() !== previousServers) refreshRooms();
 });
 
 export const refreshHeldMessages = createRefresher(500, async () => {

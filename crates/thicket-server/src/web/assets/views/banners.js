@@ -8,8 +8,8 @@ import { formatUnreadCount } from "./common.js";
 import { renderReminders } from "./forms/list.js";
 import { describeRadioSilence } from "./radio.js";
 
-/** A healthy camp is up to date as of 10 to 15 minutes ago, which needs no banner. */
-const MAX_UNREPORTED_AGE_MS = 20 * 60_000;
+/** A healthy camp is up to date as of 10 to 30 minutes ago, which needs no banner. */
+const MAX_UNREPORTED_AGE_MS = 40 * 60_000;
 
 /** @param {number} seconds */
 function countMinutes(seconds) {

@@ -4,7 +4,7 @@ import { html, nothing } from "../libraries.js";
 import { listForms } from "../model/forms.js";
 import { changeMembership } from "../model/rooms.js";
 import { formatAddress, runAction, store } from "../model/store.js";
-import { getText } from "../strings.js";
+import { formatTime, getText } from "../strings.js";
 import { renderError } from "./common.js";
 import { renderComposer } from "./composer.js";
 import { renderFormsButton } from "./forms/list.js";
@@ -36,6 +36,13 @@ function renderReachability({ reachable_server_count: reachable, server_count: c
 }
 
 /** @param {Room} room */
+function renderFreshness({ rarely_heard_server_count: number }) {
+  const timeMs = typeof store.status === "object" && store.status.all_up_to_date_at_ms;
+  if (number === 0 || !timeMs) return nothing;
+  return html`<p id="room-freshness">${getText("room.rarely_heard", { number, time: formatTime(timeMs) })}</p>`;
+}
+
+/** @param {Room} room */
 function renderPeerWarning({ peer_membership: membership, name }) {
   if (!membership || membership === "joined") return nothing;
   const key = membership === "unknown" || membership === "disabled" ? "room.peer_unknown" : "room.peer_left";
@@ -64,6 +71,7 @@ function renderConversation(room, timeline) {
   const notice = html`<p id="posting-notice">${getText("error.not_poster")}</p>`;
   return [
     renderReachability(room),
+    renderFreshness(room),
     renderPeerWarning(room),
     renderInviteeWarning(room),
     renderUrgentOnlyNotice(room),
