@@ -280,6 +280,9 @@ pub struct NodeCounters {
     pub dropped_hints: u64,
     /// Messages that arrived when they were stored already.
     pub duplicate_messages: u64,
+    /// The reports of bounds on the silence of links.
+    #[serde(default)]
+    pub silence_reports: u64,
 }
 
 impl NodeCounters {
@@ -289,6 +292,7 @@ impl NodeCounters {
         self.refused_sends += other.refused_sends;
         self.dropped_hints += other.dropped_hints;
         self.duplicate_messages += other.duplicate_messages;
+        self.silence_reports += other.silence_reports;
     }
 }
 

@@ -9,6 +9,8 @@ use crate::wire::health::HealthRecord;
 
 /// A report on a net waits for its sender's turn, and may need a repair.
 const NET_REPORT_CYCLES: f64 = 2.0;
+/// By this time after its start, a node has listed the servers that it has not heard since.
+const MAX_START_S: f64 = 300.0;
 
 impl Engine {
     fn list_suppliers(&self, now: Instant) -> Vec<Supplier> {
@@ -46,13 +48,16 @@ impl Engine {
         suppliers
     }
 
-    pub(super) fn report_freshness(&mut self, now: Instant) {
+    pub(super) fn report_freshness(&mut self, now: Instant, detached_servers: &[ServerId]) {
         let suppliers = self.list_suppliers(now);
         self.freshness.record_silences(now, &suppliers, |peer| match peer {
             ReportPeer::Link(link) => self.forest.list_descendants(link).collect(),
             ReportPeer::NetChild(child) => self.broadcaster.list_child_servers(child),
             ReportPeer::NetParent(_) | ReportPeer::NetChildren(_) => Vec::new(),
         });
+        let is_starting = now.get_seconds_since(self.start_recovery.started_at) < MAX_START_S
+            && (self.forest.is_resuming() || !detached_servers.is_empty());
+        self.freshness.record_detached_servers(now, detached_servers, is_starting);
         if !self.is_cut_off(now) && !self.is_history_incomplete(now) && self.get_lag(now).is_none() {
             self.freshness.renew_claim(now, self.config.server);
         }

@@ -105,13 +105,13 @@ impl Engine {
     pub(super) fn report_health(&mut self, now: Instant, store: &mut Store) {
         let mut heard_links = self.links.get_active().to_vec();
         heard_links.retain(|&link| self.is_link_up(now, link) && self.links[link].get_silence_s(now) == 0.0);
-        self.report_reachability(now, &heard_links);
+        let detached_servers = self.report_reachability(now, &heard_links);
         self.completeness.has_recent_report = false;
         self.advance_survey(now);
         self.report_lag(now, store, &heard_links);
         self.report_backlogs(now, store, &heard_links);
         self.report_delays(now, store, &heard_links);
-        self.report_freshness(now);
+        self.report_freshness(now, &detached_servers);
     }
 
     /// A parent's report goes on to the children in its own tree only. A tree has no cycle, so a report cannot sustain itself.
@@ -212,12 +212,14 @@ impl Engine {
         }
     }
 
-    fn report_reachability(&mut self, now: Instant, heard_links: &[LinkId]) {
+    /// Returns the servers that are outside the tree, but are heard in another way or not yet listed as unreachable.
+    fn report_reachability(&mut self, now: Instant, heard_links: &[LinkId]) -> Vec<ServerId> {
         let tree_links = self.forest.list_tree_links(TREE);
         let is_whole =
             self.forest.get_parent(TREE).is_some() && tree_links.iter().all(|link| heard_links.contains(link));
         let list_all = || (0..self.get_server_index_end()).map(|index| ServerId(index as u16)).collect();
         let servers = if is_whole { self.reachability.list_suspects() } else { list_all() };
+        let mut detached_servers = Vec::new();
         if !servers.is_empty() {
             let is_recent = |&&link: &&LinkId| {
                 self.links[link].heard_at.is_some_and(|time| now.get_seconds_since(time) < MAX_HEARD_AGE_S)
@@ -228,21 +230,25 @@ impl Engine {
             // A parent without a path to most servers has a report to send, which may not have arrived yet.
             let has_majority = self.nets.get_route().is_some_and(|(_, path)| path.has_majority);
             let uplink = self.get_uplink_peer().filter(|&peer| has_majority || self.reachability.has_report(peer));
-            let find_route = |server| match self.forest.find_suppliers(TREE, server) {
-                (links, is_in_subtree) if links.is_empty() && is_in_subtree || is_heard(server) => Route::Direct,
-                (links, _) if links.is_empty() && stations.contains(&server) => Route::Direct,
-                (links, _) if links.is_empty() => uplink.map_or(Route::Broken, Route::Beyond),
-                (links, _) => match links.iter().find(|link| heard_links.contains(link)) {
+            let mut find_route = |server| {
+                let (links, is_in_subtree) = self.forest.find_suppliers(TREE, server);
+                let route = match links.iter().find(|link| heard_links.contains(link)) {
                     Some(&link) => Route::Beyond(ReportPeer::Link(link)),
+                    None if links.is_empty() && is_in_subtree => Route::Direct,
+                    None if links.is_empty() => uplink.map_or(Route::Broken, Route::Beyond),
                     None if links.iter().any(|&link| self.links.is_responsive(link)) => Route::Silent,
                     None => Route::Broken,
-                },
+                };
+                detached_servers.extend(self.reachability.is_broken(server, route).then_some(server));
+                if is_heard(server) || links.is_empty() && stations.contains(&server) { Route::Direct } else { route }
             };
             let routes = servers
                 .into_iter()
                 .filter(|&server| !self.logs.is_server_retired(server))
                 .map(|server| (server, find_route(server)));
-            self.reachability.update_routes(now, routes);
+            let routes = Vec::from_iter(routes);
+            self.reachability.update_routes(now, routes.into_iter());
+            detached_servers.retain(|&server| !self.reachability.is_unreachable(server));
         }
         let links = tree_links.into_iter().filter(|link| heard_links.contains(link)).map(ReportPeer::Link);
         for peer in links.chain(self.list_supplied_nets().into_iter().map(ReportPeer::NetChildren)) {
@@ -258,5 +264,6 @@ impl Engine {
                 }
             }
         }
+        detached_servers
     }
 }

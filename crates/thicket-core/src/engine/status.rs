@@ -80,6 +80,7 @@ impl Engine {
                 repairs: self.forest.repair_count,
                 moves: self.forest.move_count,
                 duplicate_messages: self.duplicate_count,
+                silence_reports: self.freshness.sent_count,
                 dropped_hints: self.hints.dropped_count,
                 refused_sends: self.admission.refused_count,
             },

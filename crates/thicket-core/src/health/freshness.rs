@@ -19,6 +19,10 @@ const MIN_LINK_MINUTES: u32 = 1;
 const LINK_BOUND_FACTOR: f64 = 1.5;
 /// A link's bound rises this long before its silence reaches it. That covers the time until the next sample.
 const REPORT_DELAY_S: f64 = 20.0;
+/// For as long as a new bound of at least these minutes, it also has to cover this multiple of the silence. The jitter of a link's probes
+/// would otherwise raise it again hours later.
+const MIN_JITTER_MINUTES: u32 = 8;
+const JITTER_FACTOR: f64 = 1.35;
 /// A link keeps its bound until its silence has stayed below half of that for this many times the bound, and at least for the minimum.
 const HOLD_FACTOR: f64 = 3.0;
 const MIN_HOLD_S: f64 = 900.0;
@@ -56,6 +60,13 @@ pub enum Role {
     Child,
 }
 
+#[derive(Clone, Copy, Default)]
+struct LinkBound {
+    minutes: u32,
+    raised_at: Instant,
+    held_until: Instant,
+}
+
 /// What a node knows of the servers on the side of one supplier.
 struct Side {
     supplier: Supplier,
@@ -82,11 +93,16 @@ pub struct Freshness {
     sent: BTreeMap<ReportPeer, (Option<SilenceReport>, Instant)>,
     /// The reports that wait for the next frame to their peer.
     due: BTreeMap<ReportPeer, SilenceReport>,
-    /// The bound of each supplier's own link, if it is not the lowest, and until when it is kept.
-    link_bounds: BTreeMap<ReportPeer, (u32, Instant)>,
+    /// The bound of each supplier's own link, if it is not the lowest.
+    link_bounds: BTreeMap<ReportPeer, LinkBound>,
     sides: BTreeMap<ReportPeer, Side>,
-    /// Whether the parent has yet to report. A child need not, since it may be a leaf.
-    awaits_parent: bool,
+    /// Whether this node has no bound for some servers, as before its parent's report. A child need not report, since it may be a leaf.
+    is_unbounded: bool,
+    /// Since when it has waited for that report.
+    awaited_at: Option<Instant>,
+    pub sent_count: u64,
+    /// For each server of [`Self::record_detached_servers`]: since when it is one, and the bound for all links at that time.
+    detached_servers: BTreeMap<ServerId, (Instant, u32)>,
     claim: Option<Claim>,
 }
 
@@ -117,12 +133,18 @@ impl Freshness {
     }
 
     fn update_link_bound(&mut self, now: Instant, &Supplier { peer, silence_s, .. }: &Supplier) -> u32 {
-        let minutes = self.link_bounds.get(&peer).map_or(0, |&(minutes, _)| minutes).max(find_link_minutes(silence_s));
-        if minutes > MIN_LINK_MINUTES && find_link_minutes(2.0 * silence_s) >= minutes {
-            let hold_s = MIN_HOLD_S.max(HOLD_FACTOR * 60.0 * f64::from(minutes));
-            self.link_bounds.insert(peer, (minutes, now.add_seconds(hold_s)));
+        let mut bound = self.link_bounds.get(&peer).copied().unwrap_or_default();
+        let is_new = bound.minutes >= MIN_JITTER_MINUTES
+            && now.get_seconds_since(bound.raised_at) < 60.0 * f64::from(bound.minutes);
+        let minutes = find_link_minutes(silence_s * if is_new { JITTER_FACTOR } else { 1.0 });
+        if minutes > bound.minutes {
+            (bound.minutes, bound.raised_at) = (minutes, now);
         }
-        minutes
+        if bound.minutes > MIN_LINK_MINUTES && find_link_minutes(2.0 * silence_s) >= bound.minutes {
+            bound.held_until = now.add_seconds(MIN_HOLD_S.max(HOLD_FACTOR * 60.0 * f64::from(bound.minutes)));
+            self.link_bounds.insert(peer, bound);
+        }
+        bound.minutes
     }
 
     /// Call it periodically. `list_descendants` returns the servers below a peer in any tree.
@@ -134,31 +156,47 @@ impl Freshness {
     ) {
         let is_recent = |time| now.get_seconds_since(time) < DEPARTURE_DELAY_S;
         self.sides.retain(|_, side| is_recent(side.sampled_at));
-        self.link_bounds.retain(|_, (_, held_until)| now < *held_until);
-        self.awaits_parent = false;
-        for &supplier @ Supplier { peer, role, .. } in suppliers {
-            let link_minutes = self.update_link_bound(now, &supplier);
+        self.link_bounds.retain(|_, bound| now < bound.held_until);
+        self.is_unbounded = false;
+        for mut supplier @ Supplier { peer, role, .. } in suppliers.iter().copied() {
             let fits_role = |report: &&SilenceReport| {
                 role.is_some_and(|role| (role == Role::Parent) == report.upstream_minutes.is_some())
             };
             let received = self.received.get(&peer).filter(fits_role);
-            self.awaits_parent |= received.is_none() && role == Some(Role::Parent);
+            let awaits_parent = received.is_none() && role == Some(Role::Parent);
+            self.is_unbounded |= awaits_parent;
+            // A parent's frames renew nothing before its report.
+            if awaits_parent {
+                supplier.silence_s += now.get_seconds_since(*self.awaited_at.get_or_insert(now));
+            }
             let previous = self.sides.remove(&peer).filter(|side| is_recent(side.reported_at));
             let (report, reported_at) = match (received, previous) {
                 (Some(report), _) => (report.clone(), now),
                 (None, Some(side)) => (side.report, side.reported_at),
                 (None, None) => (SilenceReport::default(), now),
             };
+            let link_minutes = self.update_link_bound(now, &supplier);
             let rare_descendants =
                 if link_minutes > MAX_FREQUENT_MINUTES { list_descendants(peer) } else { Vec::new() };
             let side = Side { supplier, sampled_at: now, link_minutes, rare_descendants, report, reported_at };
             self.sides.insert(peer, side);
         }
+        self.awaited_at.take_if(|_| !self.is_unbounded);
     }
 
-    /// Call it after [`Self::record_silences`], if this node, `server`, is connected and knows of no missing message.
+    /// Call it after [`Self::record_silences`], with the servers that are outside the tree and do not count as unreachable. No link
+    /// covers those, so the bound stands still at the time at which each has left. `is_starting` says that there was none before.
+    pub fn record_detached_servers(&mut self, now: Instant, servers: &[ServerId], is_starting: bool) {
+        let previous = std::mem::take(&mut self.detached_servers);
+        let all_minutes = if servers.is_empty() { 0 } else { self.combine_sides(|_| true).all_minutes };
+        let find_departure = |server| previous.get(&server).copied().unwrap_or((now, all_minutes));
+        self.detached_servers.extend(servers.iter().map(|&server| (server, find_departure(server))));
+        self.is_unbounded |= is_starting;
+    }
+
+    /// Call it after [`Self::record_detached_servers`], if this node, `server`, is connected and knows of no missing message.
     pub fn renew_claim(&mut self, now: Instant, server: ServerId) {
-        if self.awaits_parent {
+        if self.is_unbounded {
             return;
         }
         let mut ages_s = [DELIVERY_DELAY_S; 2];
@@ -172,6 +210,10 @@ impl Freshness {
             if report.rare_servers.as_ref().is_some_and(|servers| servers.contains(&server)) {
                 ages_s[0] = ages_s[0].max(get_age_s(report.all_minutes));
             }
+        }
+        for &(detached_at, minutes) in self.detached_servers.values() {
+            ages_s[1] =
+                ages_s[1].max(DELIVERY_DELAY_S + now.get_seconds_since(detached_at) + 60.0 * f64::from(minutes));
         }
         let previous_s = self.get_ages_s(now).unwrap_or(ages_s);
         self.claim = Some(Claim { made_at: now, ages_s: [0, 1].map(|index| ages_s[index].min(previous_s[index])) });
@@ -207,6 +249,11 @@ impl Freshness {
         };
         let mut report = self.combine_sides(|side| side.supplier.peer != peer && (!is_parent || is_below(side)));
         report.upstream_minutes = report.upstream_minutes.filter(|_| !is_parent);
+        // A parent either lists a detached server, or has it as one too.
+        for &(detached_at, minutes) in self.detached_servers.values().filter(|_| !is_parent) {
+            let minutes = minutes + find_link_minutes(now.get_seconds_since(detached_at));
+            report.all_minutes = report.all_minutes.max(minutes.min(SilenceReport::MAX_MINUTES));
+        }
         let sent = self.sent.get(&peer).and_then(|(sent, sent_at)| Some((sent.as_ref()?, *sent_at)));
         let sent = sent.filter(|(sent, _)| sent.upstream_minutes.is_none() == is_parent);
         let is_due = match sent {
@@ -215,7 +262,7 @@ impl Freshness {
                 report != *sent
             }
             None if is_parent => report != SilenceReport::default(),
-            None => !self.awaits_parent,
+            None => !self.is_unbounded,
         };
         let is_first = sent.is_none();
         match is_due {
@@ -227,7 +274,10 @@ impl Freshness {
 
     /// Returns the report that is due for `peer`, and records it as sent.
     pub fn take_report(&mut self, now: Instant, peer: ReportPeer) -> Option<SilenceReport> {
-        self.due.remove(&peer).inspect(|report| _ = self.sent.insert(peer, (Some(report.clone()), now)))
+        let report = self.due.remove(&peer)?;
+        self.sent.insert(peer, (Some(report.clone()), now));
+        self.sent_count += 1;
+        Some(report)
     }
 }
 

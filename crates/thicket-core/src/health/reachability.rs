@@ -86,6 +86,14 @@ impl Reachability {
         };
     }
 
+    /// Returns whether `route` leads nowhere, as far as this node or the next one knows.
+    pub fn is_broken(&self, server: ServerId, route: Route) -> bool {
+        match route {
+            Route::Beyond(peer) => self.peers.get(&peer).is_some_and(|reports| reports.received.contains(&server)),
+            _ => route == Route::Broken,
+        }
+    }
+
     /// Returns whether the last report of `peer` names a server.
     pub fn has_report(&self, peer: ReportPeer) -> bool {
         self.peers.get(&peer).is_some_and(|reports| !reports.received.is_empty())

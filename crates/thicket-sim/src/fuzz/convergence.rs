@@ -17,6 +17,8 @@ pub(super) const PROGRESS_TIMEOUT_US: u64 = 2 * 86_400 * MICROSECONDS_PER_SECOND
 const IDLE_WINDOW_US: u64 = 1800 * MICROSECONDS_PER_SECOND;
 /// Counts from the last message that a relay sent, since relays may still be catching up after the last delivery.
 const IDLE_TIMEOUT_US: u64 = 12 * IDLE_WINDOW_US;
+/// A bound on the silence of links crosses each rarely heard link with its next probe, so it can spread for this long instead.
+const MAX_REPORT_SPREAD_US: u64 = 96 * IDLE_WINDOW_US;
 /// In an idle window, no link direction carries more frames than this: one a minute.
 const MAX_IDLE_FRAME_COUNT: u64 = 30;
 /// The same for a link that a permanent fault has cut, which a node with waiting traffic keeps probing.
@@ -119,7 +121,9 @@ fn wait_for_idle_window(
     last_send: &mut (u64, u64),
 ) -> Result<(), FuzzFailure> {
     let (sent_count, last_sent_us) = last_send;
+    let mut last_report_us = 0;
     loop {
+        let report_count = count_silence_reports(simulator);
         let result = run_idle_window(simulator, max_frame_count).and_then(|()| check_settled(simulator));
         let (now_us, previous_count) = (simulator.get_time_us(), *sent_count);
         // Only links count their messages, so those that a net carries are counted where they are stored.
@@ -129,11 +133,26 @@ fn wait_for_idle_window(
         if *sent_count != previous_count {
             *last_sent_us = now_us;
         }
-        let deadline_us = simulator.get_scenario().get_deadline_us().min(*last_sent_us + IDLE_TIMEOUT_US);
+        if count_silence_reports(simulator) != report_count
+            && list_statuses(simulator).any(|status| !status.rarely_heard_servers.is_empty())
+        {
+            last_report_us = now_us;
+        }
+        let report_deadline_us = (last_report_us + 2 * IDLE_WINDOW_US).min(*last_sent_us + MAX_REPORT_SPREAD_US);
+        let deadline_us = report_deadline_us.max(*last_sent_us + IDLE_TIMEOUT_US);
+        let deadline_us = deadline_us.min(simulator.get_scenario().get_deadline_us());
         if now_us >= deadline_us || matches!(result, Ok(()) | Err(FuzzFailure::Simulation(_))) {
             return result;
         }
     }
+}
+
+fn list_statuses(simulator: &Simulator) -> impl Iterator<Item = thicket_core::Status> {
+    (0..simulator.get_scenario().nodes.len()).filter_map(|node| simulator.get_status(node))
+}
+
+fn count_silence_reports(simulator: &Simulator) -> u64 {
+    list_statuses(simulator).map(|status| status.counters.silence_reports).sum()
 }
 
 fn run_idle_window(simulator: &mut Simulator, max_frame_count: u64) -> Result<(), FuzzFailure> {

@@ -1,9 +1,10 @@
 //! Open bugs in which a status stays wrong for longer than the fuzzer allows.
 
-use thicket_sim::scenario::{Budget, Link, Scenario};
+use thicket_core::{ServerId, Status};
+use thicket_sim::scenario::{Budget, Link, NodeFault, Scenario};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
-use crate::support::{assert_known_excess, build_chain, build_options, run_until_second};
+use crate::support::*;
 
 fn is_connected_after_start(scenario: &Scenario, seed: u64) -> bool {
     let mut simulator = Simulator::new(scenario, SimulatorOptions { seed, ..build_options() }).unwrap();
@@ -23,4 +24,27 @@ fn known_issue_server_stays_unreachable_after_a_start_on_a_lossy_metered_link() 
     // About 16 starts take over 30 minutes. The known value is three standard deviations above that.
     let late_count = (0..300).filter(|&seed| !is_connected_after_start(&scenario, seed)).count();
     assert_known_excess(late_count as f64, 0.0, 28.0);
+}
+
+/// Node 2 spends the allowance of its link to node 1, and its neighbour 3 then dies. Returns the status of node 0 after 90 minutes.
+fn get_status_after_death_behind_spent_allowance() -> Status {
+    let mut scenario = build_network(2000, [(0, 1), (1, 2), (2, 3), (0, 4), (0, 5), (0, 6)]);
+    scenario.links[1].budget = Some(Budget { bytes: 30_000, window_s: 86_400.0 });
+    scenario.links[1].frame_overhead_bytes = 28;
+    (0..40).for_each(|index| scenario.add_orders(START_S + 60.0 * f64::from(index), 2, ALL_NODES_ROOM, 1000));
+    let death_s = START_S + 3000.0;
+    scenario.add_node_fault(death_s, None, 3, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, death_s + 5400.0);
+    simulator.get_status(0).unwrap()
+}
+
+#[test]
+#[should_panic(expected = "is not listed")]
+fn known_issue_dead_server_behind_a_spent_allowance_is_only_rarely_heard() {
+    let status = get_status_after_death_behind_spent_allowance();
+    let is_listed = status.unreachable_servers.contains(&ServerId(3));
+    let is_warned = status.rarely_heard_servers.contains(&ServerId(3)) && status.all_up_to_date_age_s > Some(5400.0);
+    assert!(is_listed || is_warned, "the status has no warning: {status:?}");
+    assert!(is_listed, "the dead server is not listed");
 }
