@@ -31,18 +31,20 @@ impl Engine {
         }));
         for (index, status) in self.nets.get_status(now, |_| 0.0).into_iter().enumerate() {
             let net = NetId(index);
+            let find_silence_s = |server| {
+                let heard = status.stations.iter().find(|heard| heard.server == server)?;
+                Some((heard.last_heard_s? + NET_REPORT_CYCLES * status.cycle_s, heard.is_child))
+            };
+            // A parent that this station has yet to join has sent no report, so its silence counts from now on.
+            if let Some(peer) = self.get_uplink_peer().filter(|&peer| peer == ReportPeer::NetParent(net)) {
+                let silence_s = status.parent.and_then(find_silence_s).map_or(0.0, |(silence_s, _)| silence_s);
+                suppliers.push(Supplier { peer, silence_s, is_parent: true, role: Some(Role::Parent) });
+            }
             for (station, entry) in self.config.nets[index].stations.iter().enumerate() {
-                let Some(heard) = status.stations.iter().find(|heard| heard.server == entry.server) else { continue };
-                let uplink = self
-                    .get_uplink_peer()
-                    .filter(|&peer| peer == ReportPeer::NetParent(net) && status.parent == Some(entry.server));
-                let child = heard.is_child.then_some(ReportPeer::NetChild(NetPeer { net, station }));
-                suppliers.extend(uplink.or(child).zip(heard.last_heard_s).map(|(peer, silence_s)| Supplier {
-                    peer,
-                    silence_s: silence_s + NET_REPORT_CYCLES * status.cycle_s,
-                    is_parent: uplink.is_some(),
-                    role: Some(if uplink.is_some() { Role::Parent } else { Role::Child }),
-                }));
+                if let Some((silence_s, true)) = find_silence_s(entry.server) {
+                    let peer = ReportPeer::NetChild(NetPeer { net, station });
+                    suppliers.push(Supplier { peer, silence_s, is_parent: false, role: Some(Role::Child) });
+                }
             }
         }
         suppliers
