@@ -94,13 +94,9 @@ impl Engine {
 
     /// Sends `delays` to `peer` if they are due. An allowance paces a report along with the messages that it is about, so each one
     /// that changes what the peer can claim is exempt from that.
-    fn send_delays(&mut self, now: Instant, peer: ReportPeer, mut delays: Delays) {
+    fn send_delays(&mut self, now: Instant, peer: ReportPeer, delays: Delays) {
         let link = if let ReportPeer::Link(link) = peer { Some(link) } else { None };
         let sent = self.delay_reports.get_sent(peer).cloned().unwrap_or_default();
-        // The allowance may have no bytes left for the next report, so the peer could not know that a withdrawal still holds.
-        if link.is_some_and(|link| self.links.is_allowance_spent(link)) {
-            delays.extend(sent.iter());
-        }
         if self.delay_reports.poll_report(now, peer, &delays) {
             let is_exempt = delays.is_empty() || !sent.covers(&delays);
             self.send_report(peer, HealthRecord::Delays(delays));

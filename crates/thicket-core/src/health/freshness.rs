@@ -22,7 +22,7 @@ const REPORT_DELAY_S: f64 = 20.0;
 /// For as long as a new bound of at least these minutes, it also has to cover this multiple of the silence. The jitter of a link's probes
 /// would otherwise raise it again hours later.
 const MIN_JITTER_MINUTES: u32 = 8;
-const JITTER_FACTOR: f64 = 1.35;
+const JITTER_FACTOR: f64 = 1.25;
 /// A link keeps its bound until its silence has stayed below half of that for this many times the bound, and at least for the minimum.
 const HOLD_FACTOR: f64 = 3.0;
 const MIN_HOLD_S: f64 = 900.0;

@@ -211,7 +211,12 @@ impl Simulator<'_> {
                 {
                     omissions.push((node, Omission::Cut(server)));
                     let cut_s = self.status_checker.start_times_s.get(&(node, Omission::Cut(server)));
-                    if status.all_up_to_date_age_s.zip(cut_s).is_some_and(|(age_s, &cut_s)| now_s - age_s > cut_s) {
+                    // A relay that has the server's retirement no longer reports it.
+                    let is_retired =
+                        |node| self.get_roster(node).servers.get(other).is_some_and(|entry| entry.is_retired);
+                    if !(0..self.hosts.len()).any(is_retired)
+                        && status.all_up_to_date_age_s.zip(cut_s).is_some_and(|(age_s, &cut_s)| now_s - age_s > cut_s)
+                    {
                         omissions.push((node, Omission::Silence(server)));
                     }
                 }
