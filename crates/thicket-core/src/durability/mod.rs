@@ -26,7 +26,7 @@ pub use routes::DurabilityView;
 
 use crate::config::Config;
 use crate::log::{LogIndex, Logs};
-use crate::message::{LogId, Message, MessageKind, Neighbor, ServerId};
+use crate::message::{LogId, Message, MessageId, MessageKind, Neighbor, ServerId};
 use crate::range_set::RangeSet;
 use crate::storage::{StateKey, StorageError, Store, StoredState};
 use crate::time::Instant;
@@ -122,9 +122,9 @@ impl Durability {
         }
     }
 
-    /// Returns whether a query waits here for messages of `origin`, so that [`Self::review_copies`] should follow their arrival.
-    pub fn is_fetching(&self, origin: ServerId) -> bool {
-        self.relay.is_fetching(origin)
+    /// Returns how soon [`Self::review_copies`] should follow the arrival of message `id`, if a query waits here for copies of its origin.
+    pub fn find_review_delay_s(&self, id: MessageId) -> Option<f64> {
+        self.relay.find_awaited_copy(id).map(|is_last| if is_last { 0.0 } else { tuning::COPY_REVIEW_DELAY_S })
     }
 
     /// Call it for each new session with `server`, on a link or a net.

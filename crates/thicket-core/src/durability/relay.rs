@@ -196,11 +196,16 @@ impl Relay {
         self.copies.extend(added.into_iter().take(MAX_READ_COUNT.saturating_sub(self.copies.len())));
     }
 
-    /// Returns whether a query waits here for messages of `origin`.
-    pub fn is_fetching(&self, origin: ServerId) -> bool {
-        let first = RequestId { origin, slot: 0, number: 0 };
-        let mut requests = self.requests.range(first..).take_while(|(id, _)| id.origin == origin);
-        requests.any(|(_, request)| matches!(request.state, RequestState::Fetching { .. }))
+    /// Returns `None` unless a query waits here for messages of the origin of `id`, and otherwise whether `id` is the last of one.
+    pub fn find_awaited_copy(&self, id: MessageId) -> Option<bool> {
+        let first = RequestId { origin: id.log.origin, slot: 0, number: 0 };
+        let requests = self.requests.range(first..).take_while(|(other, _)| other.origin == first.origin);
+        let is_last = |(_, request): (_, &Request)| {
+            let RequestState::Fetching { query, .. } = &request.state else { return None };
+            let (incarnation, sequences) = query.selection.0.last()?;
+            Some((*incarnation, sequences.get_span().end) == (id.log.incarnation, id.sequence + 1))
+        };
+        requests.filter_map(is_last).max()
     }
 
     /// Continues the queries that wait for messages, and forgets the requests that have got no answer. Call it periodically.

@@ -80,6 +80,8 @@ pub const COPY_SHARE: f64 = 0.25;
 pub const COPY_BURST_S: f64 = 10.0;
 /// A link takes no copies once this share of its allowance is spent.
 pub const MAX_COPY_BUDGET_SHARE: f64 = 0.4;
+/// A query that waits for copies is reviewed this long after any but its last one has arrived, which batches them.
+pub const COPY_REVIEW_DELAY_S: f64 = 2.0;
 /// A server reports what it has once no missing message has arrived for this long.
 pub const COPY_TIMEOUT_S: f64 = 900.0;
 /// A relay remembers at most this many requests, each for at most this long.

@@ -15,8 +15,6 @@ use crate::wire::durability::{DurabilityRecord, LINK_DURABILITY_KIND, NET_DURABI
 
 /// The limit for one call of [`Engine::resend_lineage_records`].
 const MAX_RESENT_RECORDS: usize = 64;
-/// A query that waits for copies is reviewed this long after one has arrived, which batches them.
-const COPY_REVIEW_DELAY_S: f64 = 2.0;
 
 type ListRecipients<'a> = &'a mut dyn FnMut(&Message) -> BTreeSet<ServerId>;
 
@@ -24,8 +22,8 @@ impl Engine {
     /// Call it for each newly stored message.
     pub(super) fn record_copy(&mut self, now: Instant, store: &mut Store, log: LogIndex, message: &Message) {
         self.durability.record_message(now, &self.logs, store, log, message);
-        if self.durability.is_fetching(message.id.log.origin) {
-            self.timers.schedule(Timer::Offer, now.add_seconds(COPY_REVIEW_DELAY_S));
+        if let Some(delay_s) = self.durability.find_review_delay_s(message.id) {
+            self.timers.schedule(Timer::Offer, now.add_seconds(delay_s));
         }
     }
 

@@ -173,7 +173,10 @@ impl Engine {
         if self.logs[log].is_stripe() {
             self.logs.raise_stripe_ends(store, log, message);
         }
-        self.start_recovery.history_count += u64::from(is_history);
+        // A copy that this server only stores for its origin is no part of its own history.
+        let is_copy =
+            self.durability.find_review_delay_s(message.id).is_some() && !self.logs.get_own_rooms().matches(message);
+        self.start_recovery.history_count += u64::from(is_history && !is_copy);
         self.publish_message(now, store, log, message, is_live);
     }
 

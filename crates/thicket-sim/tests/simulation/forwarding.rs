@@ -730,3 +730,35 @@ fn origin_counts_an_unsent_message_until_its_gap_declaration_has_two_holders() {
         "the message stays held after a closure at time_s={time_s}"
     );
 }
+
+/// Node 1 has sent 4,000 messages to the root. Node 2, the only other server, starts afterwards and gets their second copies.
+fn build_late_holder(bps: u32, start_s: f64) -> Scenario {
+    let mut scenario = build_network(bps, [(0, 1), (0, 2)]);
+    scenario.links.iter_mut().for_each(|link| link.latency_ms = 10);
+    scenario.rooms.push(Room::new("pair".to_owned(), vec![0, 1]));
+    scenario.add_node_fault(0.0, Some(start_s), 2, NodeFault::Kill);
+    (0..4000)
+        .for_each(|index| scenario.add_room_message(600.0 + f64::from(index) / 4.0, 1, 2, Priority::Normal, "report"));
+    scenario
+}
+
+#[test]
+fn batches_of_copies_follow_each_other_without_a_pause() {
+    let scenario = build_late_holder(10_000_000, 1800.0);
+    let mut simulator = start_simulator(&scenario);
+    let mut counts = (1800..2400).map(|time_s| {
+        run_until_second(&mut simulator, time_s.into());
+        get_unsent_count(&simulator, 1)
+    });
+    assert!(counts.any(|count| count < 4000));
+    assert_at_most(counts.position(|count| count == 0).map(|elapsed_s| elapsed_s as f64), 15.0);
+}
+
+#[test]
+fn copies_for_another_origin_do_not_prolong_the_catch_up_of_a_new_server() {
+    let scenario = build_late_holder(2000, 1800.0);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, 2100.0);
+    assert!((1..4000).contains(&get_unsent_count(&simulator, 1)), "no copies are being made");
+    assert!(!simulator.get_status(2).unwrap().is_catching_up);
+}
