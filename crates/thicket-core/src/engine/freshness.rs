@@ -3,8 +3,9 @@
 use super::Engine;
 use super::health::TREE;
 use crate::health::{ReportPeer, Role, Supplier};
-use crate::message::{NetId, NetPeer, ServerId};
+use crate::message::{LinkId, NetId, NetPeer, ServerId};
 use crate::time::Instant;
+use crate::wire::control::Record;
 use crate::wire::health::HealthRecord;
 
 /// A report on a net waits for its sender's turn, and may need a repair.
@@ -67,16 +68,22 @@ impl Engine {
         let reporters = reporters.filter_map(|supplier| Some((supplier.peer, supplier.role? == Role::Parent)));
         let nets = self.list_supplied_nets().into_iter().map(|net| (ReportPeer::NetChildren(net), false));
         for (peer, is_parent) in reporters.chain(nets) {
-            if self.freshness.review_report(now, peer, is_parent) || !matches!(peer, ReportPeer::Link(_)) {
-                self.send_silence_report(now, peer);
+            let is_first = self.freshness.review_report(now, peer, is_parent);
+            if (is_first || !matches!(peer, ReportPeer::Link(_)))
+                && let Some(report) = self.freshness.take_report(now, peer)
+            {
+                self.send_report(peer, HealthRecord::Silence(report));
             }
         }
     }
 
-    /// Call it before each frame on a link, so that a report needs no frame of its own.
-    pub(super) fn send_silence_report(&mut self, now: Instant, peer: ReportPeer) {
-        if let Some(report) = self.freshness.take_report(now, peer) {
-            self.send_report(peer, HealthRecord::Silence(report));
+    /// Call it before each frame on `link`, so that a report needs no frame of its own.
+    pub(super) fn attach_silence_report(&mut self, now: Instant, link: LinkId) {
+        if let Some(session) = &mut self.links[link].session
+            && let Some(report) = self.freshness.take_report(now, ReportPeer::Link(link))
+        {
+            let (kind, body) = HealthRecord::Silence(report).encode();
+            session.attach_record(Record::Optional { kind, body });
         }
     }
 

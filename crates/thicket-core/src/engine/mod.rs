@@ -362,7 +362,7 @@ impl Engine {
         if let Some(datagram) = self.links[link].build_handshake(now, has_traffic, &mut self.rng) {
             return Some(Transmit { link, datagram, messages: Vec::new() });
         }
-        self.send_silence_report(now, ReportPeer::Link(link));
+        self.attach_silence_report(now, link);
         let mut frame = self.links.begin_frame(now, link, self.config.federation.tree_count)?;
         frame.has_waiting_hints = self.hints.get_due_time(link) != Instant::NEVER;
         let contents =

@@ -23,6 +23,7 @@ use crate::link::session::cipher::FrameCipher;
 use crate::link::session::control_stream::{ControlReceiver, ControlSender};
 use crate::link::tuning::*;
 use crate::time::Instant;
+use crate::wire::control::Record;
 use crate::wire::frame::{ACKNOWLEDGEMENT_BITS, FrameHeader};
 
 /// The session ends at this many, before an acknowledgement number could be ambiguous.
@@ -64,6 +65,8 @@ pub struct Session {
     declared_loss_at: Option<Instant>,
     /// When a late frame may widen the reordering window again.
     next_widening_at: Instant,
+    /// Whether the next frame has no record but one from [`Self::attach_record`].
+    has_only_attached_record: bool,
     /// Since when each frame has left control records waiting.
     control_backlog_at: Instant,
     /// When the last frame arrived whose sender had no delayed control records, or else the start of the session.
@@ -101,9 +104,16 @@ impl Session {
             short_frame_count: Some(0),
             declared_loss_at: None,
             next_widening_at: now,
+            has_only_attached_record: false,
             control_backlog_at: Instant::NEVER,
             current_at: now,
         }
+    }
+
+    /// Queues an advisory `record` for a frame that is about to be built. It causes no request, so the next one shows its loss.
+    pub fn attach_record(&mut self, record: Record) {
+        self.has_only_attached_record = self.control.get_queued_count() == 0;
+        self.control.enqueue_record(record);
     }
 
     pub fn request_acknowledgement(&mut self) {

@@ -228,8 +228,9 @@ impl Session {
         } else {
             (ADVISORY_DELAY_FACTOR * delay_s).min(delay_s.max(MAX_ADVISORY_DELAY_S))
         };
+        let is_attachment = std::mem::take(&mut self.has_only_attached_record) && !is_time_critical;
         // On an on-demand link, the next frame exposes the loss of advisory records soon enough.
-        let needs_verdict = has_content && (header.requests_acknowledgement || !path.is_on_demand());
+        let needs_verdict = has_content && !is_attachment && (header.requests_acknowledgement || !path.is_on_demand());
         let request_at = if needs_verdict { end.time.add_seconds(delay_s) } else { Instant::NEVER };
         let body = is_protected.then_some(body).map(|mut body| {
             body.write_bits(0u8, plaintext.get_bit_count().wrapping_neg() as u32 % 8);
