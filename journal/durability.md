@@ -72,7 +72,7 @@ The first version had 106 on seed 501. So durability seems to cost about 8%, but
 | A root's lone message whose second copy crosses 100 bps: the test's limit | 60 s | 180 s | 90 s, and 60 s until it is forwarded |
 | The audit with nets, on real processes | 37 s | 95 s | 99 s |
 
-Early queries are sent only on links. Allowing them on idle nets gave 73 s in one audit. That is commit cc935264, whose change is not applied, and has had no other test.
+Early queries were at first sent only on links. Allowing them on idle nets gave 73 s in one audit. A loaded net is never idle, so they cannot cost it a turn, and they are now sent there too.
 
 - **A fixed reserve of four early queries** was spent during a slow burst, and its end then waited. Each early query now triples the idle time that the next one needs.
 - **An idle time of 5 s at every rate** sent too many on a link of 100 bps. It is now the time of 6,000 bits.

@@ -11,25 +11,42 @@ A server was up to date unless a neighbour warned it. After an idle metered link
 | Option | Result |
 |---|---|
 | Report a silent link as a warning after 10 minutes | Not built. Each idle metered link would raise and end a warning at every server twice an hour |
-| A watermark in each tree, queued behind the data | The full design, below. Not built yet: it changes the frames of links and nets |
-| A bound on the silence beyond each neighbour, which each of its frames renews | Chosen. It sends nothing in a steady state, and any silence ages the claim |
+| A watermark in each tree, queued behind the data | Not built. Sixteen trees need about 200 bits a sample, so at 0.2% of a 100 bps link each hop adds up to 1,000 s. A moving subtree is in neither sample, so it needs a hold-down anyway. It knows no rooms, so one waiting message would age every camp |
+| The highest bound on the silence of any link beyond a neighbour | The first version, up to 21e66908. It assumed that a report crosses the federation in 4 minutes. Over 11 hops with 30% loss the claim passed a failure in 8 of 60 runs, by up to 552 s, and the oracle had to allow 10 minutes |
+| **The highest sum of such bounds along a path, with a list of the servers beyond rarely heard links** | Chosen. No run of those 60 passes the failure, and the oracle allows nothing |
 
-There are two times, so that one rarely heard camp does not make all others look stale, and no list of camps is needed.
+A sum is what can be proved without traffic: each link can fail just before the report of the previous failure would cross it. It makes the times older, which is the trade-off. The page's banner therefore appears after 40 minutes instead of 20.
+The list is what lets both sides of a metered link warn, and only in the rooms that it affects.
+
+AGES
+
+## What the stricter oracles found
+
+The fuzzer now also compares the time with each message that a server lacks, and requires a settled server to have a time.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 50050 | A paced link sent acknowledgements while its reports waited for the allowance, and each renewed the claim | A frame says so if its records are delayed |
+| `--nets` 97 and 51 | A server had left the tree, but was still heard on a net or an idle link. It was not listed, and no link's bound covered it | The time stands still for such a server |
+| 200000004, `--rooms` 400316452 | A root had restarted, and reported a side without the children that had yet to return | It reports nothing until they are back or listed |
+| `--nets` 8041 | A station had a route, but had not joined that parent, so it had no supplier at all | That parent counts as silent |
+| `--fades` 28 | A paused process read old frames | No claim for 2 minutes |
+| `--nets` 8380 | The oracle. A relay had a dead server's retirement, and so did not report it to a server without that update | The oracle excuses it |
+| 1495 | The oracle. It divided the remainder of a modem's allowance by a link's steady budget, and took a modem with 94% spent for a working one | The oracle uses allowances only |
+
+Seeds 805 and 93 stay open, and no report can fix them. `Graft` records wait for a starved link, so the tree itself has a server in the wrong subtree. The tree has to leave such a link. Expediting the list was rejected, since it would spend the allowance on every nightly stop.
 
 ## What failed
 
-- **Dropping a link's level when the trees gave it up.** The lower bound then overtook the list of unreachable servers. The fuzzer's new oracle found that in 4 of its first 200 cases. A neighbour now counts for 5 more minutes.
-- **An oracle without tolerance.** The bound is the highest of the links, and not their sum, so it assumes that a report crosses the federation in 4 minutes. Over 11 hops with 30% loss the claim passed a failure in 8 of 60 runs, by up to 552 s, and on slow shared modems by about 90 s.
-  The oracle allows 10 minutes, and the rest is a known issue. `--nets` seeds 8041 and 8380, 2 of 400, exceed that too, and are not traced. A sum would be exact, but every link would then carry reports, and each move would change them.
+- **Dropping a link's bound when the trees gave it up.** The lower bound then overtook the list of unreachable servers. A neighbour now counts for 5 more minutes.
+- **A report as an ordinary record on a frame that is sent anyway.** Its acknowledgement was then requested in a frame of its own, which cost a metered leaf about 90 bytes a report.
+- **Link bounds that rise only when they must.** The jitter of an idle link's probes crossed a step hours later, and each such step changes the sums everywhere. 8 of 300 seeds then had control bits after 6 idle hours. A new bound now leaves room for the jitter.
+  In a chain of 25 metered links a change still spreads for hours, one probe a hop, so the fuzzer waits for that where servers are rarely heard.
 
-## The full design
+## Why `Lag`, `Backlog` and `Delays` stay
 
-The times have a floor of 10 minutes, and rely on `Lag`, `Backlog` and `Delays` for messages that wait. To remove both:
-
-1. A frame that is sent anyway carries an age for each tree, at most once in about 500 times its airtime. It is a data item that is never resent and never causes a frame or an acknowledgement, so an idle or metered link stays silent.
-2. The age toward a neighbour is the highest of those from the other neighbours in that tree, and of the oldest message that the neighbour has requested and not acknowledged.
-3. The age from the parent gives the first time, and that from all neighbours the second. A net's parent puts its ages into its plan, and a child into its report.
-4. The three warnings then only supply `missing_count` and `behind_s`, and `Delays` can go.
+The bounds cover silence, and those reports cover queues: the time allows a message 6 minutes only because a later one is reported. `Lag` and `Backlog` also supply `behind_s` and `missing_count` of 0.3.0's API, and `Delays` warns only the rooms of the messages that wait.
+One rule became needless and is deleted: from 82% of an allowance on, `Delays` was never withdrawn, since the next report might not cross. That silence now ages the time.
 
 ## The status that lingered on a net of 100 bps
 

@@ -30,6 +30,9 @@ const MIN_HOLD_S: f64 = 900.0;
 const MAX_FREQUENT_MINUTES: u32 = 20;
 /// A neighbour that has left the trees counts for this long, until the servers beyond it are listed as unreachable.
 const DEPARTURE_DELAY_S: f64 = 300.0;
+/// After this long without a sample the process was paused, and the frames that it then reads can be as old. It claims nothing for the second time.
+const MIN_PAUSE_S: f64 = 60.0;
+const RESUMPTION_DELAY_S: f64 = 120.0;
 /// A lower bound is reported only after this time, and if it is below this share of the previous one.
 const LOWERING_INTERVAL_S: f64 = 300.0;
 const LOWERING_SHARE: f64 = 0.75;
@@ -103,6 +106,8 @@ pub struct Freshness {
     pub sent_count: u64,
     /// For each server of [`Self::record_detached_servers`]: since when it is one, and the bound for all links at that time.
     detached_servers: BTreeMap<ServerId, (Instant, u32)>,
+    sampled_at: Option<Instant>,
+    resumed_at: Option<Instant>,
     claim: Option<Claim>,
 }
 
@@ -157,7 +162,10 @@ impl Freshness {
         let is_recent = |time| now.get_seconds_since(time) < DEPARTURE_DELAY_S;
         self.sides.retain(|_, side| is_recent(side.sampled_at));
         self.link_bounds.retain(|_, bound| now < bound.held_until);
-        self.is_unbounded = false;
+        if self.sampled_at.replace(now).is_some_and(|time| now.get_seconds_since(time) >= MIN_PAUSE_S) {
+            self.resumed_at = Some(now);
+        }
+        self.is_unbounded = self.resumed_at.is_some_and(|time| now.get_seconds_since(time) < RESUMPTION_DELAY_S);
         for mut supplier @ Supplier { peer, role, .. } in suppliers.iter().copied() {
             let fits_role = |report: &&SilenceReport| {
                 role.is_some_and(|role| (role == Role::Parent) == report.upstream_minutes.is_some())
@@ -323,8 +331,22 @@ mod tests {
             assert!(silence_s + REPORT_DELAY_S <= 60.0 * f64::from(report.all_minutes), "time_s={time_s}");
             assert!(!(2000..40_000).contains(&time_s) || report.rare_servers == Some([ServerId(7)].into()));
         }
-        assert_eq!(report_times_s[..9], [0, 50, 110, 170, 290, 470, 710, 1070, 1610]);
+        assert_eq!(report_times_s[..9], [0, 50, 110, 170, 290, 370, 570, 850, 1290]);
         assert_eq!((report_times_s.len(), report), (10, SilenceReport { all_minutes: 1, ..SilenceReport::default() }));
+    }
+
+    #[test]
+    fn frame_that_is_read_after_a_pause_renews_no_claim() {
+        let mut freshness = Freshness::default();
+        let supplier = Supplier { peer: PEER, silence_s: 0.0, is_parent: false, role: Some(Role::Child) };
+        for (time_s, expected_s) in
+            [(0.0, 360.0), (2000.0, 2360.0), (2050.0, 2410.0), (2100.0, 2460.0), (2150.0, 360.0)]
+        {
+            let now = Instant::default().add_seconds(time_s);
+            freshness.record_silences(now, &[supplier], |_| Vec::new());
+            freshness.renew_claim(now, ServerId(0));
+            assert_eq!(freshness.get_ages_s(now), Some([expected_s; 2]), "time_s={time_s}");
+        }
     }
 
     #[test]
