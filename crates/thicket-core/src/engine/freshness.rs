@@ -53,6 +53,7 @@ impl Engine {
 
     pub(super) fn report_freshness(&mut self, now: Instant, detached_servers: &[ServerId]) {
         let suppliers = self.list_suppliers(now);
+        self.freshness.record_clocks(now, self.minute);
         self.freshness.record_silences(now, &suppliers, |peer| match peer {
             ReportPeer::Link(link) => self.forest.list_descendants(link).collect(),
             ReportPeer::NetChild(child) => self.broadcaster.list_child_servers(child),

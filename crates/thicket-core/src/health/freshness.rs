@@ -106,7 +106,8 @@ pub struct Freshness {
     pub sent_count: u64,
     /// For each server of [`Self::record_detached_servers`]: since when it is one, and the bound for all links at that time.
     detached_servers: BTreeMap<ServerId, (Instant, u32)>,
-    sampled_at: Option<Instant>,
+    /// The monotonic clock and the wall clock's minute at the last sample.
+    sampled_at: Option<(Instant, u32)>,
     resumed_at: Option<Instant>,
     claim: Option<Claim>,
 }
@@ -152,6 +153,21 @@ impl Freshness {
         bound.minutes
     }
 
+    /// Call it before [`Self::record_silences`]. The monotonic clock stands still while the machine is suspended, which only `minute`,
+    /// the wall clock, shows.
+    pub fn record_clocks(&mut self, now: Instant, minute: u32) {
+        let previous = self.sampled_at.replace((now, minute)).filter(|&(_, minute)| minute > 0);
+        let Some((previous_at, previous_minute)) = previous else { return };
+        let elapsed_s = now.get_seconds_since(previous_at);
+        let suspended_s = 60.0 * f64::from(minute.saturating_sub(previous_minute)) - elapsed_s;
+        if let Some(claim) = self.claim.as_mut().filter(|_| suspended_s > MIN_PAUSE_S) {
+            claim.ages_s = claim.ages_s.map(|age_s| age_s + suspended_s + 60.0);
+        }
+        if elapsed_s.max(suspended_s) > MIN_PAUSE_S {
+            self.resumed_at = Some(now);
+        }
+    }
+
     /// Call it periodically. `list_descendants` returns the servers below a peer in any tree.
     pub fn record_silences(
         &mut self,
@@ -162,9 +178,6 @@ impl Freshness {
         let is_recent = |time| now.get_seconds_since(time) < DEPARTURE_DELAY_S;
         self.sides.retain(|_, side| is_recent(side.sampled_at));
         self.link_bounds.retain(|_, bound| now < bound.held_until);
-        if self.sampled_at.replace(now).is_some_and(|time| now.get_seconds_since(time) >= MIN_PAUSE_S) {
-            self.resumed_at = Some(now);
-        }
         self.is_unbounded = self.resumed_at.is_some_and(|time| now.get_seconds_since(time) < RESUMPTION_DELAY_S);
         for mut supplier @ Supplier { peer, role, .. } in suppliers.iter().copied() {
             let fits_role = |report: &&SilenceReport| {
@@ -336,16 +349,20 @@ mod tests {
     }
 
     #[test]
-    fn frame_that_is_read_after_a_pause_renews_no_claim() {
-        let mut freshness = Freshness::default();
+    fn pause_or_suspension_ages_the_claim_and_delays_its_renewal() {
         let supplier = Supplier { peer: PEER, silence_s: 0.0, is_parent: false, role: Some(Role::Child) };
-        for (time_s, expected_s) in
-            [(0.0, 360.0), (2000.0, 2360.0), (2050.0, 2410.0), (2100.0, 2460.0), (2150.0, 360.0)]
-        {
-            let now = Instant::default().add_seconds(time_s);
-            freshness.record_silences(now, &[supplier], |_| Vec::new());
-            freshness.renew_claim(now, ServerId(0));
-            assert_eq!(freshness.get_ages_s(now), Some([expected_s; 2]), "time_s={time_s}");
+        for (resumed_s, age_s) in [(1800.0, 2160.0), (10.0, 2220.0)] {
+            let mut freshness = Freshness::default();
+            let resumed = [0.0, 50.0, 100.0].map(|elapsed_s| (resumed_s + elapsed_s, 31, age_s + elapsed_s));
+            for (time_s, minute, expected_s) in
+                [&[(0.0, 1, 360.0)], &resumed[..], &[(resumed_s + 150.0, 32, 360.0)]].concat()
+            {
+                let now = Instant::default().add_seconds(time_s);
+                freshness.record_clocks(now, minute);
+                freshness.record_silences(now, &[supplier], |_| Vec::new());
+                freshness.renew_claim(now, ServerId(0));
+                assert_eq!(freshness.get_ages_s(now), Some([expected_s; 2]), "time_s={time_s}");
+            }
         }
     }
 
