@@ -345,7 +345,7 @@ mod tests {
             assert!(!(2000..40_000).contains(&time_s) || report.rare_servers == Some([ServerId(7)].into()));
         }
         assert_eq!(report_times_s[..9], [0, 50, 110, 170, 290, 370, 570, 850, 1290]);
-        assert_eq!((report_times_s.len(), report), (10, SilenceReport { all_minutes: 1, ..SilenceReport::default() }));
+        assert_eq!((report_times_s.len(), report), (11, SilenceReport { all_minutes: 1, ..SilenceReport::default() }));
     }
 
     #[test]

@@ -188,7 +188,8 @@ mod tests {
             ),
             (FrameHeader { parity_mask: 3, ..plain.clone() }, "11 0 1011 0 1 0000101 0"),
             (FrameHeader { report, ..plain.clone() }, "11 0 1000 1 0101 0 1 101010111100 0 1 0000101 0"),
-            (FrameHeader { is_padded: true, ..plain }, "11 0 1000 1 10 0 0 1 000000000000000000000000 1 0000101 0"),
+            (FrameHeader { has_delayed_records: true, ..plain.clone() }, "11 0 1000 1 10 0 0 1 1 0 1 0000101 0"),
+            (FrameHeader { is_padded: true, ..plain }, "11 0 1000 1 10 0 0 1 0 1 0000000000000000000000 1 0000101 0"),
         ] {
             let mut writer = BitWriter::default();
             header.encode(&mut writer);
