@@ -36,6 +36,7 @@ the cut may be the end of one holder. The alarm is avoided by a second count, of
 - **Copies on a net as requests.** A request for a number that the live range had yet to answer was answered by a filtered range. Copies now have a queue of their own.
 - **Urgent-only camps were no recipients.** The fuzzer's stricter oracle found that in its first 160 seeds (`--nets` 29).
 - **The backlog of a cut-off parent on a net.** It used to send all its unforwarded messages again after a restart. Without that, some stayed unforwarded (`--nets` 8009217). Repeating the lineage records alone did not fix the seed. The backlog now also takes the acknowledgements from the ledger.
+- **A verdict that had to be later than every report.** Commit 91267843 accepted one with a higher count than the last report. Where a check took longer than a query, each verdict was overtaken and the check repeated for ever (`--nets` 357). The run alone now decides.
 - **One pace for all queries that follow messages.** Behind a budget, replacing a gone holder then took two hours instead of one.
 
 ## Cost

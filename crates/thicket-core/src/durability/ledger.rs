@@ -27,6 +27,18 @@ pub struct Holder {
     pub absent_s: f64,
 }
 
+impl Holder {
+    /// Returns the token that stands for all acknowledgements once a verdict with `verdict_token` has confirmed `checked_token`.
+    /// Reports may have raised the count meanwhile, before or after that verdict. It covers those only if they are from its own run.
+    pub fn find_confirmed_token(&self, checked_token: DiskToken, verdict_token: DiskToken) -> Option<DiskToken> {
+        if verdict_token.run == self.token.run {
+            Some(DiskToken { count: verdict_token.count.max(self.token.count), ..verdict_token })
+        } else {
+            (self.token == checked_token).then_some(verdict_token)
+        }
+    }
+}
+
 /// The copies of one log.
 #[derive(Default, Serialize, Deserialize)]
 pub struct LogCopies {
@@ -388,4 +400,24 @@ fn update_log(copies: &mut LogCopies, holders: &BTreeMap<ServerId, Holder>, has_
         copies.find_safe(&copies.messages, has_two_peers, |server| is_present(holders, server, HOLDER_TIMEOUT_S));
     copies.unsent = copies.messages.get_difference(&safe);
     copies.examined = copies.examined.get_intersection(&copies.unsent);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn verdict_covers_the_reports_of_its_own_run_in_either_order() {
+        let build_token = |(run, count)| DiskToken { run, count };
+        for (count, verdict, expected) in [
+            (250, (1, 255), Some((1, 255))),
+            (257, (1, 255), Some((1, 257))),
+            (200, (2, 1), Some((2, 1))),
+            (250, (2, 1), None),
+        ] {
+            let holder = Holder { token: build_token((1, count)), restart_count: 1, absent_s: 0.0 };
+            let actual = holder.find_confirmed_token(build_token((1, 200)), build_token(verdict));
+            assert_eq!(actual, expected.map(build_token), "count={count} verdict={verdict:?}");
+        }
+    }
 }

@@ -201,12 +201,10 @@ impl Origin {
                 let holder =
                     self.ledger.holders.get_mut(&server).filter(|holder| holder.token.run == checked_token.run);
                 let Some(holder) = holder else { return };
-                // A report may have raised the count meanwhile. A later token of the same run vouches for that too.
-                let is_covered = token.run == holder.token.run && token.count >= holder.token.count;
                 self.check_backoffs.remove(&server);
                 if !is_intact {
                     self.ledger.remove_holder(view.logs, store, server);
-                } else if holder.token == checked_token || is_covered {
+                } else if let Some(token) = holder.find_confirmed_token(checked_token, token) {
                     (holder.token, holder.restart_count) = (token, holder.restart_count.saturating_sub(restart_count));
                     self.end_absence(server);
                 }
