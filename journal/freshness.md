@@ -18,7 +18,14 @@ A server was up to date unless a neighbour warned it. After an idle metered link
 A sum is what can be proved without traffic: each link can fail just before the report of the previous failure would cross it. It makes the times older, which is the trade-off. The page's banner therefore appears after 40 minutes instead of 20.
 The list is what lets both sides of a metered link warn, and only in the rooms that it affects.
 
-AGES
+| Seed 501, 300 servers, after 30 minutes | `up_to_date_at_ms`: median age, highest | `all_up_to_date_at_ms` | Rarely heard |
+|---|---|---|---|
+| The first version, by its constants | 10 min | 10 min | |
+| `peak`, with link bounds from 2 minutes | 21, 42 min | 53, 68 min | None |
+| `peak` | 13, 25 min | 48, 62 min | None |
+| `mixed` | 11, 23 min | 45, 63 min | None |
+
+`peak` sent 5,509 reports in those 30 minutes, its start included. At about 50 bits each with their framing, that is 0.5 bps for each link of the tree. The second time is mostly the sum of the children's silences, since a child sends only acknowledgements.
 
 ## What the stricter oracles found
 
