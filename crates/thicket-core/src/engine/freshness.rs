@@ -10,19 +10,33 @@ use crate::wire::health::HealthRecord;
 
 /// A report on a net waits for its sender's turn, and may need a repair.
 const NET_REPORT_CYCLES: f64 = 2.0;
+/// The first frames of a mailbox link's session precede the requests for its child's messages, which can be as old as the last
+/// check-in. Those have arrived after this time.
+const MAILBOX_START_S: f64 = 3.0 * 3600.0;
 /// By this time after its start, a node has listed the servers that it has not heard since.
 const MAX_START_S: f64 = 300.0;
 
 impl Engine {
+    /// Returns an upper bound of the time since the peer on link `id` last had nothing that it has yet to send or report.
+    fn bound_link_silence_s(&self, now: Instant, id: LinkId) -> f64 {
+        let link = &self.links[id];
+        let silence_s = link.session.as_ref().map_or(0.0, |session| now.get_seconds_since(session.current_at));
+        let is_starting =
+            link.is_mailbox() && !self.forest.is_parent(id) && link.get_session_age_s(now) < MAILBOX_START_S;
+        let check_in = link.path.get_config().on_demand.filter(|_| is_starting).map(|on_demand| on_demand.idle_timeout);
+        silence_s
+            + link.path.get_response_timeout_s()
+            + link.get_batch_delay_s()
+            + check_in.unwrap_or_default().as_secs_f64()
+    }
+
     fn list_suppliers(&self, now: Instant) -> Vec<Supplier> {
         let trees =
             Vec::from_iter((0..self.config.federation.tree_count).map(|tree| self.forest.list_tree_links(tree)));
         let links = self.links.get_active().iter().filter(|link| trees.iter().any(|links| links.contains(link)));
         let mut suppliers = Vec::from_iter(links.map(|&link| Supplier {
             peer: ReportPeer::Link(link),
-            silence_s:
-                self.links[link].session.as_ref().map_or(0.0, |session| now.get_seconds_since(session.current_at))
-                    + self.links[link].path.get_response_timeout_s(),
+            silence_s: self.bound_link_silence_s(now, link),
             is_parent: self.forest.is_parent(link),
             role: match trees[TREE].contains(&link) {
                 false => None,

@@ -228,6 +228,10 @@ impl Link {
         self.session = Some(Box::new(Session::new(now, cipher, &self.path)));
     }
 
+    pub fn get_session_age_s(&self, now: Instant) -> f64 {
+        now.get_seconds_since(self.session_started_at)
+    }
+
     /// Returns whether the link has a session of which the peer has acknowledged no record yet.
     pub(super) fn is_session_starting(&self) -> bool {
         !self.handshaker.has_response()

@@ -341,3 +341,24 @@ fn faults_lose_no_message_and_leave_the_link_idle() {
         assert_delivery(&field, simulator, 1.75 * DAY_S);
     }
 }
+
+#[test]
+fn restarted_hub_is_not_up_to_date_beyond_a_message_that_waits_at_the_camp() {
+    for seed in 0..4 {
+        let mut field = Field::with_chain();
+        field.scenario.add_node_fault(READY_S, Some(HOUR_S), field.hub, NodeFault::Kill);
+        field.add_text(READY_S + 60.0, field.camp, Priority::Normal, "12 injured");
+        let mut simulator = Simulator::new(&field.scenario, SimulatorOptions { seed, ..build_options() }).unwrap();
+        let (events, mut time_s) = (EventLog::attach_to(&mut simulator), READY_S + HOUR_S + 10.0);
+        run_until_second(&mut simulator, time_s);
+        while events.find_shown_time_s(field.hub, "12 injured").is_none() {
+            let status = simulator.get_status(field.hub).unwrap();
+            let is_claimed = status.all_up_to_date_age_s.is_some_and(|age_s| time_s - age_s > READY_S + 60.0);
+            let is_listed = status.unreachable_servers.contains(&ServerId(field.camp as u16));
+            assert!(!is_claimed || is_listed, "seed={seed} time_s={time_s}");
+            assert!(time_s < READY_S + 2.0 * DAY_S, "the message has not arrived with seed={seed}");
+            time_s += 30.0;
+            run_until_second(&mut simulator, time_s);
+        }
+    }
+}
