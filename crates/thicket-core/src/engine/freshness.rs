@@ -30,10 +30,18 @@ impl Engine {
             + check_in.unwrap_or_default().as_secs_f64()
     }
 
-    fn list_suppliers(&self, now: Instant) -> Vec<Supplier> {
+    fn list_suppliers(&self, now: Instant, detached_servers: &[ServerId]) -> Vec<Supplier> {
         let trees =
             Vec::from_iter((0..self.config.federation.tree_count).map(|tree| self.forest.list_tree_links(tree)));
-        let links = self.links.get_active().iter().filter(|link| trees.iter().any(|links| links.contains(link)));
+        // A camp behind a mailbox link counts as reachable for long before it is in a tree again.
+        let is_returning = |link: LinkId| {
+            let peer = self.config.links[link.0].peer;
+            self.links[link].is_mailbox()
+                && !self.reachability.is_unreachable(peer)
+                && (detached_servers.contains(&peer) || self.forest.list_descendants(link).next().is_some())
+        };
+        let is_supplier = |link: &&LinkId| trees.iter().any(|links| links.contains(link)) || is_returning(**link);
+        let links = self.links.get_active().iter().filter(is_supplier);
         let mut suppliers = Vec::from_iter(links.map(|&link| Supplier {
             peer: ReportPeer::Link(link),
             silence_s: self.bound_link_silence_s(now, link),
@@ -66,7 +74,7 @@ impl Engine {
     }
 
     pub(super) fn report_freshness(&mut self, now: Instant, detached_servers: &[ServerId]) {
-        let suppliers = self.list_suppliers(now);
+        let suppliers = self.list_suppliers(now, detached_servers);
         self.freshness.record_clocks(now, self.minute);
         self.freshness.record_silences(now, &suppliers, |peer| match peer {
             ReportPeer::Link(link) => self.forest.list_descendants(link).collect(),

@@ -32,7 +32,11 @@ fn build_ring() -> Scenario {
 
 /// Returns the events of a run on one tree, after checking that the last fade has changed no parent.
 fn run_ring(scenario: &Scenario) -> EventLog {
-    let mut simulator = Simulator::new(scenario, SimulatorOptions { tree_count: 1, ..build_options() }).unwrap();
+    run_ring_with_seed(scenario, build_options().seed)
+}
+
+fn run_ring_with_seed(scenario: &Scenario, seed: u64) -> EventLog {
+    let mut simulator = Simulator::new(scenario, SimulatorOptions { tree_count: 1, seed, ..build_options() }).unwrap();
     let events = EventLog::attach_to(&mut simulator);
     let changes = [FADE_START_S, FADE_START_S + FADE_S + 60.0].map(|time_s| {
         run_until_second(&mut simulator, time_s);
@@ -59,7 +63,10 @@ fn standing_watch_brings_the_first_message_of_a_fade_without_a_further_round_tri
     let [standing_s, thinner_s] = [460, 440].map(|spare_bps| {
         let mut scenario = build_ring();
         scenario.links[3].bps = spare_bps;
-        run_ring(&scenario).find_shown_time_s(CAMP, &format!("at {sent_s}")).unwrap() - sent_s
+        let measure_delay_s = |seed| {
+            run_ring_with_seed(&scenario, seed).find_shown_time_s(CAMP, &format!("at {sent_s}")).unwrap() - sent_s
+        };
+        (0..8).map(measure_delay_s).sum::<f64>() / 8.0
     });
     assert_at_most(Some(standing_s), thinner_s - 5.0);
 }
