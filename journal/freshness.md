@@ -39,6 +39,7 @@ The fuzzer now also compares the time with each message that a server lacks, and
 | `--nets` 8041 | A station had a route, but had not joined that parent, so it had no supplier at all | That parent counts as silent |
 | `--fades` 28 | A paused process read old frames | No claim for 2 minutes |
 | `--nets` 8380 | The oracle. A relay had a dead server's retirement, and so did not report it to a server without that update | The oracle excuses it |
+| An SBD hub's restart, on real processes | The frames of a new session renewed the claim before any message was requested, and the time could not go back when the camp left the unreachable list | The hub adds the check-in interval at first, and the time for all servers can go back |
 | 1495 | The oracle. It divided the remainder of a modem's allowance by a link's steady budget, and took a modem with 94% spent for a working one | The oracle uses allowances only |
 
 Seeds 805 and 93 stay open, and no report can fix them. `Graft` records wait for a starved link, so the tree itself has a server in the wrong subtree. The tree has to leave such a link. Expediting the list was rejected, since it would spend the allowance on every nightly stop.

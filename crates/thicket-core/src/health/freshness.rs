@@ -236,8 +236,9 @@ impl Freshness {
             ages_s[1] =
                 ages_s[1].max(DELIVERY_DELAY_S + now.get_seconds_since(detached_at) + 60.0 * f64::from(minutes));
         }
-        let previous_s = self.get_ages_s(now).unwrap_or(ages_s);
-        self.claim = Some(Claim { made_at: now, ages_s: [0, 1].map(|index| ages_s[index].min(previous_s[index])) });
+        // The time for all servers goes back when one returns whose messages can be older.
+        ages_s[0] = self.get_ages_s(now).map_or(ages_s[0], |[previous_s, _]| ages_s[0].min(previous_s));
+        self.claim = Some(Claim { made_at: now, ages_s });
     }
 
     /// Returns a child's report of the sides that satisfy `is_included`.

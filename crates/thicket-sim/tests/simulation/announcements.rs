@@ -68,7 +68,8 @@ fn standing_watch_brings_the_first_message_of_a_fade_without_a_further_round_tri
         };
         (0..8).map(measure_delay_s).sum::<f64>() / 8.0
     });
-    assert_at_most(Some(standing_s), thinner_s - 5.0);
+    // A round trip on these links takes 4 s without its airtime.
+    assert_at_most(Some(standing_s), thinner_s - 4.0);
 }
 
 #[test]
