@@ -30,15 +30,14 @@ impl Engine {
             + check_in.unwrap_or_default().as_secs_f64()
     }
 
-    fn list_suppliers(&self, now: Instant, detached_servers: &[ServerId]) -> Vec<Supplier> {
+    fn list_suppliers(&self, now: Instant) -> Vec<Supplier> {
         let trees =
             Vec::from_iter((0..self.config.federation.tree_count).map(|tree| self.forest.list_tree_links(tree)));
         // A camp behind a mailbox link counts as reachable for long before it is in a tree again.
         let is_returning = |link: LinkId| {
-            let peer = self.config.links[link.0].peer;
             self.links[link].is_mailbox()
-                && !self.reachability.is_unreachable(peer)
-                && (detached_servers.contains(&peer) || self.forest.list_descendants(link).next().is_some())
+                && self.links[link].get_session_age_s(now) < MAILBOX_START_S
+                && !self.reachability.is_unreachable(self.config.links[link.0].peer)
         };
         let is_supplier = |link: &&LinkId| trees.iter().any(|links| links.contains(link)) || is_returning(**link);
         let links = self.links.get_active().iter().filter(is_supplier);
@@ -74,10 +73,12 @@ impl Engine {
     }
 
     pub(super) fn report_freshness(&mut self, now: Instant, detached_servers: &[ServerId]) {
-        let suppliers = self.list_suppliers(now, detached_servers);
+        let suppliers = self.list_suppliers(now);
         self.freshness.record_clocks(now, self.minute);
         self.freshness.record_silences(now, &suppliers, |peer| match peer {
-            ReportPeer::Link(link) => self.forest.list_descendants(link).collect(),
+            ReportPeer::Link(link) => {
+                self.forest.list_descendants(link).chain([self.config.links[link.0].peer]).collect()
+            }
             ReportPeer::NetChild(child) => self.broadcaster.list_child_servers(child),
             ReportPeer::NetParent(_) | ReportPeer::NetChildren(_) => Vec::new(),
         });

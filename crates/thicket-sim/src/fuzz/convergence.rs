@@ -219,7 +219,13 @@ fn check_settled(simulator: &Simulator) -> Result<(), FuzzFailure> {
             ("is_catching_up", status.is_catching_up.into()),
             ("is_disconnected", (!status.is_connected).into()),
             ("unreachable_count", status.unreachable_servers.len() as u64),
-            ("is_outdated", status.all_up_to_date_age_s.is_none_or(|age_s| age_s > 86_400.0).into()),
+            (
+                "is_outdated",
+                status
+                    .all_up_to_date_age_s
+                    .is_none_or(|age_s| age_s > 86_400.0 && status.rarely_heard_servers.is_empty())
+                    .into(),
+            ),
             ("lag", status.lag.is_some().into()),
             ("is_shedding", status.is_shedding.into()),
             ("storage_error", status.storage_error.is_some().into()),
