@@ -65,6 +65,7 @@ With 300 servers only the destinations change. These are of seed 501, with the 3
 | `peak` | 36.4/55 | 36.2/57 |
 | `headquarters` | 42.2/196 | 44.2/209 |
 | `new-rooms` | 57.6/345 | 54.4/325 |
+| `overload` | 71.3/211 | 75.7/210 |
 | `power-loss` | 72/227, at e70d4daa | 72.7/221 |
 | `relay-death`, bystanders; their worst window | 45.1/124; 69 | 44.5/173; 78 |
 
@@ -75,7 +76,9 @@ The last row is worse, as it could be if moves had to request more numbers again
 - **The hop of 32,000 bps that was 3% busy** has no window to wait for. In `mixed-faults` with 600 servers and scopes, 217 messages waited over 20 s on such a link. 89% of those waits ended within 160 s after hubs had died, or hubs or camps had returned.
   The message lay at a hub until somebody requested it, and the tables count that as queueing.
 - **`mixed` with 300 servers** has its ten costliest hops on nets, from stations to their parents. No change of the trees can reach its p99.
-- **`rejoin` seed 501** had a worst bystander of 370 against 66 with 0.3.0. With a cut of 40 minutes instead of 120 and no hints, both have 90, and catch up in 2,800 and 2,843. So it was not reproduced, and is not traced.
+- **`rejoin` seed 501** had a worst bystander of 370 against 66 with 0.3.0. With a cut of 40 minutes instead of 120 and no hints, both have 90, and catch up in 2,800 and 2,843. The full length
+  without hints has 370 again, and a catch-up of 7,824. The five worst bystanders are all camps of the rejoined region, and three of them hang on links of 150 bps from one gateway. The bystanders' p99 is 36. So a camp that counts as
+  caught up is probably delayed by the catch-up of its neighbours. Its slow deliveries were not traced, nor which change caused that.
 - **The test of live latency during a catch-up** has 16 to 21 s on six further link seeds, against its limit of 30. Nothing was changed for it.
 
 ## Age
