@@ -92,16 +92,21 @@ Seed 501, one run a cell, without a violation. *Before* is 21e66908. *After* is 
 | Figure | Before | After | Target |
 |---|---|---|---|
 | `long-fades`: p99; worst server | 134; 372 | 131; 407 | 80; 230 |
+| The same, seed 502 | 130; 395 | 129; 505 | |
 | `flapping-links`: p99; worst server | 364; 3,023 | 371; 3,030 | 210 |
 | `relay-death`, bystanders: worst window; worst server | 69; 124 | 75; 211 | 50 |
 | `peak`: p99; worst server | 36.4; 55 | 36.3; 65 | |
 | `slow-links` | 39.3; 109 | 38.9; 69 | |
 | `metered` | 29.2; 66 | 29.2; 66 | |
+| `overload` | 71; 211 | 73; 210 | |
 | `mixed` | 48.2; 207 | 47.1; 136 | |
 | `mixed-faults`, bystanders | 80.5; 1,390 | 81.4; 689 | |
 | `radio` | | 671; 1,088 | |
 
-So the 8% of the short runs shrank to 2% on this seed. Its four worst servers are one cluster behind a link of 600 bps that is 84% busy, and three of them became slower. The same cluster has the worst servers of `flapping-links`.
+So the 8% of the short runs shrank to 2% and 1% on new seeds, and the worst server is 9% and 28% slower. The cause of that is not traced. The unpriced share of outages is the first suspect, since the short
+runs without any such price had a worst server of over 420. Compare whole runs with `CHANCE_OUTAGE_SHARE` at 0.
+
+The four worst servers of seed 501 are one cluster behind a link of 600 bps that is 84% busy, and three of them became slower. The same cluster has the worst servers of `flapping-links`.
 
 Without fades, what differs is mainly the choice of roots, and with it all trees and the relays that die. The worst servers then moved by a sixth or more in both directions. We take that for chance, but ran no further seeds.
 
