@@ -63,6 +63,8 @@ in place of my guess (12, 6 and 9 s), and I did not separate the two.
 | Upkeep gets no turn; slots of 5 to 15 s instead of 7 to 25 s | 151 s | 620 s | 290 s |
 | Mercury's hold in the model; deferred attempts; polls after 240 s instead of 420 s | 120 s | 381 s | 344 s |
 
+The AT doubles showed one more: with 15 s allowed for an abort, the next attempt began while the driver was still hanging up, was taken for a held one, and was aborted in turn. The dialer now waits for up to 180 s.
+
 ## What stands in the way
 
 - **A busy star is limited by its calls, not by its rate.** A visit takes about 45 s, of which the messages take 2. A message between two stations needs two visits, and waits half a round for each. A net is quicker for a common room.

@@ -34,7 +34,8 @@ pub const SHARED_CALL_S: f64 = 180.0;
 pub const MAX_CALL_S: f64 = 240.0;
 pub const CALLER_TOKEN_TIMEOUT_S: f64 = 90.0;
 pub const HANG_UP_TIMEOUT_S: f64 = 90.0;
-pub const ABORT_TIMEOUT_S: f64 = 15.0;
+/// Longer than a driver takes to end a call or to fail. An attempt that began sooner would wait in its queue, and count as deferred.
+pub const ABORT_TIMEOUT_S: f64 = 180.0;
 
 /// The modem's buffer is filled for this time at the link's rate, or with this many of its bursts if that is more.
 pub const BUFFER_S: f64 = 20.0;

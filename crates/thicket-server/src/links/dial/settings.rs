@@ -79,7 +79,7 @@ impl Settings {
 fn check_address(driver: DialDriver, field: &str, address: &str) -> Result<()> {
     let (lengths, punctuation) = match driver {
         DialDriver::Vara => (CALLSIGN_LENGTHS, "-"),
-        DialDriver::At => (1..=MAX_NUMBER_LENGTH, "-+*#,!@"),
+        DialDriver::At => (1..=MAX_NUMBER_LENGTH, "-+*#!@"),
     };
     let is_allowed = |character: char| character.is_ascii_alphanumeric() || punctuation.contains(character);
     ensure!(
