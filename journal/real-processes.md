@@ -137,3 +137,33 @@ An idle hour is now about 550 bytes, or 15 frames, so three frames more or fewer
 If they agree, the simulator's figures for later commits stand for real servers too. The run also gives the daemon's memory and CPU time with scoped logs, which start at 1,500 servers and have run only in the simulator.
 
 One machine cannot answer it: 3,000 servers starved on 80 cores. At 8 cores for 200 servers, 13 machines are the fewest. The commands were first tried with 100 servers on two hosts of one machine, and with one host of the 13.
+
+**Both answers are yes.** Commit 21e66908 ran `mixed-faults --nodes 2500 --seed 501` once, in real time, on 13 AMD EPYC virtual machines of 8 cores. Beyond the scenario's own faults, one machine with 192 servers lost power
+at 3,009 s, with its unsynced writes, and was back 66 s later. The run ended when everything was delivered. The simulator ran the same commit and scenario, with those servers killed from 3,000 to 3,066 s.
+
+| Seconds until shown | Real servers | Simulator | Limit | Target |
+|---|---|---|---|---|
+| All deliveries: p50; p99 | 11.8; 1,335 | 11.3; 1,325 | 6.6; 1,087 | |
+| Bystanders: p50; p99 | 10.7; 75.7 | 10.2; 74.6 | 6.3; 17.2 | 120 |
+| Worst server as a bystander | 2,241 | 2,480 | 199 | 600 |
+| Median message: half of its servers; 90%; the last | 10.9; 32.2; 340 | 10.4; 31.5; 373 | 6.2; 10.5; 18.3 | |
+| Slowest 1% of messages: the same | 413; 1,538; 2,570 | 527; 1,570; 2,561 | 146; 1,149; 1,358 | |
+| Sends: saved; refused; failed at a stopped server | 85,217; 0; 4,656 | 85,221; 0; 4,652 | | |
+| Deliveries, all of those that were due | 8,076,835 | 8,076,861 | | |
+
+The merge found no violation, crossings and budgets included. INDEPENDENT No server logged an error.
+
+| Share of a real server's time | Median | 90% of servers | Busiest |
+|---|---|---|---|
+| Sending, on its busiest transmitter | 13.7% | 71.2% | 96.8% |
+| Computing | 0.7% | 2.6% | 9.0%, and 33% in its busiest minute |
+| Waiting for a core | 0.6% | 2.9% | 15.7% |
+| On disk | 0.1% | 0.7% | 4.5% |
+
+- **The last were last because of their links, and not their machines.** The three worst bystanders are among the simulator's five worst. Four of the five worst are on nets of 100 to 300 bps that are 78 to 88% busy.
+- **The worst bystander's figure is mostly its own later outage.** The three that were traced all switch off later. A few messages that were sent just after other camps had switched off took over two minutes,
+  missed the switch-off, and then waited for 20 minutes. So a delay of 130 s counts as 1,300 s or more.
+- **Memory missed its target of 32 MB:** the median server had 65 MB and the largest 148 MB. It had 50 MB at its start, from three copies of the roster, a `Room` for each room of the federation, and what the roster's parser
+  had freed. Those were removed afterwards; see [full-links.md](full-links.md).
+- **The machines** were 22 to 35% busy, so 8 cores would do for about 400 servers. Other tenants took 2 to 18% of their time on average, and up to 64% for half a minute. The emulator's lag had a p99 of 54 ms, and the clients' 218 ms.
+- **The logs** were 102 to 151 MB a machine. Merging them took 4 minutes on one core.
