@@ -38,7 +38,7 @@ The second step starved files, which one link with a message every 20 s did not 
 The median photo took 1,531 and 1,512 s on seeds 501 and 502, which is the rest of the traffic. The last step brought that to 391 and 592 s.
 I looked at the reported seeds while choosing these steps; seeds 1 to 3 give 5.3 s on 100 bps with loss. [performance.md](../docs/performance.md#files) has the other figures.
 
-## What a tester found
+## Independent testing
 
 - The status said that closing a camp loses nothing while it had the only copy of a file. It now counts the files that no neighbour has fetched.
 - Four stalled uploads held all permits. Small files need none now, and a body may stall for 15 s.

@@ -146,12 +146,13 @@ at 3,009 s, with its unsynced writes, and was back 66 s later. The run ended whe
 | All deliveries: p50; p99 | 11.8; 1,335 | 11.3; 1,325 | 6.6; 1,087 | |
 | Bystanders: p50; p99 | 10.7; 75.7 | 10.2; 74.6 | 6.3; 17.2 | 120 |
 | Worst server as a bystander | 2,241 | 2,480 | 199 | 600 |
+| Longest catch-up | 2,276 | 2,427 | | 1,800 |
 | Median message: half of its servers; 90%; the last | 10.9; 32.2; 340 | 10.4; 31.5; 373 | 6.2; 10.5; 18.3 | |
 | Slowest 1% of messages: the same | 413; 1,538; 2,570 | 527; 1,570; 2,561 | 146; 1,149; 1,358 | |
 | Sends: saved; refused; failed at a stopped server | 85,217; 0; 4,656 | 85,221; 0; 4,652 | | |
 | Deliveries, all of those that were due | 8,076,835 | 8,076,861 | | |
 
-The merge found no violation, crossings and budgets included. INDEPENDENT No server logged an error.
+The merge found no violation, crossings and budgets included. Neither did the independent checker, which was given the clients' history and not the frames. No server logged an error.
 
 | Share of a real server's time | Median | 90% of servers | Busiest |
 |---|---|---|---|

@@ -155,6 +155,7 @@ class Measurement:
 
 def measure_catch_up(federation: Federation, options: argparse.Namespace) -> Json:
     federation.start_servers("relay", *ORIGINS)
+    # The origins make second copies of the backlog for minutes, which the measurement does not wait for.
     federation.wait_for_status(ORIGINS, lambda status: status["connected"], 300)
     measurement, message_count = Measurement(federation), options.message_count
     federation.start_servers("camp", cores=options.camp_cores)

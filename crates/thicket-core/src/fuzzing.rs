@@ -417,6 +417,12 @@ mod tests {
     }
 
     #[test]
+    fn name_with_the_reserved_text_model_is_not_decoded() {
+        super::check_wire_round_trips(&[[0x48, 0x0e, 0x0c, 0, 0].as_slice(), &[0xff; 10]].concat());
+        super::check_wire_round_trips(&[[0x39].as_slice(), &[0xff; 15]].concat());
+    }
+
+    #[test]
     fn unedited_bundle_is_accepted() {
         assert!(super::import_edited_bundle(&[]));
     }

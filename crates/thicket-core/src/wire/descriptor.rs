@@ -162,7 +162,10 @@ impl LogDescriptor {
                 (reader.read_bounded(last_stripe + 1)? as u8, last_stripe as u8);
             model = read_model(reader)?;
         }
-        Ok(Self { text_model: model.unwrap_or(BUILTIN_TEXT_MODEL), placement })
+        Ok(Self {
+            text_model: check_below("text model", model.unwrap_or(BUILTIN_TEXT_MODEL), SCOPED_MODEL as usize)?,
+            placement,
+        })
     }
 }
 

@@ -570,6 +570,7 @@ async fn changed_form_reads_each_answer_with_its_own_version_and_closed_form_tak
     let hq = deployment.start_server("hq").await;
     let (amina, mut definition) = (Client::add_user(&hq, "amina"), build_stock_form());
     let version = post_form(&amina, definition.clone()).await["version"].clone();
+    assert_eq!(post_form(&amina, definition.clone()).await["version"], version, "an unchanged form saves no version");
     assert_eq!(post_form(&amina, definition.clone()).await["version"], version);
     definition["fields"][0]["label"] = json!("Water (cubic metres)");
     post_form(&amina, definition.clone()).await;

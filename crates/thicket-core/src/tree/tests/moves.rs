@@ -39,9 +39,9 @@ fn trees_of_many_logs_leave_queue_one_at_a_time() {
 
 /// Server 1 has two equal links to the root 0. Each of `stall_levels` gives the link of its parent in tree 0 the first level, and the other
 /// link the second, for a minute. Returns how often that tree has moved.
-fn count_moves_of_first_tree(server_count: usize, stall_levels: &[[u8; 2]]) -> usize {
+fn count_moves_of_first_tree(server_count: usize, bps: f64, stall_levels: &[[u8; 2]]) -> usize {
     let layout = Layout { roots: vec![0; TREE_COUNT], origin_trees: Vec::new() };
-    let mut network = Network::with_layout(server_count, &[(0, 1, 96_000.0); 2], Some(layout));
+    let mut network = Network::with_layout(server_count, &[(0, 1, bps); 2], Some(layout));
     network.advance_time(3600.0);
     let has_moved = |levels: &&[u8; 2]| {
         let parent = network.forests[1].get_parent(0).unwrap();
@@ -55,13 +55,18 @@ fn count_moves_of_first_tree(server_count: usize, stall_levels: &[[u8; 2]]) -> u
 }
 
 #[test]
+fn tree_of_many_logs_does_not_move_for_a_small_gain() {
+    assert_eq!([2, 200 * TREE_COUNT].map(|count| count_moves_of_first_tree(count, 1200.0, &[[3, 2]])), [1, 0]);
+}
+
+#[test]
 fn tree_of_many_logs_moves_to_halve_its_delay_but_not_again_soon() {
-    assert_eq!([2, 200 * TREE_COUNT].map(|count| count_moves_of_first_tree(count, &[[4, 3]; 2])), [2, 1]);
+    assert_eq!([2, 200 * TREE_COUNT].map(|count| count_moves_of_first_tree(count, 96_000.0, &[[4, 3]; 2])), [2, 1]);
 }
 
 #[test]
 fn tree_of_many_logs_leaves_long_queue_despite_its_recent_moves() {
-    assert_eq!(count_moves_of_first_tree(200 * TREE_COUNT, &[[4, 0]; 3]), 3);
+    assert_eq!(count_moves_of_first_tree(200 * TREE_COUNT, 96_000.0, &[[4, 0]; 3]), 3);
 }
 
 #[test]
