@@ -15,7 +15,8 @@ A server was up to date unless a neighbour warned it. After an idle metered link
 | The highest bound on the silence of any link beyond a neighbour | The first version, up to 21e66908. It assumed that a report crosses the federation in 4 minutes. Over 11 hops with 30% loss the claim passed a failure in 8 of 60 runs, by up to 552 s, and the oracle had to allow 10 minutes |
 | **The highest sum of such bounds along a path, with a list of the servers beyond rarely heard links** | Chosen. No run of those 60 passes the failure, and the oracle allows nothing |
 
-A sum is what can be proved without traffic: each link can fail just before the report of the previous failure would cross it. It makes the times older, which is the trade-off. The page's banner therefore appears after 40 minutes instead of 20.
+A sum is what can be proved without traffic: each link can fail just before the report of the previous failure would cross it. It makes the times older, which is the trade-off. The page's banner therefore appears after 40 minutes instead of 20, and the test of a cut-off server
+allows an age of 990 s before the cut instead of 700 s, and of 1,200 s after it instead of 900 s.
 The list is what lets both sides of a metered link warn, and only in the rooms that it affects.
 
 | Seed 501, 300 servers, after 30 minutes | `up_to_date_at_ms`: median age, highest | `all_up_to_date_at_ms` | Rarely heard |

@@ -29,4 +29,5 @@ When a run has settled, each node has ended its refill. One that has lost no dis
 - **Ranks.** `origin_ranks.rs` and `loss_ranks.rs` are still in the store, and the memory store raises no rank. They need about ten queries of the timeline, which could be a trait. A rank for each shown row would cost large simulations a gigabyte, so it should be optional.
 - **`thicket restore`.** The simulator's `restore_node` is a disk image, so no seed reaches the expected logs or the queue of restored messages.
 - **The directory** has three flags of its own: closed, carried over and refilling. They should become phases of this state, and `is_recovering_disk` should then read only that.
+  That was not built. By reading, no rule would go: a new disk refills with open rooms, and an operator can open them during a refill, so the phases would be the same flags. They would also need a migration of released databases.
 - No known issue has ended. Those of recovery need knowledge that a cut-off server lacks, or idempotency keys that outlive the disk.

@@ -84,7 +84,7 @@ Three cases needed care. A position that an enclosure has set can be ahead of a 
 due. A membership from before 0.4.0 counts from clock 0, so the first version would have offered everything before its invitation. Reading found that, and the fuzzer could not, since it has no old rooms.
 
 A text that reached the members only after their offers, from an origin that had left or died, was never offered. A member now offers the ID of each text of an earlier span when it shows it. That a removed camp gets nothing until it returns
-is intended, for the reason in the table, and is no longer a known issue.
+follows from the choice in the table, and stays a known issue.
 
 The fuzzer's oracle excused every text for a server with an exit from a large room. It now demands them once the server is back and a member shows them. With the exit frontier disabled, 3 of 156 seeds with large rooms fail.
 

@@ -1,7 +1,7 @@
 """The page states the time as of which its camp is up to date."""
 
 from playwright.async_api import expect
-from support import click_button
+from support import click_button, open_room
 
 
 async def test_page_shows_the_time_of_its_camp_once_that_is_old(start_federation, open_page):
@@ -24,8 +24,7 @@ async def test_page_shows_the_time_of_its_camp_once_that_is_old(start_federation
 async def test_room_with_a_rarely_heard_camp_shows_the_time_for_all_camps(start_federation, open_page):
     federation = start_federation(["hq", "field"])
     page = await open_page(federation.add_user("hq", "amina"))
-    await click_button(page, "All camps")
-    await expect(page.locator("#camp-freshness")).to_contain_text("as of")
+    await open_room(page, "operations")
     await expect(page.locator("#room-freshness")).to_have_count(0)
 
     async def add_rarely_heard_camp(route):

@@ -243,6 +243,15 @@ fn server_that_returns_to_a_large_room_gets_a_text_that_its_removal_overtook() {
 }
 
 #[test]
+#[should_panic(expected = "the text is missing")]
+fn known_issue_removed_server_lacks_an_overtaken_text_unless_it_returns() {
+    let mut cluster = Cluster::new();
+    overtake_texts(&mut cluster, 1, false);
+    assert_eq!(count_texts(&cluster, 1, "received"), 3);
+    assert_eq!(count_texts(&cluster, 1, "due"), 1, "the text is missing");
+}
+
+#[test]
 fn returning_server_gets_overtaken_texts_of_several_pages() {
     let (mut cluster, text_count) = (Cluster::new(), 2 * HistoryQuery::PAGE.limit + 1);
     let room = overtake_texts(&mut cluster, text_count, false);

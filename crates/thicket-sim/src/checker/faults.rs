@@ -97,8 +97,13 @@ impl<'a> FaultTimeline<'a> {
         })
     }
 
+    pub(super) fn find_last_disk_loss_s(&self, node: usize, time_s: f64) -> Option<f64> {
+        let losses = self.faults_by_node[node].iter().filter(|(fault, _)| fault.is_disk_loss() && fault.at_s <= time_s);
+        losses.map(|(fault, _)| fault.at_s).reduce(f64::max)
+    }
+
     pub(super) fn has_lost_disk(&self, node: usize, time_s: f64) -> bool {
-        self.faults_by_node[node].iter().any(|(fault, _)| fault.is_disk_loss() && fault.at_s <= time_s)
+        self.find_last_disk_loss_s(node, time_s).is_some()
     }
 
     /// Returns the components that remain under the faults that outlast the run.

@@ -209,8 +209,8 @@ impl<'a> Checker<'a> {
         pairs.filter_map(|(message, node)| Some((messages.get_id(message), node, messages.get_send(message)?.saved_s)))
     }
 
-    pub(crate) fn has_lost_disk(&self, node: usize, time_s: f64) -> bool {
-        self.context.faults.has_lost_disk(node, time_s)
+    pub(crate) fn find_last_disk_loss_s(&self, node: usize, time_s: f64) -> Option<f64> {
+        self.context.faults.find_last_disk_loss_s(node, time_s)
     }
 
     /// Returns the violations found so far. Some kinds are found only by [`Self::finish`].

@@ -138,11 +138,20 @@ fn wait_for_idle_window(
         {
             last_report_us = now_us;
         }
-        let report_deadline_us = (last_report_us + 2 * IDLE_WINDOW_US).min(*last_sent_us + MAX_REPORT_SPREAD_US);
-        let deadline_us = report_deadline_us.max(*last_sent_us + IDLE_TIMEOUT_US);
-        let deadline_us = deadline_us.min(simulator.get_scenario().get_deadline_us());
-        if now_us >= deadline_us || matches!(result, Ok(()) | Err(FuzzFailure::Simulation(_))) {
+        if matches!(result, Ok(()) | Err(FuzzFailure::Simulation(_)))
+            || now_us >= simulator.get_scenario().get_deadline_us()
+        {
             return result;
+        }
+        if now_us >= *last_sent_us + IDLE_TIMEOUT_US {
+            // Only control records may go on, at nodes that are otherwise settled.
+            let report_deadline_us = (last_report_us + 2 * IDLE_WINDOW_US).min(*last_sent_us + MAX_REPORT_SPREAD_US);
+            let has_control_bits =
+                matches!(&result, Err(FuzzFailure::NotIdle(text)) if text.starts_with("control_bits="));
+            if !has_control_bits || now_us >= report_deadline_us {
+                return result;
+            }
+            check_settled(simulator)?;
         }
     }
 }

@@ -58,8 +58,8 @@ struct Sample {
     /// The paths that had no fault since the last sample, and those that may have worked at some time in it.
     fault_free_components: Components,
     possible_components: Components,
-    /// Whether each node has lost a disk so far.
-    has_lost_disk: Vec<bool>,
+    /// When each node last lost a disk, in seconds.
+    disk_loss_times_s: Vec<Option<f64>>,
     /// Each acknowledged message, with each member that does not show it, and the time in seconds at which it was saved.
     unshown_messages: Vec<(MessageId, usize, f64)>,
 }
@@ -113,7 +113,7 @@ impl Simulator<'_> {
             (id.parse().expect("the simulator has formatted the ID"), node, saved_s)
         };
         Sample {
-            has_lost_disk: (0..node_count).map(|node| checker.has_lost_disk(node, now_s)).collect(),
+            disk_loss_times_s: (0..node_count).map(|node| checker.find_last_disk_loss_s(node, now_s)).collect(),
             statuses,
             fault_free_components: checker.find_fault_free_components(&period_s, &is_spent),
             possible_components: checker.find_possible_components(&period_s),
@@ -156,15 +156,15 @@ impl Simulator<'_> {
         self.get_disk(node).contents.get_timeline().iter().any(is_gap)
     }
 
-    /// Returns whether `node` is up to date for the origin of `id` as of a time after that message, which is `age_s` old. After a disk
-    /// loss of its origin, only an unreachable server may have it.
+    /// Returns whether `node` is up to date for the origin of `id` as of a time after that message, which is `age_s` old. After a later
+    /// disk loss of its origin, only an unreachable server may have it.
     fn is_message_denied(&self, sample: &Sample, id: MessageId, node: usize, age_s: f64) -> bool {
         let (origin, saved_s) = (usize::from(id.log.origin.0), convert_us_to_seconds(self.now_us) - age_s);
         let claim_age_s = sample.statuses[node].as_ref().and_then(|status| status.all_up_to_date_age_s);
         claim_age_s.is_some_and(|claim_age_s| claim_age_s < age_s)
             && self.status_checker.listed_times_s.get(&(node, id.log.origin)).is_none_or(|&listed_s| listed_s < saved_s)
             && !self.get_roster(node).servers.get(origin).is_none_or(|entry| entry.is_retired)
-            && !sample.has_lost_disk[origin]
+            && sample.disk_loss_times_s[origin].is_none_or(|lost_s| lost_s < saved_s)
             && !self.shows_gap(node, id)
     }
 
@@ -214,7 +214,9 @@ impl Simulator<'_> {
                     // A relay that has the server's retirement no longer reports it.
                     let is_retired =
                         |node| self.get_roster(node).servers.get(other).is_some_and(|entry| entry.is_retired);
-                    if !(0..self.hosts.len()).any(is_retired)
+                    let mut relays =
+                        (0..self.hosts.len()).filter(|&relay| sample.possible_components.are_connected(node, relay));
+                    if !relays.any(is_retired)
                         && status.all_up_to_date_age_s.zip(cut_s).is_some_and(|(age_s, &cut_s)| now_s - age_s > cut_s)
                     {
                         omissions.push((node, Omission::Silence(server)));

@@ -552,6 +552,22 @@ fn death_of_root_causes_no_copy_of_message_that_two_recipients_have() {
 }
 
 #[test]
+#[should_panic(expected = "3 exceeds the limit 2")]
+fn known_issue_death_of_root_causes_two_copies_of_message_that_its_only_recipient_has() {
+    let mut scenario = build_requested_copy();
+    scenario.faults.clear();
+    scenario.add_node_fault(SEND_S + 120.0, None, 0, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, SEND_S + 3600.0);
+    let id = events.find_shown_id(1).unwrap();
+    let holders = Vec::from_iter((2..5).filter(|&node| simulator.get_disk(node).contents.has_message(id)));
+    assert!(holders.len() >= 2 && holders.contains(&2), "holders={holders:?}");
+    assert_eq!(get_unsent_count(&simulator, 1), 0);
+    assert_at_most(holders.len() as f64, 2.0);
+}
+
+#[test]
 fn silence_of_holder_spends_no_allowance_on_old_copies() {
     // Node 0 is the root. Node 1 holds its copies, and the next fastest link, to node 2, is metered.
     for edges in [&[(0, 1), (0, 2), (0, 3), (0, 4)][..], &[(0, 1), (0, 2)]] {

@@ -66,10 +66,10 @@ fn cut_off_server_keeps_its_time_until_it_has_caught_up() {
         elapsed_s - get_ages_s(&simulator, 5)[0]
     });
     let [before_s, during_s, after_s] = times_s;
-    assert!(
-        before_s > -700.0 && (before_s..before_s + 50.0).contains(&during_s) && after_s > 1500.0,
-        "times_s={times_s:?}"
-    );
+    // Each time is at least 360 s before the last frame, which during the cut is from before 300 s.
+    assert!((-700.0..-70.0).contains(&before_s), "times_s={times_s:?}");
+    assert!((before_s..(before_s + 50.0).min(-60.0)).contains(&during_s), "times_s={times_s:?}");
+    assert!((1500.0..2340.0).contains(&after_s), "times_s={times_s:?}");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Open bugs in which a status stays wrong for longer than the fuzzer allows.
 
 use thicket_core::{ServerId, Status};
+use thicket_sim::fuzz::{CaseId, FuzzCase, FuzzMode, GeneratorVersion};
 use thicket_sim::scenario::{Budget, Link, NodeFault, Scenario};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
@@ -47,4 +48,25 @@ fn known_issue_dead_server_behind_a_spent_allowance_is_only_rarely_heard() {
     let is_warned = status.rarely_heard_servers.contains(&ServerId(3)) && status.all_up_to_date_age_s > Some(5400.0);
     assert!(is_listed || is_warned, "the status has no warning: {status:?}");
     assert!(is_listed, "the dead server is not listed");
+}
+
+/// Runs the scenario of a fuzz `seed` with the keys, delays and losses of up to 12 link seeds, and panics at the first failure.
+fn assert_scenario_passes(seed: u64) {
+    let mut case = FuzzCase::from_id(CaseId { seed, mode: FuzzMode::Faults, version: GeneratorVersion::Scopes });
+    for link_seed in seed..seed + 12 {
+        case.options.seed = link_seed;
+        case.run_case(None).unwrap_or_else(|failure| panic!("link_seed={link_seed}: {failure}"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "false_status")]
+fn known_issue_list_of_unreachable_servers_is_stale_in_the_scenario_of_seed_805() {
+    assert_scenario_passes(805);
+}
+
+#[test]
+#[should_panic(expected = "false_status")]
+fn known_issue_list_of_unreachable_servers_is_stale_in_the_scenario_of_seed_93() {
+    assert_scenario_passes(93);
 }
