@@ -114,3 +114,19 @@ The bystanders' p99 of `mixed-faults` on seed 3 rose from 81 to 90.
 - **A weaker standby** still starts its term just as the feeder returns, in one of six runs of that case, which then has 880. It could wait as long as its takeover costs, which is untried.
 
 The next gain is efficiency: 16-bit acknowledgements in replies, a larger field for short repairs, and a second copy of the plan only where stations miss it. Each 5% of efficiency is 15% of a catch-up.
+
+## Terms that merge late
+
+On an idle net of Mercury modems whose two coordinators are three hops apart, the terms meet only through a rare unreadable frame, which caused one grant. If that was lost, the next chance came minutes later.
+The reports of [freshness](freshness.md) on nets raised the share of seeds that need over 1,500 s from 5 to 24 in 1,000, and a test failed. Seconds until the net has formed, on seeds 1 to 60 of the simulator:
+
+| Variant | Median | Slowest three |
+|---|---|---|
+| 21e66908 | 650 | 1,470, 1,550, 2,010 |
+| With those reports | 590 | 1,590, 1,900, 3,650 |
+| Four searches before the interval doubles | 590 | 1,690, 1,770, 1,930 |
+| A key request after two unreadable frames instead of four | 600 | 1,410, 1,590, 1,860 |
+| Two grants a search | 630 | 1,060, 1,110, 1,430 |
+| **Three grants a search,** as at the other signs | 590 | 910, 1,280, 1,320 |
+
+A search for a station that is off, or one that another network's frames cause, now costs three grants instead of one.

@@ -43,10 +43,10 @@ impl NetStation {
         }
     }
 
-    /// Schedules a grant to each station that nobody is known to hear. Call it at a sign that some of them are within range.
+    /// Schedules grants to each station that nobody is known to hear. Call it at a sign that some of them are within range.
     pub(super) fn search_stations(&mut self, now: Instant) {
         let silent = self.neighbors.find_silent_stations(now, &self.medium, Instant::default());
-        self.schedule_offers(now, silent, 1, 0.0);
+        self.schedule_offers(now, silent, REPEATED_OFFER_COUNT, 0.0);
     }
 
     /// Sends the pending offers that fit in a turn of `turn_s` beside a frame, and at least those that fit in the shortest slot.
