@@ -1,6 +1,7 @@
 """The web page in Chromium."""
 
 import asyncio
+import re
 
 from playwright.async_api import expect
 from support import PHONE, click_button, open_room, send_from_page, wait_until
@@ -54,9 +55,11 @@ async def test_draft_survives_busy_and_a_lost_reply_without_a_duplicate(camps, o
     await click_button(page, "Send")
     await expect(page.locator("#draft")).to_have_value("")
     await send_from_page(page, "end")
-    bodies = page.locator("#timeline .body").filter(has_not_text="New form:")
+    demo_examples = re.compile("New form:|The bridge on the north road")
+    bodies = page.locator("#timeline .body").filter(has_not_text=demo_examples)
     await expect(bodies).to_have_text(["40 blankets", "end"])
-    await expect(page.locator("#timeline .message").last).to_contain_text("left this camp")
+    last_message = page.locator("#timeline .message").filter(has_not_text=demo_examples).last
+    await expect(last_message).to_contain_text("left this camp")
 
 
 async def test_gaps_and_catch_up_are_visible(start_federation, open_page):
