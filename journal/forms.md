@@ -43,6 +43,10 @@ So few orders decide that percentile that any further message moves it either wa
 10.9 against 10.6 s among 60 servers. The comparison of percentiles is an ignored test for large federations.
 
 At 2,500 camps (simulator, `mixed`, seed 501) the collector has half of the answers after 70 s, 90% after 130 s and all after 560 s. The tail was not traced.
+With corrections, withdrawals, a partition and lost disks (0320ab63, the same seed), the totals and the missing list equal the truth after 1,990 s, and nothing is refused.
+
+Independent testing then found five wrong answers, of which three came from an assumption that a server knows the present form. A restored server dropped a posting that equalled its backup, although a lost version then returned.
+A form from a fast clock could not be answered or repaired, and an export silently omitted the periods after a slow clock. Limiting a form's creation time to the reader's clock was rejected, since a camp whose clock says 1970 could then answer for that year.
 The p99 of orders and their previews is 56.8 s against 53.0 s without answers.
 
 Real processes, 90 days of 2,500 camps, old and new builds alternately on a host with a load of 40 to 100:

@@ -461,6 +461,23 @@ async fn approval_does_not_cover_a_correction_that_crossed_it() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the dispatch has vanished")]
+async fn known_issue_withdrawal_hides_a_state_that_crossed_it() {
+    let deployment = create_deployment(&build_chain(""));
+    let ([_hq, relay, _field], [amina, _, jean]) = start_camps(&deployment).await;
+    post_supply_request_form(&amina).await;
+    let record = add_request(&jean, &amina).await;
+    relay.stop().await.unwrap();
+    set_state(&amina, &record, "dispatched").await;
+    jean.call_api(&format!("DELETE {record}"), json!({})).await;
+    let _relay = deployment.start_server("relay").await;
+    // This request follows the withdrawal in its origin's order.
+    add_request(&jean, &amina).await;
+    let rows = fetch_export(&amina, &format!("{REQUESTS}/export")).await;
+    assert!(rows.iter().any(|row| row.contains("dispatched")), "the dispatch has vanished from {rows:?}");
+}
+
+#[tokio::test]
 async fn texts_of_answers_are_stored_on_arrival_and_are_not_searched() {
     let deployment = create_deployment(&build_chain(""));
     let ([hq, _relay, _field], [amina, _, jean]) = start_camps(&deployment).await;
