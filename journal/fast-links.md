@@ -69,6 +69,7 @@ two late reports have arrived. So bytes in flight are bounded by recent deliveri
 At 10 Mbit/s and 600 ms a sender used 70 of the 80 frames a second that a window of 96 allows, so the window was the limit. The other 31 frame numbers were a reserve for probes in an outage,
 which a broadband link hardly needs, since it is dialled anew. Such a link now has a window of 116. In the simulator, with 100,000 texts of 17 bytes, 1% loss and the ramp included, seeds 1 to 3
 rose from 3,746, 3,740 and 3,745 messages a second to 4,569, 4,340 and 4,575. The cost is a pause of 36 s or more between probes, where it was 4 s, once a full window is unanswered.
+Real processes, alternately, stored 4,529, 4,326 and 4,559 a second at 21e66908, and 4,924, 5,193 and 5,483 at 104cf350.
 The first version widened the window for short frames too, and the test of a swinging rate then had a queue of over 30 s. So only frames that are over half full get it.
 
 ## Disk writes
@@ -91,3 +92,5 @@ In the case that found this, the metered modem then carried 1,171 of its 12,000 
 4. **What is in flight when a rate falls** has to drain: 24 s under live traffic, and up to the modem's whole buffer under a bulk transfer.
 5. Exchanged devices of links to *different* peers are detected, but have no test. A device that is exchanged with a net's is not detected.
 6. **A limited Matrix sync** decodes the latest events of each room before it answers, long texts too. Each sync also scanned the whole backlog for replaced previews, which an index now finds; that gain is not measured by itself.
+7. **Showing a backlog.** On another host, with the camp held to four virtual cores and five clients, both commits showed about 730 messages a second with those cores saturated. That is 5.4 CPU ms a message against the 2.4 above, which was not traced.
+   The hub needed 6.6 and 6.0 CPU s there, in one run each.

@@ -105,8 +105,8 @@ A server that joins 4,000 open rooms in 150 s peaks at 88 MB instead of 220, and
 
 | Figure | Now; target | Obstacle | Next step |
 |---|---|---|---|
-| *Large*, p99 | 48; 45 | The first 10 minutes. A room's size says nothing of its traffic, and the busiest has 14 times the mean. Meanwhile `Summary` records are 15% of a thin link's content | Keep the rooms' rates across restarts. Find the gain that a move should need with several seeds |
-| `power-loss` with 3,000 | Not run with these changes; 60 and 120 | The same groups are over 80% full, so by calculation a minute's backlog takes over four to drain | |
+| *Large*, p99 | 48, and 50.5 with a worst server of 268 at c77bce23; 45 | The first 10 minutes. A room's size says nothing of its traffic, and the busiest has 14 times the mean. Meanwhile `Summary` records are 15% of a thin link's content | Keep the rooms' rates across restarts. Find the gain that a move should need with several seeds |
+| `power-loss` with 3,000 | Bystanders 91 and all pairs 138, on seed 501 at c77bce23 with sends until 3,300 s; 60 and 120 | The same groups are over 80% full, so by calculation a minute's backlog takes over four to drain | |
 | Capacity with 300 | 10; 12 | At 12, all links into the slowest groups are full, and [the best fixed trees overflow at 11](capacity.md#what-perfect-trees-would-carry) | Trees by room. That needs a request for each log and class of rooms, and was not built |
 | `peak` with 300, p99 | 36; 30 | On seed 1 the slowest 1% take 40: propagation 17, resends 11, serialization 8, queueing 4. A lone frame has no partner for parity | A second copy toward the root, which the limit on crossings forbids |
 | A lost disk after 90 restarts | Above | A header for each log | A lineage entry that closes all logs whose messages have expired |

@@ -3,6 +3,41 @@
 All figures are from the simulator, in one run of the acceptance generator's `mixed-faults --nodes 2500 --seed 501`. There are 3,709 links, 132 nets and 25 messages/s for an hour.
 A quarter of the camps and eight hubs are off for 20 minutes, a tenth of the servers then lose power for a minute, and some lose their disks. `thicket sim run` prints these tables.
 
+[real-processes.md](real-processes.md#2500-servers-under-faults) has the same table for 2,500 real servers, which agree with the simulator.
+
+## With the catch-up on nets and the changes to full links, at 104cf350
+
+Of 89,873 sends, 85,353 were saved, 4,520 failed at servers that were off, and none was refused. Neither checker found a violation. One message was lost with its origin's disk before it had left,
+which accounts for 24 of 8,088,038 deliveries. **The changes were not measured separately** at this size; [net-catch-up.md](net-catch-up.md) and [full-links.md](full-links.md) have smaller runs.
+
+| Seconds until shown | All | Limit | Bystanders | Limit | Before | Target |
+|---|---|---|---|---|---|---|
+| Delivery, p50 | 10.5 | 6.6 | 9.6 | 6.3 | 10.3 | |
+| Delivery, p99 | 1,310 | 1,087 | 63 | 17.2 | 71 | 120 |
+| Worst server's p99 | 3,009 | 1,451 | **2,379** | 196 | 2,329 | 600 |
+| Median message: half of its servers; 90%; the last | 9.7; 26.2; 276 | 6.2; 10.4; 17.5 | 8.8; 17.0; 32.3 | 5.8; 8.3; 11.3 | 9.4; 18.5; 35.0 | |
+| Slowest 1% of messages: the same | 421; 1,472; 2,136 | 139; 1,148; 1,358 | 66; 122; 539 | 16.5; 21.1; 99.8 | 69; 148; 654 | |
+
+The longest catch-up fell from 2,345 s to **1,883 s**, against a target of 1,800.
+
+| Share of a delivery's time | First 90% of a message's servers | Last 10% | Main cause for the last 10% |
+|---|---|---|---|
+| Mean | 29.4 s | 442.8 s | |
+| Propagation | 25% | 2% | 16% |
+| Sending | 6% | 1% | 0% |
+| Waiting in a queue or for a route | 32% | 37% | 45% |
+| Waiting for a resend | 2% | 1% | 4% |
+| Waiting for the origin's earlier messages | 6% | 10% | 11% |
+| Waiting for a fault to end | 30% | 49% | 24% |
+
+A server's busiest transmitter sends for 12% of the time at the median server, and 71% at the 90th percentile.
+
+| Why the last were last | Where | Area |
+|---|---|---|
+| The five worst bystanders have a p99 of 1,532 to 2,379 s, against limits of 17 to 23 | Four are on nets of 100 to 1,200 bps that are 78 to 92% busy, and one is behind a link of 100 bps. On real servers, such a figure came from a few messages that took over two minutes and so missed the camp's own switch-off | Nets: the first minutes after a neighbour stops |
+| The slowest 1% of all deliveries take 1,513 s: outage 872, queueing 575, order 49 | Eight of the ten costliest hops are on nets that are about 90% busy | Nets: the share of the airtime that carries data |
+| The slowest 1% of bystanders take 153 s: queueing 84, order 35 | Nine of the ten costliest hops are links, five of them of 150 or 300 bps | Links: capacity |
+
 ## With scoped logs and announced cycles, at f4e0e164
 
 Of 89,873 sends, 85,353 were saved, 4,520 failed at servers that were off, and none was refused. All 8,088,038 deliveries happened, and neither checker found a violation.
