@@ -67,10 +67,13 @@ two late reports have arrived. So bytes in flight are bounded by recent deliveri
 ## The window
 
 At 10 Mbit/s and 600 ms a sender used 70 of the 80 frames a second that a window of 96 allows, so the window was the limit. The other 31 frame numbers were a reserve for probes in an outage,
-which a broadband link hardly needs, since it is dialled anew. Such a link now has a window of 116. In the simulator, with 100,000 texts of 17 bytes, 1% loss and the ramp included, seeds 1 to 3
+which a broadband link hardly needs, since it is dialled anew. Such a link was given a window of 116 (c15956f3 and 372cfd0b). In the simulator, with 100,000 texts of 17 bytes, 1% loss and the ramp included, seeds 1 to 3
 rose from 3,746, 3,740 and 3,745 messages a second to 4,569, 4,340 and 4,575. The cost is a pause of 36 s or more between probes, where it was 4 s, once a full window is unanswered.
 Real processes, alternately, stored 4,529, 4,326 and 4,559 a second at 21e66908, and 4,924, 5,193 and 5,483 at 104cf350.
-The first version widened the window for short frames too, and the test of a swinging rate then had a queue of over 30 s. So only frames that are over half full get it.
+The first version widened the window for short frames too, and the test of a swinging rate then had a queue of over 30 s. So only frames that were over half full got it.
+
+**That was reverted.** The first message of a contact then took 38 s in one run of `two_camps.py contact`, against 1.2 to 1.4 s before. The probes of an outage use up the frame numbers too, so the pause of 36 s probably fell on the link's return.
+A short contact matters more than a fifth of the throughput. A next attempt should end the session instead of pausing.
 
 ## Disk writes
 
@@ -88,7 +91,7 @@ In the case that found this, the metered modem then carried 1,171 of its 12,000 
 1. **A hub's CPU time.** The pause only makes the quadratic review rarer. Scoping tree changes to their link is not enough, since `Action::Review` and `Action::RaiseEnd` from one session also
    review the log for all peers. They need to carry their link, and to review only that channel and the log's suppliers. That changes the timing of deferred names, so it needs the fuzzer.
 2. **The first delivery after a restart** takes seven round trips: handshake, `Hello` and roots, graft, names, requests, and two hops of data.
-3. **The window** of 116 frames allows about 6,500 messages a second at 600 ms, and the ramp takes 4 round trips. More needs frame numbers of two bytes.
+3. **The window** of 96 frames allows about 5,400 messages a second at 600 ms, and the ramp takes 4 round trips. More needs frame numbers of two bytes.
 4. **What is in flight when a rate falls** has to drain: 24 s under live traffic, and up to the modem's whole buffer under a bulk transfer.
 5. Exchanged devices of links to *different* peers are detected, but have no test. A device that is exchanged with a net's is not detected.
 6. **A limited Matrix sync** decodes the latest events of each room before it answers, long texts too. Each sync also scanned the whole backlog for replaced previews, which an index now finds; that gain is not measured by itself.

@@ -225,7 +225,7 @@ impl Link {
         (self.session_started_at, self.expedited_position) = (now, 0);
         (self.dial_count, self.request_at, self.incompatibility) = (0, now, None);
         (self.suspend_at, self.resume_at) = (Instant::NEVER, now);
-        self.session = Some(Box::new(Session::new(now, cipher, &self.path)));
+        self.session = Some(Box::new(Session::new(now, cipher)));
     }
 
     pub fn get_session_age_s(&self, now: Instant) -> f64 {
