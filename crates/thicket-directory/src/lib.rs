@@ -1,4 +1,4 @@
-//! Rooms, their members and their keys. `docs/manual/rooms.md` describes the design.
+//! Rooms, their members and their keys. `docs/protocol/rooms.md` describes the design.
 //!
 //! A room's state is a set of marks (`marks`, `state`) that its servers exchange in records (`record`). An open room's
 //! records go to every server. A private room's go to its servers only, encrypted like its text (`keys`). In a
