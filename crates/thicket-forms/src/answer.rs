@@ -62,6 +62,8 @@ pub enum Body {
     Values { values: Vec<Option<Value>>, text: Payload },
     /// Replaces the values with none.
     Withdrawal,
+    /// Tells a former collector that other values, which it does not get, have replaced those that it has.
+    Replacement,
     /// `text` is a note, such as a reply, and may be empty.
     State { change: StateChange, text: Payload },
 }
@@ -75,7 +77,8 @@ pub struct StateChange {
     pub number: u32,
     /// The numbers of the record's last changes that its author knew of.
     pub predecessors: Vec<u32>,
-    /// Whether its server was catching up, so that the changes which it lacked are probably older.
+    /// Whether its server was catching up, at all or after a loss with one that sets states. The changes that it lacked are then
+    /// probably older.
     pub is_catching_up: bool,
     /// An index into the version's states.
     pub state: u32,
@@ -179,7 +182,10 @@ impl Answer {
                 definition.fields.iter().zip(values).for_each(|(field, &value)| write_value(field, value, &mut writer));
                 writer.write_payload(text);
             }
-            Body::Withdrawal => writer.write_unary(1),
+            Body::Withdrawal | Body::Replacement => {
+                writer.write_unary(1);
+                writer.write_flag(self.body == Body::Replacement);
+            }
             Body::State { change, text } => {
                 writer.write_unary(2);
                 change.encode(definition, &mut writer);
@@ -202,6 +208,7 @@ impl Answer {
                 }
                 Body::Values { values, text: reader.read_payload(reader.get_remaining_bits()).ok()? }
             }
+            1 if reader.read_flag().ok()? => Body::Replacement,
             1 => Body::Withdrawal,
             _ => Body::State {
                 change: StateChange::decode(definition, reader)?,

@@ -165,6 +165,34 @@ fn send_order_decides_between_recovered_answers_in_either_order_of_arrival() {
 }
 
 #[test]
+fn camp_is_missing_while_only_its_clock_says_that_the_answer_of_its_lost_disk_is_the_later() {
+    let catalog = build_catalog(&[STOCK]);
+    for (new_minute, new_water, expected_sum) in [(101, "9", Some(9)), (40, "9", None), (40, "5", Some(5))] {
+        let mut timeline = Timeline::new(&catalog);
+        timeline.add_water((1, 1, 5), Delivery::InOrder, "5");
+        timeline.add_water((1, 2, 1), Delivery::Recovered, new_water);
+        (timeline.answers[0].sent_minute, timeline.answers[1].sent_minute) = (100, new_minute);
+        let current = select_current(&timeline.answers, &mut |_, _| Ordering::Equal);
+        let summary = PeriodSummary::new(timeline.form, &current);
+        let sum = (!summary.answered_servers.is_empty()).then_some(summary.totals[0].sum);
+        assert_eq!(sum, expected_sum, "new_minute={new_minute} new_water={new_water}");
+        assert_eq!(timeline.summarize_period().totals[0].sum.to_string(), new_water, "with lineage records");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the answer of the lost disk counts")]
+fn known_issue_delayed_answer_of_a_lost_disk_counts_if_the_new_disks_clock_is_slow() {
+    let catalog = build_catalog(&[STOCK]);
+    let mut timeline = Timeline::new(&catalog);
+    timeline.add_water((1, 2, 1), Delivery::InOrder, "9");
+    timeline.add_water((1, 1, 5), Delivery::Recovered, "5");
+    (timeline.answers[0].sent_minute, timeline.answers[1].sent_minute) = (40, 100);
+    let current = select_current(&timeline.answers, &mut |_, _| Ordering::Equal);
+    assert_ne!(PeriodSummary::new(timeline.form, &current).totals[0].sum, 5, "the answer of the lost disk counts");
+}
+
+#[test]
 fn changed_form_keeps_the_meaning_of_earlier_answers() {
     let changed = r#"
         name = "stock"
@@ -288,6 +316,32 @@ fn only_collectors_and_its_own_camp_set_the_state_of_a_record() {
     assert!(records.iter().map(|record| &record.get_state(timeline.form).unwrap().name).eq(["requested", "received"]));
     let next = records[1].plan_change(0, 1, false);
     assert_eq!((records[1].changes.len(), next.number, next.predecessors), (2, 3, vec![2]));
+}
+
+#[test]
+fn withdrawn_record_is_listed_only_with_a_state_that_crossed_its_withdrawal() {
+    let catalog = build_catalog(&[TEMPLATES[1].1]);
+    let (dispatch, reset) = (((0, 1, 1), build_state(2, 1, &[], false)), ((1, 1, 2), build_state(0, 2, &[1], false)));
+    let withdrawal = ((1, 1, 3), Body::Withdrawal);
+    for (messages, expected_flags) in [
+        (vec![withdrawal.clone()], &[][..]),
+        (vec![dispatch.clone(), withdrawal.clone()], &[true]),
+        (vec![dispatch.clone(), reset, withdrawal], &[]),
+        (vec![dispatch, ((1, 1, 3), Body::Replacement)], &[]),
+    ] {
+        for messages in list_arrival_orders(&messages) {
+            let mut timeline = build_requests(&catalog, &[1]);
+            for (id, body) in messages.clone() {
+                timeline.add_answer(id, Delivery::Recovered, &timeline.form.versions[0], body);
+            }
+            let records = list_records(timeline.form, &timeline.answers, &mut |id, other| id.cmp(&other));
+            assert_eq!(
+                Vec::from_iter(records.iter().map(|record| record.is_withdrawn)),
+                expected_flags,
+                "{messages:?}"
+            );
+        }
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Decides which answers are current, and adds them up.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -77,28 +78,54 @@ impl Received {
         (self.answer.slot, self.get_origin(), self.get_state_change().map(|change| change.number))
     }
 
-    /// `previous` is from the same origin, and precedes this answer in the timeline.
-    fn replaces(&self, previous: &Self, compare_send_order: CompareSendOrder<'_>) -> bool {
-        // The clock decides only until the origin of a lost disk has learned of its earlier logs.
-        compare_sends((self.id, self.arrival), (previous.id, previous.arrival), compare_send_order)
-            .then(self.sent_minute.cmp(&previous.sent_minute))
-            .is_ge()
+    /// `other` is from the same origin. Returns `Equal` while no lineage record connects the logs of two of its disks.
+    fn compare_send(&self, other: &Self, compare_send_order: CompareSendOrder<'_>) -> Ordering {
+        compare_sends((self.id, self.arrival), (other.id, other.arrival), compare_send_order)
+    }
+
+    pub(crate) fn has_values(&self) -> bool {
+        matches!(self.answer.body, Body::Values { .. })
     }
 }
 
-/// Returns those of `answers` that their origins have not replaced, without withdrawals, sorted by slot and origin.
-pub fn select_current(answers: &[Received], compare_send_order: CompareSendOrder<'_>) -> Vec<Received> {
+/// Returns `answers` sorted by slot and origin. [`are_rivals`] divides them into groups, which are in order of arrival.
+pub(crate) fn sort_answers(answers: &[Received]) -> Vec<&Received> {
     let mut answers = Vec::from_iter(answers);
     answers.sort_by_cached_key(|received| (received.get_replacement_key(), received.arrival.position));
-    let select_last = |rivals: &[&Received]| {
-        let last =
-            rivals.iter().reduce(|last, next| if next.replaces(last, compare_send_order) { next } else { last })?;
-        (last.answer.body != Body::Withdrawal).then(|| Received::clone(last))
-    };
     answers
-        .chunk_by(|first, second| first.get_replacement_key() == second.get_replacement_key())
-        .filter_map(select_last)
-        .collect()
+}
+
+/// Returns whether one of the two replaces the other.
+pub(crate) fn are_rivals(first: &&Received, second: &&Received) -> bool {
+    first.get_replacement_key() == second.get_replacement_key()
+}
+
+/// Returns the one of `rivals` that was sent last. Where the send order is unknown, that is the one with the later minute.
+pub(crate) fn find_last<'a>(
+    rivals: impl Iterator<Item = &'a Received>,
+    compare_send_order: CompareSendOrder<'_>,
+) -> Option<&'a Received> {
+    rivals.reduce(|last, next| {
+        let ordering = next.compare_send(last, compare_send_order).then(next.sent_minute.cmp(&last.sent_minute));
+        if ordering.is_ge() { next } else { last }
+    })
+}
+
+/// Returns the values in `answers` that their origins have not replaced or withdrawn, sorted by slot and origin.
+///
+/// An origin has none while the send order of two is unknown and their minutes contradict their order of arrival: either a clock
+/// is wrong or the earlier answer was delayed.
+pub fn select_current(answers: &[Received], compare_send_order: CompareSendOrder<'_>) -> Vec<Received> {
+    let select_last = |rivals: &[&Received]| {
+        let last = find_last(rivals.iter().copied(), compare_send_order).filter(|last| last.has_values())?;
+        let is_disputed = rivals.iter().any(|rival| {
+            rival.arrival.position > last.arrival.position
+                && rival.answer != last.answer
+                && rival.compare_send(last, compare_send_order).is_eq()
+        });
+        (!is_disputed).then(|| last.clone())
+    };
+    sort_answers(answers).chunk_by(are_rivals).filter_map(select_last).collect()
 }
 
 /// The known values of one column.

@@ -83,7 +83,7 @@ pub fn format_entry(session: &Session, room: RoomId, entry: &Entry, has_preview:
 
 /// A client would download media unasked, so a file is only described.
 fn format_body(message: &MessageView) -> String {
-    let Some(file) = &message.file else { return message.body.clone() };
+    let Some(file) = message.file.as_ref().or(message.original_file.as_deref()) else { return message.body.clone() };
     let caption = if message.body == file.get_default_body() { "" } else { &message.body };
     format!("[{}: fetch it on this camp's Thicket page] {caption}", file.format_summary()).trim_end().to_owned()
 }

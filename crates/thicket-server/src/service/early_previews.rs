@@ -48,7 +48,7 @@ impl PreviewedRows {
     }
 
     /// Removes from `entries` the previews that the client has had, and marks their messages.
-    fn mark_entries(&self, entries: &mut Vec<Arc<Entry>>) {
+    pub fn mark_entries(&self, entries: &mut Vec<Arc<Entry>>) {
         entries.retain_mut(|entry| match &entry.item {
             Item::Preview(message) if self.contains(entry.cursor.position) => !is_previewable(message),
             Item::Message(message) if self.contains(entry.cursor.position) && is_previewable(message) => {

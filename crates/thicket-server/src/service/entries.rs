@@ -149,6 +149,7 @@ impl History {
             original_clock: Some(message.room_clock),
             edit_time_ms: None,
             lacks_original: false,
+            original_file: None,
             last_revision: None,
             outdated_acknowledgements: Vec::new(),
             position,

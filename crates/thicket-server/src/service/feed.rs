@@ -448,10 +448,33 @@ impl Feed {
         rooms: &[RoomId],
         position: FeedPosition,
     ) -> Result<(Vec<Arc<Entry>>, Option<PreviewedRows>)> {
+        self.wait_for_previews(session, rooms, position, false).await
+    }
+
+    /// Like [`Self::wait_for_overtaking_previews`], beside a read of the latest entries. That read also waits for the batches of a
+    /// backlog, once for each room.
+    pub async fn wait_for_previews_ahead_of_latest(
+        self: &Arc<Self>,
+        session: &Session,
+        position: FeedPosition,
+    ) -> Result<(Vec<Arc<Entry>>, Option<PreviewedRows>)> {
+        self.wait_for_previews(session, &session.list_joined_rooms(), position, true).await
+    }
+
+    async fn wait_for_previews(
+        self: &Arc<Self>,
+        session: &Session,
+        rooms: &[RoomId],
+        position: FeedPosition,
+        overtakes_backlog: bool,
+    ) -> Result<(Vec<Arc<Entry>>, Option<PreviewedRows>)> {
         tokio::time::sleep(OVERTAKING_DELAY).await;
         let (mut changes, mut session) = (self.subscribe_changes(), session.clone());
         loop {
-            self.history.coder.wait_for_long_text(rooms).await;
+            tokio::select! {
+                () = self.history.coder.wait_for_long_text(rooms) => {}
+                _ = self.wait_for_backlog(), if overtakes_backlog => {}
+            }
             let end = self.get_end().position;
             self.refresh_session(&mut session).await?;
             if rooms.iter().all(|&room| session.has_joined(room)) {

@@ -141,9 +141,10 @@ impl Follower {
             self.service.feed.publish_notice(Notice::Forms);
             self.service.forms.report_change();
         }
-        let is_catching_up = self.service.status.fetch_status().await?.catching_up;
+        let status = self.service.status.fetch_status().await?;
         self.service.sender.update_retry_period().await?;
-        self.service.feed.set_catching_up(is_catching_up);
+        self.service.feed.set_catching_up(status.catching_up);
+        self.service.forms.update_unreached_servers(&status).await?;
         self.service.deliveries.store_answers().await?;
         let access_version = Some(self.service.feed.get_access_version());
         if self.reconciled_version != access_version && self.service.room_changes.reconcile_local_users().await? {

@@ -18,8 +18,8 @@ use super::history::find_row;
 use super::previews::is_previewed_when_held;
 use super::profiles::find_display_name;
 use super::{
-    AcknowledgementBatch, AcknowledgementId, AcknowledgementSummary, AcknowledgementView, CorrectionView, History,
-    MessageView, ViewCache, WithdrawalView,
+    AcknowledgementBatch, AcknowledgementId, AcknowledgementSummary, AcknowledgementView, CorrectionView, FileView,
+    History, MessageView, ViewCache, WithdrawalView,
 };
 
 /// A message lists at most this many of its latest corrections. All of them are in the timeline too.
@@ -188,7 +188,11 @@ impl History {
             let index = later_corrections.iter().position(|correction| correction.message.id == id);
             let (earlier, rest) = later_corrections.split_at(index.unwrap_or(later_corrections.len()));
             view.edit_time_ms = rest.first().map(|correction| correction.edit_time_ms);
-            view.lacks_original = find_row(connection, room, original)?.is_none();
+            let original_item = find_row(connection, room, original)?.map(|row| row.item);
+            view.lacks_original = original_item.is_none();
+            if let Some(TimelineItem::Message(original, _) | TimelineItem::Preview(original)) = original_item {
+                view.original_file = original.get_attachment().map(FileView::new).map(Box::new);
+            }
             let replaced = Order { id: find_current_text(original, earlier), room };
             if revisions.withdrawals.is_empty() {
                 view.outdated_acknowledgements = list_acknowledgement_ids(connection, replaced, earlier)?;

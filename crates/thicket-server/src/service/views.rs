@@ -126,6 +126,9 @@ pub struct MessageView {
     /// Whether this is a correction of a message that the room's timeline lacks.
     #[serde(skip)]
     pub lacks_original: bool,
+    /// For a correction, the file of its original.
+    #[serde(skip)]
+    pub original_file: Option<Box<FileView>>,
     /// For an original, the correction or the withdrawal of one that has last changed its text.
     #[serde(skip)]
     pub last_revision: Option<MessageId>,

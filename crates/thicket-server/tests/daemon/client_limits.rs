@@ -10,6 +10,7 @@ use thicket_core::{Message, MessageId, RoomId, Storage};
 use thicket_server::Server;
 
 use crate::client::*;
+use crate::matrix::OPERATIONS;
 use crate::remote_messages::*;
 use crate::support::*;
 
@@ -98,6 +99,27 @@ async fn urgent_message_is_previewed_ahead_of_the_long_texts_before_it_in_its_ro
         }
     }
     assert_contains(sync, &["evacuate", "thicket.preview_of"]);
+}
+
+#[tokio::test]
+async fn limited_sync_previews_an_urgent_message_ahead_of_the_long_texts_among_the_latest_events() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let client = Client::add_user(&server, "jean");
+    let path = format!("/_matrix/client/v3/sync?filter={}", json!({"room": {"timeline": {"limit": 4}}}));
+    let since = get_string(&client.fetch_json(&path).await, "next_batch");
+    show_long_texts(&server, RoomId::from_configured_index(0), 300).await;
+    show_message(&server, &build_message(&server, 301, Urgent, "evacuate")).await;
+    wait_for_feed(&client).await;
+    let first = client.fetch_json(&format!("{path}&since={since}")).await;
+    let second = client.fetch_json(&format!("{path}&since={}", get_string(&first, "next_batch"))).await;
+    let [first, second] = [&first, &second].map(|sync| &sync["rooms"]["join"][OPERATIONS]["timeline"]);
+    let first_bodies = list_strings(&first["events"], "/content/body");
+    assert!(matches!(first_bodies[..], [body] if body.ends_with("evacuate")), "event_count={}", first_bodies.len());
+    let long_text = build_long_text();
+    assert!(list_strings(&second["events"], "/content/body") == [&long_text, &long_text, &long_text, "evacuate"]);
+    assert_eq!([&first["limited"], &second["limited"]], [false, true]);
+    assert_eq!(second["events"][3]["content"]["thicket.previewed"], true);
 }
 
 #[tokio::test]

@@ -85,6 +85,34 @@ async fn photo_is_described_to_the_room_and_fetched_on_request() {
 }
 
 #[tokio::test]
+async fn search_finds_a_captioned_file_by_its_name_until_it_is_withdrawn() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let (_server, amina) = start_single_server(&deployment).await;
+    let path = post_file(&amina, "operations", "caption=Arrivals+today&name=Manifest-7.csv", b"a,b").await;
+    for query in ["manifest-7", "arrivals", "today+manifest"] {
+        let reply = amina.fetch_json(&format!("/v1/search?query={query}")).await;
+        assert_eq!(list_strings(&reply["messages"], "/body"), ["Arrivals today"], "query={query}");
+    }
+    amina.call_api(&format!("POST {path}/withdrawal"), json!({})).await;
+    amina.wait_for_reply("/v1/search?query=manifest", |reply| reply["messages"] == json!([])).await;
+}
+
+#[tokio::test]
+async fn matrix_edit_of_a_caption_keeps_the_notice_of_its_photo() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let (_server, amina) = start_single_server(&deployment).await;
+    let path = post_file(&amina, "operations", "caption=North+bridge", &build_png()).await;
+    amina.call_api(&format!("POST {path}/corrections"), json!({"body": "South bridge"})).await;
+    let sync = amina.fetch_json("/_matrix/client/v3/sync").await;
+    let events = &sync["rooms"]["join"][crate::matrix::OPERATIONS]["timeline"]["events"];
+    let expected_body = get_string(&events[0]["content"], "body").replace("North", "South");
+    assert!(expected_body.starts_with("[photo, "), "{events}");
+    for edit in [&events[1], &events[0]["unsigned"]["m.relations"]["m.replace"]] {
+        assert_eq!(edit["content"]["m.new_content"]["body"], expected_body);
+    }
+}
+
+#[tokio::test]
 async fn withdrawal_erases_a_file_from_every_disk() {
     let deployment = Deployment::new(&build_chain(""));
     let servers = start_chain_servers(&deployment).await;

@@ -3,11 +3,12 @@
 use serde_json::{Value, json};
 use thicket_server::Server;
 use thicket_server::testing::InjectedFaults;
+use thicket_store::client::unreached_servers::read_unreached_servers;
 use thicket_store::{UnsentPolicy, create_backup, restore_backup};
 
 use crate::alert_client::{enable_alerts, poll_alerts};
 use crate::client::*;
-use crate::federation::{build_chain, start_chain_servers};
+use crate::federation::{LINK_FIELDS, build_chain, start_chain_servers};
 use crate::rooms::{create_room, wait_for_membership};
 use crate::support::*;
 
@@ -301,6 +302,59 @@ async fn state_and_version_after_a_restore_win_over_those_that_return_whatever_t
 }
 
 #[tokio::test]
+async fn state_after_a_restore_wins_over_a_lost_one_that_only_unreachable_camps_have() {
+    let [hq, relay, field, north, south] = [(); 5].map(|()| allocate_udp_address());
+    let links = ["hq', b = 'relay", "relay', b = 'field", "field', b = 'north", "field', b = 'south"];
+    let deployment = create_deployment(&format!(
+        "rooms = [{{ name = 'operations' }}]
+         camps = [{{ name = 'hq', address = '{hq}' }}, {{ name = 'relay', address = '{relay}' }},
+                  {{ name = 'field', address = '{field}' }}, {{ name = 'north', address = '{north}' }},
+                  {{ name = 'south', address = '{south}' }}]
+         links = [{}]",
+        links.map(|ends| format!("{{ a = '{ends}', {LINK_FIELDS} }}")).join(", ")
+    ));
+    let ([hq, relay, field], [amina, _, jean]) = start_camps(&deployment).await;
+    let others = [deployment.start_server("north").await, deployment.start_server("south").await];
+    post_supply_request_form(&amina).await;
+    let record = add_request(&jean, &amina).await;
+    // A first start counts as a recovery too.
+    for server in [&hq, &field] {
+        wait_for_unreached_count(server, 0).await;
+    }
+    for server in others {
+        server.stop().await.unwrap();
+    }
+    let (data_directory, backup_path) =
+        (deployment.load_config("field").data_directory, deployment.get_path("backup.db"));
+    create_backup(&data_directory, &backup_path).unwrap();
+    set_state(&amina, &record, "dispatched").await;
+    wait_for_changes(&jean, &record, 1).await;
+    for server in [field, relay] {
+        server.stop().await.unwrap();
+    }
+
+    std::fs::remove_dir_all(&data_directory).unwrap();
+    restore_backup(&backup_path, &data_directory, &deployment.load_identity("field"), UnsentPolicy::Discard).unwrap();
+    let field = deployment.start_server("field").await;
+    let _others = [deployment.start_server("north").await, deployment.start_server("south").await];
+    let jean = Client::add_user(&field, "omar");
+    wait_for_unreached_count(&field, 2).await;
+    let status = jean.wait_for_reply("/v1/status", |status| status["catching_up"] == false).await;
+    assert_eq!(status["unreachable_servers"], json!(["hq", "relay"]));
+    assert_eq!(jean.fetch_json(&record).await["state"], "requested");
+    set_state(&jean, &record, "approved").await;
+    let _relay = deployment.start_server("relay").await;
+    for client in [&jean, &amina] {
+        assert_eq!(wait_for_changes(client, &record, 2).await["state"], "approved");
+    }
+}
+
+async fn wait_for_unreached_count(server: &Server, expected_count: usize) {
+    let count_servers = || server.get_context().readers.read(read_unreached_servers).unwrap().map(|set| set.len());
+    wait_until(&format!("{expected_count} unreached servers"), async || count_servers() == Some(expected_count)).await;
+}
+
+#[tokio::test]
 async fn restored_server_overrides_a_lost_version_with_the_one_in_its_backup() {
     let deployment = create_deployment(&build_chain(""));
     let ([hq, relay, _field], [amina, _, jean]) = start_camps(&deployment).await;
@@ -461,8 +515,7 @@ async fn approval_does_not_cover_a_correction_that_crossed_it() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the dispatch has vanished")]
-async fn known_issue_withdrawal_hides_a_state_that_crossed_it() {
+async fn withdrawn_record_stays_with_a_state_that_crossed_its_withdrawal() {
     let deployment = create_deployment(&build_chain(""));
     let ([_hq, relay, _field], [amina, _, jean]) = start_camps(&deployment).await;
     post_supply_request_form(&amina).await;
@@ -475,6 +528,14 @@ async fn known_issue_withdrawal_hides_a_state_that_crossed_it() {
     add_request(&jean, &amina).await;
     let rows = fetch_export(&amina, &format!("{REQUESTS}/export")).await;
     assert!(rows.iter().any(|row| row.contains("dispatched")), "the dispatch has vanished from {rows:?}");
+    assert_contains(&rows[1], &[",field,dispatched (withdrawn),"]);
+    for client in [&amina, &jean] {
+        let reply = wait_for_changes(client, &record, 1).await;
+        assert_eq!((&reply["state"], &reply["withdrawn"]), (&json!("dispatched"), &json!(true)));
+    }
+    assert_eq!(jean.send_request(&format!("PUT {record}"), build_request_body(5)).await.1["reason"], "unknown_record");
+    set_state(&amina, &record, "requested").await;
+    jean.wait_for_reply(&format!("{REQUESTS}/records"), |reply| reply["count"] == 1).await;
 }
 
 #[tokio::test]
@@ -599,6 +660,8 @@ async fn changed_form_reads_each_answer_with_its_own_version_and_closed_form_tak
 
     amina.call_api(&format!("DELETE {STOCK}"), json!({})).await;
     assert_eq!(send_answer(&amina, json!({"water": 1})).await.1["reason"], "closed_form");
+    let withdrawal = amina.send_request(&format!("DELETE {STOCK}/periods/current"), json!({})).await;
+    assert_eq!((withdrawal.0, &withdrawal.1["reason"]), (409, &json!("closed_form")));
     assert_eq!(post_form(&amina, definition).await["closed"], false);
     let page = amina.wait_for_reply("/v1/rooms/operations/messages", |page| page["messages"][3].is_object()).await;
     let headings = list_strings(&page["messages"], "/body").into_iter().filter_map(|body| body.split(':').next());

@@ -10,6 +10,7 @@ pub mod previews;
 pub mod remote_users;
 pub mod room_requests;
 pub mod rooms;
+pub mod unreached_servers;
 pub mod unread;
 
 use std::path::Path;

@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use rusqlite::{Connection, Result, Row, params};
-use thicket_core::RoomId;
+use thicket_core::{MessageKind, RoomId};
 
 use super::folding::fold_text;
+use crate::rows::{MESSAGE_COLUMNS, decode_kind, decode_message};
 
 /// The triggers of the schema repeat this value.
 pub(super) const BLOCK_SHIFT: u32 = 8;
@@ -17,19 +18,29 @@ pub struct SourceRow {
     pub sent_minute: u32,
     /// `None` if it is not yet decoded.
     pub body: Option<String>,
+    /// Empty for a photo, and for a message without a file.
+    file_name: String,
+}
+
+fn read_file_name(connection: &Connection, row_id: i64) -> Result<String> {
+    let mut statement = connection.prepare_cached(&format!("SELECT {MESSAGE_COLUMNS} FROM messages WHERE id = ?"))?;
+    let attachment = statement.query_row([row_id], decode_message)?.get_attachment();
+    Ok(attachment.map(|attachment| attachment.name).unwrap_or_default())
 }
 
 /// Returns the messages of `block`, in ascending order.
 pub fn list_source_rows(connection: &Connection, block: u64) -> Result<Vec<SourceRow>> {
     let mut statement = connection.prepare_cached(
-        "SELECT position, timeline.room, sent_minute, body
+        "SELECT position, timeline.room, sent_minute, body, messages.id, kind
          FROM timeline JOIN messages ON messages.id = timeline.message LEFT JOIN decoded_bodies USING (position)
          WHERE position >= ? AND position < ? AND (timeline_position = position OR delivery = 3) AND has_text
          ORDER BY position",
     )?;
     let decode_row = |row: &Row<'_>| {
-        let (position, room, sent_minute, body): (i64, i64, _, _) = row.try_into()?;
-        Ok(SourceRow { position: position as u64, room: RoomId(room as u64), sent_minute, body })
+        let (position, room, sent_minute, body, row_id): (i64, i64, _, _, _) = row.try_into()?;
+        let has_file = decode_kind(row, 5)? == MessageKind::FILE;
+        let file_name = if has_file { read_file_name(connection, row_id)? } else { String::new() };
+        Ok(SourceRow { position: position as u64, room: RoomId(room as u64), sent_minute, body, file_name })
     };
     statement.query_map([block, block + 1].map(|block| (block << BLOCK_SHIFT) as i64), decode_row)?.collect()
 }
@@ -49,7 +60,9 @@ pub(super) struct Entry {
 pub(super) fn encode_block(rows: &[SourceRow]) -> (Vec<u8>, String) {
     let (mut entries, mut text) = (Vec::<StoredEntry>::new(), String::new());
     for row in rows {
-        let Some(folded) = row.body.as_deref().map(fold_text) else { continue };
+        let Some(body) = &row.body else { continue };
+        let folded =
+            if row.file_name.is_empty() { fold_text(body) } else { fold_text(&format!("{body} {}", row.file_name)) };
         entries.push((row.position as u8, row.room.0, row.sent_minute, folded.len()));
         text += &folded;
     }

@@ -139,7 +139,8 @@ pub fn format_records(form: &Value, reply: &Value) -> String {
                 + "\n"
         });
         let reference = format!("{}@{}", format_field(record, "record"), format_field(record, "message_id"));
-        let heading = format!("{reference} {} {}", format_author(record), format_field(record, "state"));
+        let mark = if record["withdrawn"] == true { " (withdrawn)" } else { "" };
+        let heading = format!("{reference} {} {}{mark}", format_author(record), format_field(record, "state"));
         format!("{}\n{}{}", heading.trim_end(), format_answer(form, record), String::from_iter(changes))
     };
     let records = Vec::from_iter(list_elements(&reply["records"]).map(format_record));

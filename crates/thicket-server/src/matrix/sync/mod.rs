@@ -80,14 +80,15 @@ async fn synchronize_client(
     }
     let timeline_limit = get_timeline_limit(&parameters.filter.parse().unwrap_or_default());
     let (mut increment, mut known_rooms, mut stale_token) = (None, Some(KnownRooms::new()), None);
+    let mut start = FeedPosition::default();
     if !parameters.since.is_empty() {
         let mut since = SyncToken::parse(&parameters.since)?;
         known_rooms =
             since.rooms.take().or_else(|| lock_mutex(&state.snapshots).get(&since.snapshot_hash).map(list_known_rooms));
         let is_same_process = since.process_tag == state.process_tag;
         let is_current = is_same_process && since.version_hash == compute_hash(session.access_version);
-        let mut position =
-            if is_same_process { since.position } else { FeedPosition { notice_count: 0, ..since.position } };
+        start = if is_same_process { since.position } else { FeedPosition { notice_count: 0, ..since.position } };
+        let mut position = start;
         let timeout =
             Duration::from_millis(if is_current && !parameters.full_state { parameters.timeout_ms } else { 0 });
         let updates = match since.needs_reset {
@@ -113,12 +114,23 @@ async fn synchronize_client(
         }
     };
     // A client that sets a limit gets the latest events, and one that sets none gets all of them, over several syncs.
-    if let Some(end) = timeline_limit.and(updates.unreached_end) {
+    let skipped_end = timeline_limit.and(updates.unreached_end);
+    if let Some(end) = skipped_end {
         (position.cursor, position.previewed) = (end, None);
     }
-    let builder =
+    let mut builder =
         ResponseBuilder { service, session, since, stale_token, known_rooms, position, updates, timeline_limit };
-    // Boxed, so that a waiting request does not hold the memory of this future.
+    // The futures are boxed, so that a waiting request does not hold their memory.
+    if skipped_end.is_some() {
+        // The latest events can take seconds to decode. An urgent one does not wait for that, and the next sync has them.
+        let (entries, previewed) = tokio::select! {
+            biased;
+            response = Box::pin(builder.build_response(&state, parameters.full_state)) => return response.map(Json),
+            previews = Box::pin(builder.service.feed.wait_for_previews_ahead_of_latest(&builder.session, start)) => previews?,
+        };
+        let (position, updates) = (FeedPosition { previewed, ..start }, Updates { entries, ..Updates::default() });
+        builder = ResponseBuilder { position, updates, timeline_limit: None, ..builder };
+    }
     Box::pin(builder.build_response(&state, parameters.full_state)).await.map(Json)
 }
 

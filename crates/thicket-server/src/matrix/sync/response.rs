@@ -225,6 +225,10 @@ impl ResponseBuilder {
                     let previews = service.history.read_skipped_previews(session, room, skipped, limit, complete_end);
                     timeline.entries.splice(..0, previews.await?);
                 }
+                // A repeated preview would notify again, and a client takes an event that it knows as proof that there is no gap.
+                if let Some(rows) = since.position.previewed.filter(|_| timeline.is_limited || self.skips_entries()) {
+                    rows.mark_entries(&mut timeline.entries);
+                }
                 Ok(timeline)
             }
             (_, Some(&(_, left)), _) => {
@@ -235,12 +239,17 @@ impl ResponseBuilder {
         }
     }
 
+    /// Returns whether the timelines are read from the end, and not taken from `updates`.
+    fn skips_entries(&self) -> bool {
+        self.timeline_limit.and(self.updates.unreached_end).is_some()
+    }
+
     fn has_updates(&self, id: RoomId) -> bool {
         let concerns_room =
             |notice: &Notice| matches!(notice, Notice::Typing(room) | Notice::Read { room, .. } if *room == id);
         self.needs_reset(id)
             || self.updates.notices.iter().any(concerns_room)
-            || self.timeline_limit.and(self.updates.unreached_end).is_some()
+            || self.skips_entries()
             || self.updates.entries.iter().any(|entry| self.service.history.is_entry_in_room(entry, id))
     }
 

@@ -146,10 +146,11 @@ impl Export {
                     let note = get_text(&texts, change);
                     format!("{state}{scope}{}{note}", if note.is_empty() { "" } else { ": " })
                 };
+                let state = record.get_state(&export.access.form).map_or("", |state| state.name.as_str());
                 let cells: [&str; RECORD_COLUMNS.len()] = [
                     &RecordId::from_values(&record.values).to_string(),
                     &roster.get_server_name(record.values.get_origin()),
-                    record.get_state(&export.access.form).map_or("", |state| state.name.as_str()),
+                    &format!("{state}{}", if record.is_withdrawn { " (withdrawn)" } else { "" }),
                     &Vec::from_iter(record.changes.iter().map(format_change)).join("\n"),
                 ];
                 export.complete_row(cells.map(|cell| escape_text(cell).into_owned()).into(), &record.values, &texts)

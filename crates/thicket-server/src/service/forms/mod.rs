@@ -8,6 +8,7 @@ mod periods;
 mod records;
 mod sending;
 mod texts;
+mod unreached_servers;
 mod views;
 
 use std::cmp::Ordering;
@@ -65,6 +66,8 @@ pub struct Forms {
     sending_lock: tokio::sync::Mutex<BTreeSet<MessageId>>,
     /// Notified after a form or an answer has arrived.
     change_signal: tokio::sync::Notify,
+    /// The Unix time in milliseconds since which each of the `unreached_servers` has been reachable.
+    reached_times: Mutex<HashMap<ServerId, u64>>,
 }
 
 /// A form that a client may use.
@@ -165,7 +168,7 @@ impl Forms {
         sender: Arc<Sender>,
         coder: Arc<Coder>,
     ) -> Self {
-        let (catalog, sending_lock, change_signal) = Default::default();
+        let (catalog, sending_lock, change_signal, reached_times) = Default::default();
         let summaries = Arc::new(Mutex::new(LruCache::new(CACHED_SUMMARY_COUNT)));
         let record_lists = Arc::new(Mutex::new(LruCache::new(CACHED_RECORD_LIST_COUNT)));
         Self {
@@ -181,6 +184,7 @@ impl Forms {
             record_lists,
             sending_lock,
             change_signal,
+            reached_times,
         }
     }
 

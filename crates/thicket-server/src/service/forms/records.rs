@@ -89,6 +89,7 @@ impl Forms {
             record: RecordId::from_values(&record.values).to_string(),
             answer: formatter.format_answer(&record.values),
             state: record.get_state(form).map(|state| state.name.clone()),
+            withdrawn: record.is_withdrawn,
             changes: record.changes.iter().filter_map(|change| build_change(record, change)).collect(),
         };
         let views = records.iter().map(build_view).collect();

@@ -13,6 +13,7 @@ use thicket_forms::{
 };
 use thicket_store::client::forms::{find_message, store_own_plaintext};
 use thicket_store::client::messages::{SentMessage, insert_sent_message};
+use thicket_store::client::unreached_servers::read_unreached_servers;
 
 use super::records::RecordId;
 use super::{FormAccess, Forms, read_answers, read_reminders};
@@ -259,7 +260,7 @@ impl Forms {
                 let (values, text) = parse_values(&version.definition.fields, &values)?;
                 Ok((version, Entry::Answer(Body::Values { values, text: self.encode_text(session, text).await? })))
             }
-            AnswerRequest::Withdrawal => Ok((newest, Entry::Answer(Body::Withdrawal))),
+            AnswerRequest::Withdrawal => check_open(form).map(|()| (newest, Entry::Answer(Body::Withdrawal))),
             AnswerRequest::State { state, note, values_id } => {
                 let index = Choice::find_index(&newest.definition.states, &state)
                     .map_err(|cause| FieldError::new("state", &state, cause))?;
@@ -338,12 +339,17 @@ impl Forms {
                 if record.values.get_origin() != session.server {
                     let message = format!("only the camp of record {text:?} may correct or withdraw it");
                     return Err(Error::Forbidden(message).with_reason("not_author"));
+                } else if record.is_withdrawn {
+                    let message = format!("record {text:?} has been withdrawn");
+                    return Err(Error::NotFound(message).with_reason("unknown_record"));
                 }
                 check_first_state(form, &record)?;
                 (record.values.answer.slot, body, Some(record.values.id))
             }
             (AnswerTarget::Record(text), Entry::State { state, note, values_id }) => {
+                // Both are read first, since they must not claim more than the record has.
                 let is_catching_up = self.status.fetch_status().await?.catching_up;
+                let unreached = self.database.read(read_unreached_servers).await?;
                 let record = self.load_record(access, &text).await?;
                 let present_id = record.values.id;
                 if let Some(id) = values_id.filter(|id| *id != present_id.to_string()) {
@@ -353,7 +359,8 @@ impl Forms {
                 }
                 owner = present_id.log.origin;
                 recipients.extend(room_servers.get(&owner));
-                let change = record.plan_change(state, generate_random_bits(), is_catching_up);
+                let may_lack_lost_changes = unreached.is_none_or(|servers| !servers.is_disjoint(&recipients));
+                let change = record.plan_change(state, generate_random_bits(), is_catching_up || may_lack_lost_changes);
                 (record.values.answer.slot, Body::State { change, text: note }, Some(present_id))
             }
             (AnswerTarget::NewRecord, Entry::Answer(body)) => {
@@ -371,7 +378,8 @@ impl Forms {
         let encode_body = |body| Answer { version: version.number, slot, body }.encode(&version.definition);
         let notice_body = match &body {
             Body::State { change, .. } => Body::State { change: change.clone(), text: Payload::default() },
-            Body::Values { .. } | Body::Withdrawal => Body::Withdrawal,
+            Body::Values { .. } | Body::Replacement => Body::Replacement,
+            Body::Withdrawal => Body::Withdrawal,
         };
         let notice = (!former_collectors.is_empty()).then(|| (encode_body(notice_body), former_collectors));
         let message = (encode_body(body), recipients);

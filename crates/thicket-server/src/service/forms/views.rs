@@ -149,6 +149,8 @@ pub struct RecordView {
     pub answer: AnswerView,
     /// Null if the form has no states.
     pub state: Option<String>,
+    /// Whether its camp has withdrawn it without knowing of a state. It disappears once it is set to the first state.
+    pub withdrawn: bool,
     /// Oldest first. The last one for the present values holds.
     pub changes: Vec<StateChangeView>,
 }

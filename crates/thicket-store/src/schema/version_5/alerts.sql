@@ -32,9 +32,10 @@ CREATE TABLE alert_cursors (reader TEXT PRIMARY KEY, position INTEGER NOT NULL) 
 CREATE TABLE refill (
     id INTEGER PRIMARY KEY,
     start_minute INTEGER NOT NULL,
-    end_position INTEGER -- NULL until the server has caught up
+    end_position INTEGER, -- NULL until the server has caught up
+    unreached_servers BLOB -- the 16-bit IDs of the servers that it has not caught up with since, or NULL for all
 ) STRICT;
 CREATE TRIGGER recovery_begun AFTER UPDATE OF expects_rollback ON recovery WHEN new.expects_rollback BEGIN
     DELETE FROM refill;
-    INSERT INTO refill VALUES (0, unixepoch() / 60, NULL);
+    INSERT INTO refill VALUES (0, unixepoch() / 60, NULL, NULL);
 END;
