@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from playwright.async_api import expect
-from support import click_button, wait_until
+from support import PHONE, click_button, wait_until
 
 
 async def open_bundle_page(page, camp):
@@ -12,6 +12,23 @@ async def open_bundle_page(page, camp):
     await page.goto(f"http://{address_path.read_text()}/")
     await page.get_by_role("link", name="Export or import a bundle").click()
     await page.wait_for_url("**/bundles")
+
+
+async def test_driver_reads_the_reports_in_arabic(start_federation, open_page):
+    federation = start_federation(["hq", "west"])
+    amina = federation.add_user("hq", "amina")
+    amina.send_message("operations", "in the bundle")
+    page = await open_page(amina, **PHONE, locale="ar-SD")
+    await open_bundle_page(page, amina)
+    await page.route("**/bundle?*", lambda route: route.abort(), times=1)
+    await page.locator("#export button").click()
+    await expect(page.locator("output")).to_contain_text("لم يردّ خادم المخيم")
+    async with page.expect_download() as download:
+        await page.locator("#export button").click()
+    await expect(page.locator("output")).to_contain_text("الرسائل والسجلات")
+    await page.locator("[name=bundle]").set_input_files(await (await download.value).path())
+    await page.locator("#import button").click()
+    await expect(page.locator("output")).to_contain_text("هذه الحزمة لمخيم \u2068west\u2069")
 
 
 async def test_bundle_is_downloaded_and_uploaded(start_federation, open_page, tmp_path):

@@ -142,3 +142,14 @@ async def test_failed_and_late_replies_leave_the_true_state(start_federation, op
     await outdated_status.release()
     await next_status.wait_until_fetched()
     assert await attachment.get_attribute("data-state") == "remote"
+
+
+async def test_cancel_ends_a_slow_upload(colleagues, open_page):
+    page = await open_operations(open_page, colleagues[0])
+    await choose_file(page, "IMG_1.png", build_png())
+    await page.route(UPLOAD, lambda _route: None)
+    async with page.expect_request(UPLOAD):
+        await page.locator("dialog .primary").click()
+    # The upload's own timeout is later.
+    async with page.expect_event("requestfailed", lambda request: UPLOAD.search(request.url), timeout=120_000):
+        await click_button(page, "Cancel")

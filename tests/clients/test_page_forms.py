@@ -235,3 +235,67 @@ async def test_administrator_defines_changes_and_closes_a_form(coordinator, coll
     client = await open_matrix_client(colleagues[1])
     bodies = await client.sync_until(lambda: len(client.received) == 3 and [event.body for _, event in client.received])
     assert bodies[0].startswith("Nouveau formulaire : État des routes\nRoute de l'est\n")
+
+
+async def test_definition_and_note_outlast_a_closed_dialog_and_a_reload(coordinator, open_page):
+    post_template(coordinator, "supply-request")
+    coordinator.call_api(f"{REQUESTS_PATH}/records", {"values": {"item": "tents", "quantity": 10, "needed": "today"}})
+    page = await open_forms(open_page, coordinator)
+
+    async def reopen_forms():
+        await page.keyboard.press("Escape")
+        await page.reload()
+        await page.locator("#show-forms").click()
+
+    for is_restored in [False, True]:
+        await click_button(page, "Answers")
+        await click_button(page, "Change state")
+        if not is_restored:
+            await page.locator("[name=note]").fill("Truck 4")
+        await expect(page.locator("[name=note]")).to_have_value("Truck 4")
+        await reopen_forms()
+
+    await page.locator("#new-form").click()
+    await click_button(page, "Empty form")
+    await page.locator("#form-title input").fill("Roads")
+    await page.locator("#form-fields [data-key=en]").fill("Bridges")
+    await page.locator("#form-fields select").select_option("text")
+    await reopen_forms()
+    await page.locator("#new-form").click()
+    await expect(page.locator("#draft-notice")).to_contain_text("have not been published")
+    await page.locator("#post-form").click()
+    await expect(page.locator("#forms-dialog .record")).to_have_count(2)
+    [field] = coordinator.call_api("rooms/reports/forms/roads")["fields"]
+    assert (field["name"], field["type"]) == ("bridges", "text")
+
+    await page.locator("#new-form").click()
+    await click_button(page, "Empty form")
+    await page.locator("#form-title input").fill("Wells")
+    await reopen_forms()
+    await page.locator("#new-form").click()
+    await click_button(page, "Discard them")
+    await reopen_forms()
+    await page.locator("#new-form").click()
+    await expect(page.locator("#templates")).to_be_visible()
+
+
+async def test_request_that_is_withdrawn_during_its_dispatch_stays_with_a_notice(start_federation, open_page):
+    federation = start_federation(["hq", "north"])
+    amina, omar = federation.add_user("hq", "amina"), federation.add_user("north", "omar")
+    create_reports_room(amina, omar)
+    post_template(amina, "supply-request")
+    wait_until(lambda: omar.call_api("forms")["forms"])
+    values = {"item": "tents", "quantity": 10, "needed": "today"}
+    path = f"{REQUESTS_PATH}/records/{omar.call_api(f'{REQUESTS_PATH}/records', {'values': values})['record']}"
+    wait_until(lambda: amina.call_api(f"{REQUESTS_PATH}/records")["records"])
+    federation.stop_server("north")
+    amina.call_api(f"{path}/states", {"state": "dispatched"})
+    federation.stop_server("hq")
+    federation.start_server("north")
+    omar.call_api(path, method="DELETE")
+    federation.start_server("hq")
+    page = await open_forms(open_page, omar)
+    await click_button(page, "Answers")
+    await expect(page.locator("#records .withdrawn")).to_contain_text("before it knew of the state")
+    await expect(page.locator("#records .badge")).to_have_text("Dispatched")
+    await expect(page.locator("#records footer button")).to_have_text(["Change state"])

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, StatusCode, Version, header};
+use axum::http::{HeaderMap, StatusCode, Version};
 use axum::response::IntoResponse;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -24,7 +24,7 @@ use crate::service::forms::{
 };
 use crate::service::{Error, Result, Service, Session};
 use crate::spreadsheet::Delimiter;
-use crate::web::LANGUAGES;
+use crate::web::choose_language;
 
 const DEFAULT_PERIOD_COUNT: u32 = 90;
 const DEFAULT_RECORD_COUNT: u32 = 50;
@@ -83,12 +83,6 @@ impl FromRequestParts<Arc<Service>> for FormAccess {
         let Path(FormPath { room, form }) = Path::from_request_parts(parts, service).await?;
         service.forms.open_form(&session, &room, &form).await
     }
-}
-
-/// Returns the language of the text that announces a change of a form.
-fn choose_language(headers: &HeaderMap) -> &'static str {
-    let accepted = headers.get(header::ACCEPT_LANGUAGE).and_then(|value| value.to_str().ok()).unwrap_or_default();
-    LANGUAGES.into_iter().find(|language| accepted.starts_with(language)).unwrap_or(LANGUAGES[0])
 }
 
 fn check_limit(limit: u32) -> Result<u32> {

@@ -5,7 +5,7 @@ mod translations;
 use axum::Router;
 use axum::http::header;
 use axum::routing::get;
-pub(crate) use translations::{LANGUAGES, format_text};
+pub(crate) use translations::{LANGUAGES, choose_language, format_text, get_direction};
 
 /// The page loads only its own files, and only the literal templates of lit-html become markup.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src 'self' blob:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::LazyLock;
 
+use axum::http::{HeaderMap, header};
 use serde_json::Value;
 
 use super::ASSETS;
@@ -18,6 +19,18 @@ static STRINGS: LazyLock<HashMap<&str, Value>> = LazyLock::new(|| {
     };
     ASSETS.iter().filter_map(parse_asset).collect()
 });
+
+/// Returns the first language in `Accept-Language` that the page has. Browsers list them in order of preference.
+pub(crate) fn choose_language(headers: &HeaderMap) -> &'static str {
+    let accepted = headers.get(header::ACCEPT_LANGUAGE).and_then(|value| value.to_str().ok()).unwrap_or_default();
+    let mut codes = accepted.split(',').filter_map(|tag| tag.trim().split(['-', ';']).next());
+    codes.find_map(|code| LANGUAGES.into_iter().find(|language| *language == code)).unwrap_or(LANGUAGES[0])
+}
+
+/// Returns the value of the attribute `dir`.
+pub(crate) fn get_direction(language: &str) -> &'static str {
+    if language == RIGHT_TO_LEFT_LANGUAGE { "rtl" } else { "ltr" }
+}
 
 /// Returns the string `key`, which has no plural forms, with each `{name}` replaced by that one of `parameters`.
 pub(crate) fn format_text(language: &str, key: &str, parameters: &[(&str, &str)]) -> String {

@@ -13,6 +13,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::TryStreamExt;
 use maud::{DOCTYPE, PreEscaped, html};
+use percent_encoding::{CONTROLS, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 use thicket_core::{BundleError, MAX_BUNDLE_BYTES};
 use tokio_util::io::{ReaderStream, StreamReader, SyncIoBridge};
@@ -21,8 +22,9 @@ use transfer::Transfer;
 use super::HttpResult;
 use crate::ServerContext;
 use crate::mutex::lock_mutex;
+use crate::web::{choose_language, format_text, get_direction};
 
-/// The response header of an export that describes its content.
+/// The response header of an export that describes its content. Characters outside ASCII are percent-encoded.
 pub const SUMMARY_HEADER: &str = "thicket-summary";
 const PAGE_POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; script-src 'self'; connect-src 'self'";
 
@@ -37,7 +39,8 @@ pub struct BundleProgress {
 #[derive(Clone)]
 struct Bundles {
     context: ServerContext,
-    /// `Some` while a [`Transfer`] exists. Only one does at a time, which bounds their memory and temporary files.
+    /// `Some` while a [`Transfer`] exists. Only one does at a time, which bounds their memory and temporary files. Its
+    /// `phase` is the key of a string of the page.
     progress: Arc<Mutex<Option<BundleProgress>>>,
 }
 
@@ -57,99 +60,120 @@ pub(super) fn build_router<S>(context: ServerContext) -> Router<S> {
         .route("/bundles.js", get(async move || script))
         // A browser sends no `PUT` for a page of another origin.
         .route("/bundle", get(get_bundle).put(put_bundle))
-        .route("/bundle/progress", get(async |State(state): State<Bundles>| Json(lock_mutex(&state.progress).clone())))
+        .route("/bundle/progress", get(get_progress))
         .with_state(Bundles { context, progress: Arc::default() })
 }
 
-async fn get_page(State(Bundles { context, .. }): State<Bundles>) -> impl IntoResponse {
-    let (roster, name) = (context.node.get_roster(), &context.config.name);
+async fn get_progress(State(state): State<Bundles>, headers: HeaderMap) -> Json<Option<BundleProgress>> {
+    let progress = lock_mutex(&state.progress).clone();
+    let format_phase = |key: &str| format_text(choose_language(&headers), key, &[]);
+    Json(progress.map(|progress| BundleProgress { phase: format_phase(&progress.phase), ..progress }))
+}
+
+async fn get_page(State(Bundles { context, .. }): State<Bundles>, headers: HeaderMap) -> impl IntoResponse {
+    let (roster, name, language) = (context.node.get_roster(), &context.config.name, choose_language(&headers));
+    let get_text = |key| format_text(language, key, &[("camp", name)]);
     let page = html! {
         (DOCTYPE)
-        html lang="en" {
+        html lang=(language) dir=(get_direction(language)) {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                title { (name) " bundles" }
+                title { (get_text("bundle.title")) }
                 style { (PreEscaped(include_str!("../page.css"))) }
                 script type="module" src="bundles.js" {}
             }
             body {
-                h1 { "Bundles at " (name) }
-                p { "A bundle is a file with messages for one camp. Only that camp can read it. " a href="./" { "Status" } }
-                h2 { "Take messages to another camp" }
+                h1 { (get_text("bundle.title")) }
+                p { (get_text("bundle.introduction")) a href="./" { (get_text("bundle.status")) } }
+                h2 { (get_text("bundle.export_title")) }
                 form #export {
-                    p { label { "Camp " select name="for" required {
+                    p { label { (get_text("user.camp")) select name="for" required {
                         @for entry in roster.servers.iter().filter(|entry| !entry.retired && entry.name != *name) {
                             option value=(entry.name) { (entry.name) }
                         }
                     } } }
-                    p { label { input type="checkbox" name="all" value="true"; " Include what it has acknowledged" } }
-                    button { "Download bundle" }
+                    p { label { input type="checkbox" name="all" value="true"; (get_text("bundle.include_all")) } }
+                    button { (get_text("bundle.download")) }
                 }
-                h2 { "Bring messages to " (name) }
+                h2 { (get_text("bundle.import_title")) }
                 form #import {
-                    p { label { "Bundle " input type="file" name="bundle" required; } }
-                    button { "Upload bundle" }
+                    p { label { (get_text("bundle.file")) input type="file" name="bundle" required; } }
+                    button { (get_text("bundle.upload")) }
                 }
-                p { progress hidden aria-label="Progress" {} }
-                output {}
+                p { progress hidden aria-label=(get_text("bundle.progress")) {} }
+                output data-failed=(get_text("bundle.failed")) data-no-answer=(get_text("error.no_answer")) {}
             }
         }
     };
     ([(header::CONTENT_SECURITY_POLICY, PAGE_POLICY)], Html(page.into_string()))
 }
 
-fn describe_error(context: &ServerContext, error: &anyhow::Error) -> (StatusCode, String) {
-    match error.downcast_ref() {
-        Some(&BundleError::Misaddressed(recipient)) => {
+/// Translates the errors that a driver can correct. The others are for the operator.
+fn describe_error(context: &ServerContext, language: &str, error: &anyhow::Error) -> (StatusCode, String) {
+    use BundleError::*;
+    let (status, text) = match error.downcast_ref() {
+        Some(&Misaddressed(recipient)) => {
             let recipient = context.node.get_roster().get_server_name(recipient);
-            (StatusCode::BAD_REQUEST, format!("the bundle is for {recipient:?}, not for {:?}\n", context.config.name))
+            let parameters = [("recipient", &*recipient), ("camp", &context.config.name)];
+            (StatusCode::BAD_REQUEST, format_text(language, "bundle.misaddressed", &parameters))
         }
-        Some(BundleError::Oversized) => (StatusCode::PAYLOAD_TOO_LARGE, format!("{error}\n")),
-        Some(BundleError::Io(_) | BundleError::Storage(_)) | None => {
-            (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}\n"))
+        Some(NotBundle) => (StatusCode::BAD_REQUEST, format_text(language, "bundle.not_bundle", &[])),
+        Some(Truncated(_) | Altered(_) | TrailingData(_)) => {
+            (StatusCode::BAD_REQUEST, format!("{}\n{error}", format_text(language, "bundle.damaged", &[])))
         }
-        Some(_) => (StatusCode::BAD_REQUEST, format!("{error}\n")),
-    }
+        Some(Oversized) => (StatusCode::PAYLOAD_TOO_LARGE, error.to_string()),
+        Some(Io(_) | Storage(_)) | None => (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}")),
+        Some(_) => (StatusCode::BAD_REQUEST, error.to_string()),
+    };
+    (status, text + "\n")
 }
 
 /// The transfer finishes even if the client disconnects.
 async fn run_transfer<T: Send + 'static>(
     state: &Bundles,
+    language: &str,
     operation: impl FnOnce(&Transfer) -> anyhow::Result<T> + Send + 'static,
 ) -> HttpResult<T> {
     let transfer = Transfer::begin(state.clone())
-        .ok_or_else(|| (StatusCode::CONFLICT, "another bundle is being exported or imported\n".to_owned()))?;
+        .ok_or_else(|| (StatusCode::CONFLICT, format_text(language, "bundle.busy", &[]) + "\n"))?;
     let result = tokio::task::spawn_blocking(move || operation(&transfer)).await;
-    result.unwrap_or_else(|error| Err(error.into())).map_err(|error| describe_error(&state.context, &error))
+    result.unwrap_or_else(|error| Err(error.into())).map_err(|error| describe_error(&state.context, language, &error))
 }
 
-async fn get_bundle(State(state): State<Bundles>, Query(query): Query<ExportQuery>) -> HttpResult<impl IntoResponse> {
+async fn get_bundle(
+    State(state): State<Bundles>,
+    Query(query): Query<ExportQuery>,
+    headers: HeaderMap,
+) -> HttpResult<impl IntoResponse> {
+    let language = choose_language(&headers);
     let recipient = state.context.node.get_roster().find_server(&query.recipient);
     let recipient = recipient
         .ok_or_else(|| (StatusCode::BAD_REQUEST, format!("camp {:?} is not in the roster\n", query.recipient)))?;
-    let (file, summary) = run_transfer(&state, move |transfer| transfer.export_bundle(recipient, query.all)).await?;
-    let mut description = format!("{} messages and records, {} bytes", summary.message_count, summary.byte_count);
+    let (file, summary) =
+        run_transfer(&state, language, move |transfer| transfer.export_bundle(recipient, query.all)).await?;
+    let counts = [("number", &*summary.message_count.to_string()), ("bytes", &summary.byte_count.to_string())];
+    let mut description = format_text(language, "bundle.export_summary", &counts);
     if summary.unknown_count > 0 {
-        description += &format!(
-            ". This server lacks {} messages that may be for that camp, which holds any later ones of the same origins until it has those",
-            summary.unknown_count
-        );
+        description += ". ";
+        description += &format_text(language, "bundle.lacking", &[("number", &summary.unknown_count.to_string())]);
     }
     let headers = [
         (header::CONTENT_TYPE, "application/octet-stream".to_owned()),
         (header::CONTENT_LENGTH, summary.byte_count.to_string()),
         (header::CACHE_CONTROL, "no-store".to_owned()),
-        (HeaderName::from_static(SUMMARY_HEADER), description),
+        (HeaderName::from_static(SUMMARY_HEADER), utf8_percent_encode(&description, CONTROLS).to_string()),
     ];
     Ok((headers, Body::from_stream(ReaderStream::new(tokio::fs::File::from_std(file)))))
 }
 
 async fn put_bundle(State(state): State<Bundles>, headers: HeaderMap, body: Body) -> HttpResult<String> {
+    let language = choose_language(&headers);
     let byte_count = headers.get(header::CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
     if byte_count > Some(MAX_BUNDLE_BYTES) {
-        return Err(describe_error(&state.context, &BundleError::Oversized.into()));
+        return Err(describe_error(&state.context, language, &BundleError::Oversized.into()));
     }
     let upload = SyncIoBridge::new(StreamReader::new(body.into_data_stream().map_err(std::io::Error::other)));
-    run_transfer(&state, move |transfer| transfer.import_bundle(upload, byte_count.unwrap_or(0))).await
+    run_transfer(&state, language, move |transfer| transfer.import_bundle(upload, byte_count.unwrap_or(0), language))
+        .await
 }

@@ -1,6 +1,5 @@
 //! Runs one export or import on a blocking thread. The node handles a bounded part at a time, and a temporary file holds the rest.
 
-use std::fmt::Write as _;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, Write};
 use std::time::Duration;
@@ -14,6 +13,7 @@ use tokio::runtime::Handle;
 use super::{BundleProgress, Bundles};
 use crate::driver::SqliteNode;
 use crate::mutex::lock_mutex;
+use crate::web::format_text;
 
 const HEADER_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -45,7 +45,7 @@ impl Transfer {
         if progress.is_some() {
             return None;
         }
-        *progress = Some(BundleProgress { phase: "starting".to_owned(), done_count: 0, total_count: 0 });
+        *progress = Some(BundleProgress { phase: "bundle.starting".to_owned(), done_count: 0, total_count: 0 });
         drop(progress);
         Some(Self(state))
     }
@@ -70,16 +70,14 @@ impl Transfer {
     pub fn export_bundle(&self, recipient: ServerId, includes_acknowledged: bool) -> Result<(File, ExportSummary)> {
         let mut export = loop {
             match self.call_node(move |node, now| node.begin_bundle_export(now, recipient, includes_acknowledged))? {
-                Err(BundleError::MissingHeader) => {
-                    self.set_progress("waiting for the neighbours after a start", (0, 0))
-                }
+                Err(BundleError::MissingHeader) => self.set_progress("bundle.waiting", (0, 0)),
                 result => break result?,
             }
             std::thread::sleep(HEADER_POLL_INTERVAL);
         };
         let mut file = self.create_temporary_file()?;
         loop {
-            self.set_progress("exporting", export.get_progress());
+            self.set_progress("bundle.exporting", export.get_progress());
             let result;
             (result, export) = self.call_node(|node, now| (node.export_bundle_part(now, &mut export), export))?;
             let Some(bytes) = result? else { break };
@@ -93,13 +91,13 @@ impl Transfer {
     fn verify_bundle(&self, keys: BundleKeys, input: impl Read, expected_bytes: u64) -> Result<u64, BundleError> {
         let mut reader = BundleReader::open(keys, input)?;
         while reader.read_part()?.is_some() {
-            self.set_progress("verifying", (reader.get_offset(), expected_bytes));
+            self.set_progress("bundle.verifying", (reader.get_offset(), expected_bytes));
         }
         Ok(reader.get_offset())
     }
 
-    /// Imports nothing unless all of `upload` is valid. Returns the report for the operator.
-    pub fn import_bundle(&self, mut upload: impl Read, expected_bytes: u64) -> Result<String> {
+    /// Imports nothing unless all of `upload` is valid. Returns the report in `language`.
+    pub fn import_bundle(&self, mut upload: impl Read, expected_bytes: u64, language: &str) -> Result<String> {
         let (keys, mut file) = (self.call_node(|node, _| node.get_bundle_keys())?, self.create_temporary_file()?);
         let result =
             self.verify_bundle(keys.clone(), CopyingReader { input: &mut upload, copy: &file }, expected_bytes);
@@ -109,26 +107,27 @@ impl Transfer {
         file.rewind()?;
         let (mut reader, mut import) = (BundleReader::open(keys, BufReader::new(file))?, BundleImport::default());
         while let Some(part) = reader.read_part()? {
-            self.set_progress("importing", (reader.get_offset(), byte_count));
+            self.set_progress("bundle.importing", (reader.get_offset(), byte_count));
             let result = self.call_node(|node, now| node.import_bundle_part(now, &mut import, part).map(|()| import));
             import = result.and_then(|result| Ok(result?)).context("the import has stopped; it can be repeated")?;
         }
         let (roster, BundleImport { new_count, duplicate_count, .. }) = (self.0.context.node.get_roster(), import);
         let exporter = roster.get_server_name(reader.get_exporter());
         tracing::info!(exporter, new_count, duplicate_count, "imported a bundle");
-        let mut report = format!(
-            "imported {new_count} new messages and records from {exporter}; {duplicate_count} were stored already\n"
+        let format_line = |key, parameters: &[(&str, &str)]| format_text(language, key, parameters) + "\n";
+        let (number, duplicates) = (new_count.to_string(), duplicate_count.to_string());
+        let mut report = format_line(
+            "bundle.import_summary",
+            &[("number", &number), ("camp", &exporter), ("duplicates", &duplicates)],
         );
         let held_origins = self.call_node(|node, now| node.list_held_origins(now))??;
         for &HeldOrigin { origin, held_count, missing_count } in &held_origins {
-            let origin = roster.get_server_name(origin);
-            writeln!(
-                report,
-                "{held_count} messages of {origin} stay held, because up to {missing_count} others are missing"
-            )?;
+            let (camp, number, missing) =
+                (roster.get_server_name(origin), held_count.to_string(), missing_count.to_string());
+            report += &format_line("bundle.held", &[("number", &number), ("camp", &camp), ("missing", &missing)]);
         }
         if !held_origins.is_empty() {
-            report += "A link releases them, or a bundle from their origin that includes what was acknowledged.\n";
+            report += &format_line("bundle.held_hint", &[]);
         }
         Ok(report)
     }

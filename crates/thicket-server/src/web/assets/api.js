@@ -52,10 +52,10 @@ async function sendRequest(path, options) {
  * @param {string} path Relative to `/v1/`.
  * @param {object} [body] A `Blob` is sent as it is, and anything else as JSON.
  * @param {Record<string, string>} [headers]
+ * @param {AbortController} [controller] Aborts the request.
  * @returns {Promise<any>}
  */
-export async function callApi(method, path, body, headers) {
-  const controller = new AbortController();
+export async function callApi(method, path, body, headers, controller = new AbortController()) {
   const timer = setTimeout(() => controller.abort(), body instanceof Blob ? UPLOAD_TIMEOUT_MS : TIMEOUT_MS);
   if (method === "GET") readControllers.add(controller);
   try {

@@ -309,6 +309,7 @@ interface FormPeriod {
 interface FormRecord extends FormAnswer {
   record: string;
   state: string | null;
+  withdrawn: boolean;
   changes: {
     state: string;
     note: string;

@@ -5,13 +5,18 @@ const POLL_INTERVAL_MS = 500;
 const progress = /** @type {HTMLProgressElement} */ (document.querySelector("progress"));
 const output = /** @type {HTMLOutputElement} */ (document.querySelector("output"));
 
+/** @returns {never} */
+function throwNoAnswer() {
+  throw new Error(output.dataset.noAnswer);
+}
+
 /**
  * Throws the server's explanation unless the request succeeds.
  * @param {string} url
  * @param {RequestInit} [options]
  */
 async function fetchResponse(url, options) {
-  const response = await fetch(url, options);
+  const response = await fetch(url, options).catch(throwNoAnswer);
   if (!response.ok) throw new Error(await response.text());
   return response;
 }
@@ -40,12 +45,15 @@ function handleSubmissions(formId, transferBundle) {
     progress.removeAttribute("value");
     progress.hidden = false;
     output.value = "";
-    const report = await transferBundle(new FormData(form)).catch((error) => `Failed: ${error.message}`);
+    const report = await transferBundle(new FormData(form)).catch(
+      (error) => `${output.dataset.failed} ${error.message}`,
+    );
     clearInterval(timer);
     controller.abort();
     buttons.forEach((button) => (button.disabled = false));
     progress.hidden = true;
     output.value = report;
+    output.scrollIntoView({ block: "nearest" });
   });
 }
 
@@ -56,12 +64,12 @@ handleSubmissions("export", async (fields) => {
   const link = document.querySelector("a[download]") ?? document.body.appendChild(document.createElement("a"));
   URL.revokeObjectURL(link.getAttribute("href") ?? "");
   const fileName = `for-${recipient}-${new Date().toISOString().slice(0, 19).replaceAll(":", "")}.bundle`;
-  link.setAttribute("href", URL.createObjectURL(await response.blob()));
+  link.setAttribute("href", URL.createObjectURL(await response.blob().catch(throwNoAnswer)));
   link.setAttribute("download", fileName);
   link.dispatchEvent(new MouseEvent("click"));
-  return `${fileName} has ${response.headers.get("thicket-summary")}`;
+  return `${fileName}\n${decodeURIComponent(response.headers.get("thicket-summary") ?? "")}`;
 });
 
 handleSubmissions("import", async (fields) => {
-  return (await fetchResponse("bundle", { method: "PUT", body: fields.get("bundle") })).text();
+  return (await fetchResponse("bundle", { method: "PUT", body: fields.get("bundle") })).text().catch(throwNoAnswer);
 });

@@ -108,8 +108,9 @@ export function findSizeError(file, hasPhotoSignature) {
  * @param {File} file
  * @param {Record<string, string>} query
  * @param {string} idempotencyKey
+ * @param {AbortController} controller
  */
-export function uploadFile(room, file, query, idempotencyKey) {
+export function uploadFile(room, file, query, idempotencyKey, controller) {
   const path = `${getRoomPath(room.room)}/files?${new URLSearchParams({ ...query, name: file.name })}`;
-  return callApi("POST", path, file, { "Idempotency-Key": idempotencyKey, "Idempotency-Mode": "new" });
+  return callApi("POST", path, file, { "Idempotency-Key": idempotencyKey, "Idempotency-Mode": "new" }, controller);
 }

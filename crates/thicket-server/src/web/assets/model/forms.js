@@ -63,7 +63,32 @@ export function getInputText(answer, { name }) {
   return Array.isArray(value) ? value.map((degrees) => degrees.toFixed(5)).join(", ") : String(value);
 }
 
-/** What the user has typed for one period or record. It is kept, across reloads too, until the server has saved it. */
+/**
+ * Input that is kept across closed dialogs and reloads, until it is removed or its user signs out.
+ * @template T
+ */
+export class StoredInput {
+  /** @param {...(string | number)} keyParts */
+  constructor(...keyParts) {
+    this.key = [DRAFT_KEY_PREFIX + formatAddress(store.identity), ...keyParts].join(" ");
+  }
+
+  /** @returns {T | null} */
+  load() {
+    return JSON.parse(localStorage.getItem(this.key) ?? "null");
+  }
+
+  /** @param {T} value */
+  save(value) {
+    if (isSessionCurrent()) localStorage.setItem(this.key, JSON.stringify(value));
+  }
+
+  remove() {
+    localStorage.removeItem(this.key);
+  }
+}
+
+/** What the user has typed for one period or record. It is kept until the server has saved it. */
 export class AnswerDraft {
   /**
    * @param {Form} form
@@ -72,28 +97,19 @@ export class AnswerDraft {
   constructor(form, target) {
     this.form = form;
     this.target = target;
-    // A changed form may give a field another meaning.
-    this.key = `${DRAFT_KEY_PREFIX}${formatAddress(store.identity)} ${form.room} ${form.version} ${target}`;
-    this.attemptKey = `${DRAFT_KEY_PREFIX}${formatAddress(store.identity)} ${form.room} ${form.name} attempt`;
-  }
-
-  /** @returns {Record<string, string> | null} */
-  loadValues() {
-    return JSON.parse(localStorage.getItem(this.key) ?? "null");
-  }
-
-  /** @param {Record<string, string>} values */
-  storeValues(values) {
-    if (isSessionCurrent()) localStorage.setItem(this.key, JSON.stringify(values));
+    /** @type {StoredInput<Record<string, string>>} A changed form may give a field another meaning. */
+    this.values = new StoredInput(form.room, form.version, target);
+    /** @type {StoredInput<{body: object, idempotencyKey: string}>} */
+    this.attempt = new StoredInput(form.room, form.name, "attempt");
   }
 
   discard() {
-    [this.key, this.attemptKey].forEach((key) => localStorage.removeItem(key));
+    [this.values, this.attempt].forEach((input) => input.remove());
   }
 
   /** Whether the server may have saved a new record without the page having learned of it. */
   get hasUnansweredAttempt() {
-    return this.target === "records" && localStorage.getItem(this.attemptKey) !== null;
+    return this.target === "records" && this.attempt.load() !== null;
   }
 
   /**
@@ -102,17 +118,16 @@ export class AnswerDraft {
    */
   async addRecord(body) {
     const path = `${getFormPath(this.form)}/records`;
-    const earlier = JSON.parse(localStorage.getItem(this.attemptKey) ?? "null");
-    const attempt = earlier ?? { body, idempotencyKey: createIdempotencyKey() };
+    const attempt = this.attempt.load() ?? { body, idempotencyKey: createIdempotencyKey() };
     const isChanged = JSON.stringify(attempt.body) !== JSON.stringify(body);
-    if (isSessionCurrent()) localStorage.setItem(this.attemptKey, JSON.stringify(attempt));
+    this.attempt.save(attempt);
     let record;
     try {
       ({ record } = await callApi("POST", path, attempt.body, { "Idempotency-Key": attempt.idempotencyKey }));
     } catch (error) {
       // The server looks the key up before it gives one of these refusals.
       const isRefused = error instanceof ApiError && ["invalid_request", "busy", "conflict"].includes(error.code);
-      if (isRefused) localStorage.removeItem(this.attemptKey);
+      if (isRefused) this.attempt.remove();
       if (!isRefused || !isChanged) throw error;
       await this.addRecord(body);
       return;
@@ -125,9 +140,9 @@ export class AnswerDraft {
     const body = { version: this.form.version, values };
     if (this.target === "records") {
       await this.addRecord(body);
-      localStorage.removeItem(this.attemptKey);
+      this.attempt.remove();
     } else await callApi("PUT", `${getFormPath(this.form)}/${this.target}`, body);
-    localStorage.removeItem(this.key);
+    this.values.remove();
     refreshForms();
   }
 }

@@ -1,13 +1,15 @@
 // The page's one modal dialog.
 
 import { html, keyed, nothing } from "../libraries.js";
-import { isActionRunning, requestRender, runAction } from "../model/store.js";
+import { isActionRunning, requestRender, runAction, store } from "../model/store.js";
 import { getText } from "../strings.js";
 import { handleSubmit, renderError } from "./common.js";
 
 let openedCount = 0;
 /** @type {Dialog | undefined} */
 let current;
+/** @type {string | undefined} The failure that the dialog had at the last render. */
+let shownError;
 
 export class Dialog {
   actionName = `dialog ${++openedCount}`;
@@ -91,6 +93,11 @@ export function renderDialog() {
 export function showDialog() {
   const element = document.querySelector("dialog");
   if (element && !element.open) element.showModal();
+  // On a phone, a new failure would otherwise appear below the visible part of the dialog.
+  const error = current && store.actions.get(current.actionName)?.error;
+  const notices = error && error !== shownError ? document.querySelectorAll("dialog .error") : [];
+  [...notices].find((notice) => notice.textContent === error)?.scrollIntoView({ block: "nearest" });
+  shownError = error;
 }
 
 /**

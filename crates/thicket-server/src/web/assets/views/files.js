@@ -118,7 +118,13 @@ async function openUploadDialog(room, file, isUrgent) {
   const sizeError = model.findSizeError(file, isPhoto);
   if (sizeError) throw sizeError;
   const previewUrl = isPhoto ? URL.createObjectURL(file) : "";
-  const [dialog, key] = [new Dialog("upload-dialog", () => URL.revokeObjectURL(previewUrl)), createIdempotencyKey()];
+  /** @type {AbortController | undefined} That of the last attempt. */
+  let controller;
+  const handleClose = () => {
+    URL.revokeObjectURL(previewUrl);
+    controller?.abort();
+  };
+  const [dialog, key] = [new Dialog("upload-dialog", handleClose), createIdempotencyKey()];
   const fields = html`${isPhoto ? html`<img src=${previewUrl} alt="" />` : html`<p><bdi>${file.name}</bdi></p>`}
     <label>
       ${getText("file.caption")}
@@ -128,7 +134,8 @@ async function openUploadDialog(room, file, isUrgent) {
     <p class="muted">${getText(isPhoto ? "file.photo_hint" : "file.file_hint")}</p>`;
   const sendFile = async (/** @type {Record<string, string>} */ values) => {
     const query = { ...values, caption: values.caption.trim(), priority: isUrgent ? "urgent" : "normal" };
-    await model.uploadFile(room, file, query, key).catch((error) => {
+    controller = new AbortController();
+    await model.uploadFile(room, file, query, key, controller).catch((error) => {
       // An earlier attempt with another caption or size was saved, and its reply was lost.
       throw error instanceof ApiError && error.reason === "key_reused"
         ? new Error(getText("file.already_sent"))

@@ -6,7 +6,15 @@ import { AnswerDraft, getFormPath, getInputText, refreshForms, selectLabel } fro
 import { isActionRunning, requestRender, store } from "../../model/store.js";
 import { formatTime, getText } from "../../strings.js";
 import { handleSubmit, readFields, renderError } from "../common.js";
-import { createDialog, LiveReply, renderHeading, renderLabel, renderNotice, renderPeriodNavigation } from "./common.js";
+import {
+  createDialog,
+  LiveReply,
+  renderDraftNotice,
+  renderHeading,
+  renderLabel,
+  renderNotice,
+  renderPeriodNavigation,
+} from "./common.js";
 
 /** An input's name has this prefix, so that no field can hide a property of the form element. */
 const INPUT_PREFIX = "field.";
@@ -63,7 +71,7 @@ class AnswerEditor {
     this.draft = draft;
     this.handleSaved = handleSaved;
     this.savedValues = Object.fromEntries(draft.form.fields.map((field) => [field.name, getInputText(answer, field)]));
-    this.initialValues = draft.loadValues() ?? this.savedValues;
+    this.initialValues = draft.values.load() ?? this.savedValues;
   }
 
   /** @param {Record<string, string>} inputs */
@@ -108,16 +116,16 @@ class AnswerEditor {
       queueMicrotask(() => document.getElementsByName(INPUT_PREFIX + this.fieldError?.field)[0]?.focus());
     }
     const storeDraft = (/** @type {{currentTarget: HTMLFormElement}} */ event) =>
-      draft.storeValues(this.selectValues(readFields(event.currentTarget)));
+      draft.values.save(this.selectValues(readFields(event.currentTarget)));
     const discardDraft = () => {
       draft.discard();
       this.initialValues = { ...this.savedValues };
       requestRender();
     };
-    const draftNotice = html`<p id="draft-notice" class="gap">
-      ${getText(draft.hasUnansweredAttempt ? "form.unanswered_draft" : "form.draft")}
-      <button type="button" class="link" @click=${discardDraft}>${getText("form.discard")}</button>
-    </p>`;
+    const draftNotice = renderDraftNotice(
+      draft.hasUnansweredAttempt ? "form.unanswered_draft" : "form.draft",
+      discardDraft,
+    );
     const isDraftRestored = JSON.stringify(this.initialValues) !== JSON.stringify(this.savedValues);
     const element = html`<form
       @input=${storeDraft}
@@ -194,7 +202,7 @@ export function openPeriodDialog(form, firstPeriod, handleDone) {
     return html`${renderPeriodNavigation(form, value, selectPeriod)}
     ${answer ? html`<p id="own-answer">${describeAnswer(answer)}<br /><small>${getText("form.replaces")}</small></p>` : nothing}
     ${renderNotice(isReminded, getText("form.lacked_answer", { time: formatTime(remindedAtMs) }))}
-    ${editor.render(answer && renderWithdrawalButton(dialog, `${getFormPath(form)}/${target}`, handleDone))}`;
+    ${editor.render(answer && !form.closed ? renderWithdrawalButton(dialog, `${getFormPath(form)}/${target}`, handleDone) : nothing)}`;
   };
   dialog.open(() => html`${renderHeading(dialog, renderLabel(form.title))} ${reply.render(renderPeriod)}`);
   selectPeriod(firstPeriod);

@@ -158,6 +158,17 @@ export function renderNotice(isShown, text) {
 }
 
 /**
+ * @param {StringKey} text
+ * @param {() => void} discardDraft
+ */
+export function renderDraftNotice(text, discardDraft) {
+  return html`<p id="draft-notice" class="gap">
+    ${getText(text)}
+    <button type="button" class="link" @click=${discardDraft}>${getText("form.discard")}</button>
+  </p>`;
+}
+
+/**
  * @param {Dialog} dialog
  * @param {Form} form
  */

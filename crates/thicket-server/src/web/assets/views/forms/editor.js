@@ -2,11 +2,11 @@
 
 import { ApiError, callApi, getRoomPath } from "../../api.js";
 import { html, keyed, nothing, repeat } from "../../libraries.js";
-import { listForms, loadForms, selectLabel } from "../../model/forms.js";
+import { listForms, loadForms, selectLabel, StoredInput } from "../../model/forms.js";
 import { formatAddress, isActionRunning, requestRender, store } from "../../model/store.js";
 import { getText, language, LANGUAGE_NAMES } from "../../strings.js";
 import { handleSubmit, renderError } from "../common.js";
-import { createDialog, LiveReply, renderHeading, renderLabel } from "./common.js";
+import { createDialog, LiveReply, renderDraftNotice, renderHeading, renderLabel } from "./common.js";
 
 const PERIOD_HOURS = [1, 2, 3, 4, 6, 8, 12, 24, 168];
 const FIELD_TYPES = /** @type {const} */ (["count", "choice", "text", "position"]);
@@ -106,6 +106,18 @@ class FormEditor {
     const entries = [...source.fields, ...source.fields.flatMap((field) => field.choices), ...source.states];
     const labels = [source.title, ...entries.map((entry) => entry.label)];
     this.languages = new Set([language, ...labels.flatMap(Object.keys)]);
+    this.draftText = JSON.stringify(this.getDraft());
+  }
+
+  /** Returns whether the draft has changed since the last call. */
+  takeChange() {
+    const previousText = this.draftText;
+    this.draftText = JSON.stringify(this.getDraft());
+    return this.draftText !== previousText;
+  }
+
+  getDraft() {
+    return { definition: this.definition, settings: this.settings, name: this.name };
   }
 
   /** @param {Room} room */
@@ -247,29 +259,49 @@ export function openEditorDialog(room, form, handleDone) {
   /** @type {LiveReply<{templates: FormDefinition[]}>} */
   const reply = new LiveReply();
   const dialog = createDialog("editor-dialog", reply);
-  let editor = form && new FormEditor(form, false);
+  /** @type {StoredInput<ReturnType<FormEditor["getDraft"]>>} That of an earlier version would undo a later change. */
+  const draft = new StoredInput(room.room, form?.version ?? "new", "definition");
+  let restored = draft.load();
+  let editor = restored
+    ? Object.assign(new FormEditor(restored.definition, !form), restored)
+    : form && new FormEditor(form, false);
   let refusal = "";
+  const discardDraft = () => {
+    editor?.takeChange();
+    draft.remove();
+    [restored, editor] = [null, form && new FormEditor(form, false)];
+    requestRender();
+  };
 
   /** @param {FormEditor} current */
   async function postForm(current) {
     refusal = "";
+    const request = current.buildRequest(room);
+    draft.save(current.getDraft());
     try {
-      await callApi("POST", `${getRoomPath(room.room)}/forms`, current.buildRequest(room), {
-        "Accept-Language": language,
-      });
+      await callApi("POST", `${getRoomPath(room.room)}/forms`, request, { "Accept-Language": language });
     } catch (error) {
       // Only the server's own message says which value it refuses.
       if (error instanceof ApiError && error.reason === "invalid_form") refusal = String(error.cause);
       throw error;
     }
+    draft.remove();
     await loadForms().catch(() => {});
     if (dialog.isOpen) handleDone();
   }
 
   /** @param {FormEditor} current */
-  const renderEditor = (current) =>
-    html`<form @submit=${handleSubmit(dialog.actionName, () => postForm(current))}>
-      ${current.renderFields()} ${renderError(dialog.actionName)}
+  const renderEditor = (current) => {
+    // These events follow the handler of the input or the button that has changed the definition.
+    const saveDraft = () => current.takeChange() && draft.save(current.getDraft());
+    return html`<form
+      @submit=${handleSubmit(dialog.actionName, () => postForm(current))}
+      @input=${saveDraft}
+      @change=${saveDraft}
+      @click=${saveDraft}
+    >
+      ${restored ? renderDraftNotice("editor.draft", discardDraft) : nothing} ${current.renderFields()}
+      ${renderError(dialog.actionName)}
       ${refusal ? html`<p id="refusal" class="muted" dir="ltr" lang="en">${refusal}</p>` : nothing}
       <footer>
         <button id="post-form" class="primary" ?disabled=${isActionRunning(dialog.actionName)}>
@@ -277,6 +309,7 @@ export function openEditorDialog(room, form, handleDone) {
         </button>
       </footer>
     </form>`;
+  };
   const renderTemplate = (/** @type {string} */ title, /** @type {FormDefinition} */ definition) =>
     renderChangeButton(title, () => (editor = new FormEditor(definition, true)));
   const blank = {

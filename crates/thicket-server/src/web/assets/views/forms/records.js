@@ -2,7 +2,7 @@
 
 import { callApi } from "../../api.js";
 import { html, nothing, repeat } from "../../libraries.js";
-import { getFormPath, getLatestForm, selectLabel } from "../../model/forms.js";
+import { getFormPath, getLatestForm, selectLabel, StoredInput } from "../../model/forms.js";
 import { createIdempotencyKey } from "../../model/relations.js";
 import { store } from "../../model/store.js";
 import { formatCount, formatTime, getText } from "../../strings.js";
@@ -22,6 +22,11 @@ import {
 
 const PAGE_RECORD_COUNT = 20;
 
+/** @param {FormRecord} record */
+function renderWithdrawalNotice({ withdrawn }) {
+  return withdrawn ? html`<p class="gap withdrawn">${getText("form.withdrawn_record")}</p>` : nothing;
+}
+
 /**
  * @param {Form} form
  * @param {FormRecord} record
@@ -31,6 +36,8 @@ function openStateDialog(form, record, handleDone) {
   const [dialog, keyPrefix] = [createDialog("state-dialog"), createIdempotencyKey()];
   /** @type {string[]} An equal request is a retry, and has the same key. */
   const requests = [];
+  /** @type {StoredInput<string>} A refusal can send the user back to read the record again. */
+  const note = new StoredInput(form.room, form.name, record.record, "note");
   const sendState = async (/** @type {Record<string, string>} */ body) => {
     if (requests.at(-1) !== JSON.stringify(body)) requests.push(JSON.stringify(body));
     const headers = { "Idempotency-Key": `${keyPrefix} ${requests.length}` };
@@ -40,19 +47,24 @@ function openStateDialog(form, record, handleDone) {
       { ...body, message_id: record.message_id },
       headers,
     );
+    note.remove();
     if (dialog.isOpen) handleDone();
   };
   const options = form.states.map(
     ({ name, label }) => html`<option value=${name} ?selected=${name === record.state}>${selectLabel(label)}</option>`,
   );
-  const fields = html`${renderValues(form, record)}
+  const saveNote = (/** @type {{target: HTMLTextAreaElement}} */ event) => note.save(event.target.value);
+  const fields = html`${renderWithdrawalNotice(record)} ${renderValues(form, record)}
     <label>
       ${getText("camps.state")}
       <select name="state">
         ${options}
       </select>
     </label>
-    <label>${getText("form.note")} <textarea name="note" dir="auto"></textarea></label>`;
+    <label
+      >${getText("form.note")}
+      <textarea name="note" dir="auto" .defaultValue=${note.load() ?? ""} @input=${saveNote}></textarea>
+    </label>`;
   const settings = { title: getText("form.set_state"), submitLabel: getText("composer.send"), fields };
   dialog.open(() => dialog.renderForm(settings, sendState));
 }
@@ -99,9 +111,7 @@ export function openRecordsDialog(openedForm, selection = { state: "", offset: 0
       </li>`;
     const path = `${getFormPath(form)}/records/${record.record}`;
     const ownButtons = html`${renderWithdrawalButton(dialog, path, () => selectRecords(selection.state, selection.offset))}
-      <button ?hidden=${form.closed} @click=${() => openRecordDialog(form, record, reopen)}>
-        ${getText("relation.correct")}
-      </button>`;
+      <button @click=${() => openRecordDialog(form, record, reopen)}>${getText("relation.correct")}</button>`;
     return html`<li class="record" data-id=${record.record}>
       <div class="heading">
         <p>
@@ -110,12 +120,12 @@ export function openRecordsDialog(openedForm, selection = { state: "", offset: 0
         ${record.state ? html`<span class="badge">${describeChoice(form.states, record.state)}</span>` : nothing}
       </div>
       <small>${describeAnswer(record)}</small>
-      ${renderValues(form, record)}
+      ${renderWithdrawalNotice(record)} ${renderValues(form, record)}
       <ul class="changes">
         ${record.changes.map(renderChange)}
       </ul>
       <footer>
-        ${record.camp === store.identity.server ? ownButtons : nothing}
+        ${record.camp === store.identity.server && !form.closed && !record.withdrawn ? ownButtons : nothing}
         <button ?hidden=${form.states.length === 0} @click=${() => openStateDialog(form, record, reopen)}>
           ${getText("form.set_state")}
         </button>
