@@ -225,7 +225,7 @@ impl Link {
         (self.session_started_at, self.expedited_position) = (now, 0);
         (self.dial_count, self.request_at, self.incompatibility) = (0, now, None);
         (self.suspend_at, self.resume_at) = (Instant::NEVER, now);
-        self.session = Some(Box::new(Session::new(now, cipher)));
+        self.session = Some(Box::new(Session::new(now, cipher, &self.path)));
     }
 
     pub fn get_session_age_s(&self, now: Instant) -> f64 {
@@ -268,12 +268,16 @@ impl Link {
         self.session.is_none() && !self.handshaker.has_response()
     }
 
-    /// Returns whether the caller has to end the session. A fast link is dialled anew rather than probed ever more rarely.
+    /// Returns whether the caller has to end the session.
     pub fn has_failed(&self, now: Instant) -> bool {
-        self.session.as_ref().is_some_and(|session| {
-            let is_long_outage = || self.get_disconnected_s(now) > FAST_SESSION_TIMEOUT_S;
-            session.has_failed(&self.path) || session.is_window_paced() && self.path.is_fast() && is_long_outage()
-        })
+        self.session.as_ref().is_some_and(|session| session.has_failed(&self.path)) || self.get_redial_time() <= now
+    }
+
+    /// Returns when the session of a fast link ends, which is dialled anew rather than probed ever more rarely.
+    fn get_redial_time(&self) -> Instant {
+        let session = self.session.as_ref().filter(|session| session.is_window_paced() && self.path.is_fast());
+        let outage_start_time = session.and_then(|session| session.get_outage_start_time());
+        outage_start_time.map_or(Instant::NEVER, |time| time.add_seconds(FAST_SESSION_TIMEOUT_S))
     }
 
     pub fn end_session(&mut self, now: Instant) {
@@ -411,7 +415,7 @@ impl Link {
         let session_at =
             self.session.as_ref().filter(|_| !self.handshaker.has_response()).map(|session| session.get_ready_time());
         let ready_at = self.pacer.get_ready_time().max(self.turns.get_ready_time());
-        ready_at.max(session_at.unwrap_or_default()).max(self.next_attempt_at)
+        ready_at.max(session_at.unwrap_or_default().min(self.get_redial_time())).max(self.next_attempt_at)
     }
 
     /// Counts an attempt to build a datagram, and returns whether [`MAX_ATTEMPT_COUNT`] in a row have yielded none. That

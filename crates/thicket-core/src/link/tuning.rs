@@ -41,6 +41,20 @@ pub const MAX_REMEMBERED_INITIATIONS: usize = 256;
 
 /// No content is sent while this many frames are unresolved.
 pub const CONTENT_WINDOW_FRAMES: usize = 96;
+/// The same on a broadband link whose frames are over half full. Shorter ones would add no throughput, only a queue when the rate falls.
+pub const BULK_WINDOW_FRAMES: usize = 116;
+
+/// Makes the frame numbers last for [`SESSION_TIMEOUT_S`], whatever the peer requests.
+#[derive(Clone, Copy)]
+pub struct WindowPacing {
+    /// Beyond this many unresolved frames, each further one lengthens the pause after it by `step_s`.
+    pub unpaced_frames: usize,
+    pub step_s: f64,
+}
+
+pub const WINDOW_PACING: WindowPacing = WindowPacing { unpaced_frames: 104, step_s: 4.0 };
+/// A broadband link needs fewer probes, since it is dialled anew in an outage.
+pub const BROADBAND_WINDOW_PACING: WindowPacing = WindowPacing { unpaced_frames: 120, step_s: 36.0 };
 /// The session ends if this many control records wait, which bounds its memory.
 pub const MAX_QUEUE_LENGTH: usize = 1 << 17;
 /// When the window could fill within a round trip, one in this many frames requests an acknowledgement.
@@ -95,10 +109,6 @@ pub const PACED_SESSION_TIMEOUT_S: f64 = 3600.0;
 pub const OUTAGE_PROBE_SHARE: f64 = 0.04;
 /// Where they take airtime or budget from others, they are also this many probe intervals apart.
 pub const SHARED_OUTAGE_PROBE_INTERVALS: f64 = 4.0;
-/// Beyond this many unresolved frames, each further one lengthens the pause after it by the step. The frame numbers
-/// then last for [`SESSION_TIMEOUT_S`], whatever the peer requests.
-pub const UNPACED_WINDOW_FRAMES: usize = 104;
-pub const WINDOW_PAUSE_STEP_S: f64 = 4.0;
 /// A run of missing frames is an outage if it lasts this long, and random loss explains it with less than this probability.
 pub const MIN_OUTAGE_S: f64 = 5.0;
 pub const FALSE_OUTAGE_PROBABILITY: f64 = 1e-4;

@@ -18,8 +18,8 @@ fn count_sent_messages(simulator: &Simulator, link: usize) -> u64 {
 
 #[test]
 fn fast_link_carries_messages_within_seconds_of_its_return() {
-    // The session outlasts only the first of these outages.
-    for outage_s in [40.0, 200.0, 2000.0] {
+    // The probes use up the session's frame numbers during one of these outages.
+    for outage_s in (40..=300).step_by(20).chain([2000]).map(f64::from) {
         let (mut scenario, return_s) = (build_parallel_links(1_000_000), START_S + outage_s);
         scenario.add_cut(START_S, outage_s, 1);
         // A message for no other server would wait for the timer of offers, whichever link is in use.

@@ -27,6 +27,10 @@ impl FlightLimit {
         self.unresolved_bytes = self.unresolved_bytes.saturating_sub(wire_bytes);
     }
 
+    pub fn get_unresolved_bytes(&self) -> usize {
+        self.unresolved_bytes
+    }
+
     pub fn is_reached(&self) -> bool {
         self.unresolved_bytes as f64 >= (FLIGHT_GAIN * self.delivered_bytes).max(MIN_FLIGHT_BYTES)
     }

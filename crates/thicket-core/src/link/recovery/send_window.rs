@@ -54,8 +54,8 @@ pub struct SentFrame {
 /// Indexes in [`SendWindow::frames`].
 type FrameIndexes = SmallVec<[usize; PARITY_SPAN as usize]>;
 
-#[derive(Default)]
 pub struct SendWindow {
+    pub pacing: WindowPacing,
     /// The frames from `first_unresolved` onward.
     frames: VecDeque<SentFrame>,
     first_unresolved: u64,
@@ -64,6 +64,10 @@ pub struct SendWindow {
 }
 
 impl SendWindow {
+    pub fn new(pacing: WindowPacing) -> Self {
+        Self { pacing, frames: VecDeque::new(), first_unresolved: 0, first_unexposed: 0, airtime_s: 0.0 }
+    }
+
     pub fn get_first_unresolved(&self) -> u64 {
         self.first_unresolved
     }
@@ -87,7 +91,7 @@ impl SendWindow {
 
     /// Returns when another frame number may be used.
     pub fn get_ready_time(&self) -> Instant {
-        let pause_s = WINDOW_PAUSE_STEP_S * self.frames.len().saturating_sub(UNPACED_WINDOW_FRAMES) as f64;
+        let pause_s = self.pacing.step_s * self.frames.len().saturating_sub(self.pacing.unpaced_frames) as f64;
         self.frames
             .back()
             .filter(|_| pause_s > 0.0)

@@ -79,13 +79,13 @@ fn starts_hole_timer(path: &PathEstimate, header: &FrameHeader) -> bool {
 }
 
 impl Session {
-    pub fn new(now: Instant, cipher: FrameCipher) -> Self {
+    pub fn new(now: Instant, cipher: FrameCipher, path: &PathEstimate) -> Self {
         Self {
             cipher,
             window: ReceiveWindow::default(),
             highest_received: None,
             parity_decoder: ParityDecoder::default(),
-            sent: SendWindow::default(),
+            sent: SendWindow::new(if path.flight.is_some() { BROADBAND_WINDOW_PACING } else { WINDOW_PACING }),
             control: ControlSender::default(),
             control_receiver: ControlReceiver::default(),
             liveness: Liveness::new(now),
@@ -166,7 +166,7 @@ impl Session {
 
     /// Returns whether so many frames are unresolved that each further one is followed by a pause.
     pub fn is_window_paced(&self) -> bool {
-        self.sent.count_unresolved() > UNPACED_WINDOW_FRAMES
+        self.sent.count_unresolved() > self.sent.pacing.unpaced_frames
     }
 
     /// Returns the number below which no frame of the peer is accepted any more.
@@ -182,7 +182,10 @@ impl Session {
     }
 
     pub fn can_send_content(&self, path: &PathEstimate) -> bool {
-        self.sent.count_unresolved() < CONTENT_WINDOW_FRAMES && self.is_responsive() && !self.is_paused(path)
+        let bulk_bytes = CONTENT_WINDOW_FRAMES * path.get_config().mtu_bytes / 2;
+        let is_bulk = path.flight.as_ref().is_some_and(|flight| flight.get_unresolved_bytes() > bulk_bytes);
+        let frame_limit = if is_bulk { BULK_WINDOW_FRAMES } else { CONTENT_WINDOW_FRAMES };
+        self.sent.count_unresolved() < frame_limit && self.is_responsive() && !self.is_paused(path)
     }
 
     pub fn get_request_time(&self, path: &PathEstimate, traffic_at: Option<Instant>) -> Instant {

@@ -213,3 +213,20 @@ fn broadband_link_follows_swings_between_2_kbps_and_10_mbps() {
         assert_one_session(&pair);
     }
 }
+
+#[test]
+fn broadband_link_sends_over_96_frames_a_round_trip_in_one_direction_or_both() {
+    for sender_count in [1, 2] {
+        let latency = Duration::from_millis(600);
+        let config = LinkConfig { latency, jitter: 0.0, mtu_bytes: 1232, ..make_config(1e7, 0) };
+        let mut pair = Pair::connect(config);
+        pair.loss = 0.01;
+        pair.ends[..sender_count].iter_mut().for_each(|end| end.interval_s = 0.0001);
+        pair.run_for(15.0);
+        let initial_count = pair.ends[0].link.counters.sent_frames;
+        pair.run_for(12.0);
+        let frame_count = pair.ends[0].link.counters.sent_frames - initial_count;
+        assert!(frame_count > 10 * 96, "sender_count={sender_count} frame_count={frame_count}");
+        assert_one_session(&pair);
+    }
+}
