@@ -230,3 +230,40 @@ fn broadband_link_sends_over_96_frames_a_round_trip_in_one_direction_or_both() {
         assert_one_session(&pair);
     }
 }
+
+#[test]
+fn measure_queue_after_fall_of_rate() {
+    for (lat, interval) in [(50, 0.01), (50, 0.1), (300, 0.01), (300, 0.1)] {
+        let mut out = String::new();
+        for warm in [10.0, 11.3, 12.7] {
+            let latency = Duration::from_millis(lat);
+            let config =
+                LinkConfig { latency, jitter: 0.1, mtu_bytes: 1232, frame_overhead_bytes: 28, ..make_config(1e7, 0) };
+            let mut pair = Pair::connect(config);
+            pair.ends[0].interval_s = interval;
+            pair.run_for(warm);
+            pair.channel.bps = 2000.0;
+            pair.run_for(40.0);
+            let q = std::mem::take(&mut pair.max_queue_s);
+            let d = count_deliveries(&mut pair, 60.0);
+            let q2 = pair.max_queue_s;
+            pair.channel.bps = 1e7;
+            let mut t = 0;
+            while pair.ends[0].unsent.len() >= 100 && t < 100 {
+                pair.run_for(1.0);
+                t += 1;
+            }
+            out += &format!(" | q {q:.0} {q2:.1} d {d} rec {t}");
+        }
+        println!("lat {lat} int {interval}{out}");
+    }
+    for lat in [50, 600] {
+        let config =
+            LinkConfig { latency: Duration::from_millis(lat), jitter: 0.0, mtu_bytes: 1232, ..make_config(1e7, 0) };
+        let mut pair = Pair::connect(config);
+        pair.loss = 0.01;
+        pair.ends[0].interval_s = 0.0001;
+        pair.run_for(20.0);
+        println!("bulk {lat}: {}", pair.ends[0].link.counters.sent_frames);
+    }
+}
