@@ -549,8 +549,6 @@ impl Link {
         let reception_s = self.path.get_peer_modem_airtime_s(datagram_bytes);
         self.path.throttle.record_offer(now, reception_s, self.last_fill.has_content);
         let interval_s = self.frame_interval_s.min(reception_s + MAX_FRAME_GAP_S);
-        let is_loaded = self.path.flight.as_ref().is_some_and(|flight| flight.get_unresolved_bytes() > 300);
-        let interval_s = if is_loaded { interval_s.max(0.1) } else { interval_s };
         self.next_data_at = if self.last_fill.is_full { now } else { now.add_seconds(interval_s) };
         let link_s = self.turns.busy_until.get_seconds_since(now);
         if self.turns.is_alternating(now) {
