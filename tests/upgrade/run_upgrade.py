@@ -1,14 +1,15 @@
 #!/usr/bin/env python3
-"""Upgrades a running federation of release 0.1.0 by the steps in CHANGELOG.md, and checks that nothing is lost.
+"""Upgrades a running federation of an earlier release by the steps in CHANGELOG.md, and checks that nothing is lost.
 
 Usage: tests/upgrade/run_upgrade.py OLD_BINARY NEW_BINARY EMPTY_DIRECTORY
 
 The camps hq, relay, field and far form a chain. The camps hill and ford share a KISS channel with hq, and the camp
-late is added by a signed update.
+late is added by a signed update. The camp far upgrades a day after the others.
 """
 
 import contextlib
 import json
+import re
 import signal
 import sys
 import time
@@ -21,6 +22,9 @@ from servers import Server, User, run_command, start_kiss_channel, wait_until
 FOUNDERS = ["hq", "relay", "field", "far", "hill", "ford"]
 TEXTS = ["Two trucks leave at 14:30", "Потрібна вода", "पानी चाहिए 💧", "مطلوب دواء", "Long report. " * 30 + "End"]
 MIXED_PERIOD_S = 10
+TIME_SCALE = 10
+DAY_S = 86_400
+DAY_TIME_SCALE = 400
 CHECKED_FIELDS = ["message_id", "origin", "user", "body", "priority"]
 
 
@@ -29,6 +33,9 @@ class Upgrade:
         self.old_binary, self.new_binary, self.directory = old_binary, new_binary, directory
         self.servers = {name: Server(name, old_binary, directory / "site") for name in [*FOUNDERS, "late"]}
         self.kiss_address = start_kiss_channel()
+        self.fault_path = directory / "faults.json"
+        # The provisioned files that far installs with its upgrade. Only the links of 0.1.0 need any.
+        self.new_files: dict[Path, bytes] = {}
         self.users: dict[str, User] = {}
         self.members: dict[str, list[User]] = {}
         # By room: each acknowledged message, with its sender and idempotency key.
@@ -41,7 +48,8 @@ class Upgrade:
         for name in camps:
             address = self.servers[name].address
             text += f"[[camps]]\nname = '{name}'\naddress = '{address}'\nlisten = '{address}'\n"
-            text += "testing.time_scale = 10\nmodems = [{ name = 'vhf', bps = 1200 }]\n"
+            text += f"testing = {{ time_scale = {TIME_SCALE}, fault_file = '{self.fault_path}' }}\n"
+            text += "modems = [{ name = 'vhf', bps = 1200 }]\n"
         for a, b in [("hq", "relay"), ("relay", "field"), ("field", "far"), ("hq", "late")]:
             text += f"[[links]]\na = '{a}'\nb = '{b}'\nbps = 2000\nlatency_ms = 700\njitter = 1\n" if b in camps else ""
         for station, name in enumerate(["hill", "ford"], 1):
@@ -130,18 +138,44 @@ class Upgrade:
         assert far.call_api("GET", "/v1/status")["unsent_count"] > 0
 
     def apply_changelog_steps(self) -> None:
-        """Upgrades the camps in two groups. In between, both releases run and accept messages."""
+        """Upgrades all camps but far, in two groups. In between, both releases run and accept messages."""
         self.servers["ford"].start_process()
         for name, server in self.servers.items():
             server.run_command("backup", self.directory / f"{name}.db")
-        self.provision_camps(self.new_binary, list(self.servers), f"camps = {FOUNDERS}")
-        for group in [["hq", "field"], ["far", "relay", "hill", "ford", "late"]]:
+        if "[[nets]]" not in (self.servers["hq"].directory / "thicket.toml").read_text():
+            old_files = {path: path.read_bytes() for path in self.servers["far"].directory.glob("*.toml")}
+            self.provision_camps(self.new_binary, list(self.servers), f"camps = {FOUNDERS}")
+            for path, content in old_files.items():
+                self.new_files[path] = path.read_bytes()
+                path.write_bytes(content)
+        for group in [["hq", "field"], ["relay", "hill", "ford", "late"]]:
             for server in map(self.servers.__getitem__, group):
                 server.stop_process()
                 server.binary = self.new_binary
                 server.start_process()
             self.send_messages(*(name for name in self.servers if name != "relay"))
             time.sleep(MIXED_PERIOD_S)
+
+    def restart_servers(self, time_scale: int) -> None:
+        for server in self.servers.values():
+            server.stop_process()
+            path = server.directory / "thicket.toml"
+            path.write_text(re.sub(r"time_scale = .*", f"time_scale = {time_scale}", path.read_text()))
+            server.start_process()
+
+    def upgrade_last_camp(self) -> None:
+        """Runs both releases with traffic for a day of protocol time, advances the wall clocks, and upgrades far."""
+        self.restart_servers(DAY_TIME_SCALE)
+        for hours in range(6, 25, 6):
+            time.sleep(DAY_S / 4 / DAY_TIME_SCALE)
+            pending_path = self.fault_path.with_suffix(".new")
+            pending_path.write_text(json.dumps({"disk_full": False, "clock_offset_s": hours * 3600}))
+            pending_path.replace(self.fault_path)
+            self.send_messages("hq", "far")
+        self.servers["far"].binary = self.new_binary
+        for path, content in self.new_files.items():
+            path.write_bytes(content)
+        self.restart_servers(TIME_SCALE)
 
     def check_history(self) -> None:
         self.wait_for_delivery()
@@ -199,6 +233,7 @@ def main() -> None:
         for step in [
             upgrade.run_old_release,
             upgrade.apply_changelog_steps,
+            upgrade.upgrade_last_camp,
             upgrade.check_history,
             upgrade.check_accounts,
             upgrade.check_new_traffic,
