@@ -64,6 +64,22 @@ two late reports have arrived. So bytes in flight are bounded by recent deliveri
 | On any saturated link | Short frames prove nothing: the rate oscillated between 2 and 8 kbps with queues of 8 s, and recovery stalled at 10 kbps |
 | **If the frame is full, or would have taken over a second** | Queues of at most 1 s at 2 kbps, and recovery in 6 to 12 s. At 200 kbps the estimate still oscillates, with queues of 4 s and the full throughput |
 
+### The queue after a fall
+
+An urgent message waits behind what was sent before the fall was noticed. Two further attempts ran in the unit tests' channel, with 100 messages a second and three times of the fall:
+
+| Attempt | Longest queue at 50 ms of latency, s | At 300 ms | Bulk frames in the first 20 s at 600 ms |
+|---|---|---|---|
+| As it is: 3 times the recent deliveries in flight, and at least 2,400 bytes | 22 to 23 | 25 to 30 | 1,486 |
+| 2 times | 18 to 23 | 23 to 24 | 1,367 |
+| 1.5 times, and at least 1,200 | 14 to 21 | 22 to 24 | 1,286 |
+| 1.25 times, and at least 600 | 12 to 16 | 23 | 1,095 |
+| Short frames 0.1 s apart on a loaded link (the commit "Try coalescing short frames") | 22 to 24 | 36 to 38 | 1,590 |
+| That with 2 times | 14 to 17 | 24 to 26 | 1,494 |
+
+Neither was kept. The tighter bound slows the start of every contact by a quarter. Coalescing lets more bytes into the same window of frames, and it delays every message by up to 0.1 s.
+At 300 ms the window of frames decides, and one round trip of this traffic already takes 14 s at 2 kbps. With 10 messages a second the queue is 7 to 9 s, within the target.
+
 ## The window
 
 At 10 Mbit/s and 600 ms a sender used 70 of the 80 frames a second that a window of 96 allows, so the window was the limit. The other 31 frame numbers were a reserve for probes in an outage,
@@ -72,8 +88,9 @@ rose from 3,746, 3,740 and 3,745 messages a second to 4,569, 4,340 and 4,575. Th
 Real processes, alternately, stored 4,529, 4,326 and 4,559 a second at 21e66908, and 4,924, 5,193 and 5,483 at 104cf350.
 The first version widened the window for short frames too, and the test of a swinging rate then had a queue of over 30 s. So only frames that were over half full got it.
 
-**That was reverted.** The first message of a contact then took 38 s in one run of `two_camps.py contact`, against 1.2 to 1.4 s before. The probes of an outage use up the frame numbers too, so the pause of 36 s probably fell on the link's return.
-A short contact matters more than a fifth of the throughput. A next attempt should end the session instead of pausing.
+**That was first reverted,** because the first message of a contact then took 38 s in one run of `two_camps.py contact`, against 1.2 to 1.4 s before. The probes of an outage use up the frame numbers too.
+A fast link already ended its session at that point, but the failure was noticed only when the next frame was due, after the pause: 4 s before the change and 36 s with it.
+The session now ends without that pause, and the window is 116 again. The test of a link's return had three lengths of outage, which all missed the pause. It now has one every 20 s up to 300 s.
 
 ## Disk writes
 
@@ -91,7 +108,7 @@ In the case that found this, the metered modem then carried 1,171 of its 12,000 
 1. **A hub's CPU time.** The pause only makes the quadratic review rarer. Scoping tree changes to their link is not enough, since `Action::Review` and `Action::RaiseEnd` from one session also
    review the log for all peers. They need to carry their link, and to review only that channel and the log's suppliers. That changes the timing of deferred names, so it needs the fuzzer.
 2. **The first delivery after a restart** takes seven round trips: handshake, `Hello` and roots, graft, names, requests, and two hops of data.
-3. **The window** of 96 frames allows about 5,400 messages a second at 600 ms, and the ramp takes 4 round trips. More needs frame numbers of two bytes.
+3. **The window** of 116 frames allows about 6,500 messages a second at 600 ms, and the ramp takes 4 round trips. More needs frame numbers of two bytes.
 4. **What is in flight when a rate falls** has to drain: 24 s under live traffic, and up to the modem's whole buffer under a bulk transfer.
 5. Exchanged devices of links to *different* peers are detected, but have no test. A device that is exchanged with a net's is not detected.
 6. **A limited Matrix sync** decodes the latest events of each room before it answers, long texts too. Each sync also scanned the whole backlog for replaced previews, which an index now finds; that gain is not measured by itself.

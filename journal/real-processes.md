@@ -168,3 +168,8 @@ The merge found no violation, crossings and budgets included. Neither did the in
   had freed. Those were removed afterwards; see [full-links.md](full-links.md).
 - **The machines** were 22 to 35% busy, so 8 cores would do for about 400 servers. Other tenants took 2 to 18% of their time on average, and up to 64% for half a minute. The emulator's lag had a p99 of 54 ms, and the clients' 218 ms.
 - **The logs** were 102 to 151 MB a machine. Merging them took 4 minutes on one core.
+
+## 2,500 servers with two holders for each message
+
+**The question,** written before the run: the first run preceded the rule of two holders, the present freshness and catch-up on nets, and the fixes of memory. Do 2,500 real servers with those still deliver everything through a power loss,
+and is the median daemon within 32 MB under load? Only an idle daemon has been measured since, and the simulator cannot give a daemon's memory. One machine cannot run that many in real time. The first run's machines were at most 35% busy, so this one has 10 instead of 13.
