@@ -24,6 +24,19 @@ the only later run was at a load average of 320, where the camp got one core and
 weights, on all cores. The whole camp then needs 2.4 ms a message, storing and five clients included. Nine tenths of that is the codec, and 40% is the matrix kernel,
 which is now limited by arithmetic and not by memory. The limit on four such cores is therefore about 1,650 a second.
 
+A second attempt found why another host needed 5.4 ms: it probably lacks AVX-512 VNNI, and the AVX2 kernel shared no work between the texts of a batch. These are CPU ms for one text of the multilingual corpus in batches of 32,
+on one loaded host, alternately, with the AVX2 kernel forced in the last three rows:
+
+| Kernel | ms |
+|---|---|
+| AVX-512 VNNI, 4 texts a pass | 1.40 to 1.53 |
+| The same with 6 texts, or batches of 64 | 1.33 to 1.69. No gain |
+| AVX2, one text a pass | 3.39 to 3.57 |
+| Two texts a pass, inlined, which kept the sums on the stack | 3.95 to 4.71 |
+| **Two texts a pass, in registers** | 2.80 to 2.89 |
+
+With AVX2 the kernel is two thirds of the time, and four cores decode at most about 1,400 texts a second before they store or serve any. Only a smaller model would change that.
+
 A wrong turn: the first timings used an incremental build, in which the codec's helpers are not inlined and it is five times slower.
 
 ## A hub's restart
@@ -112,5 +125,4 @@ In the case that found this, the metered modem then carried 1,171 of its 12,000 
 4. **What is in flight when a rate falls** has to drain: 24 s under live traffic, and up to the modem's whole buffer under a bulk transfer.
 5. Exchanged devices of links to *different* peers are detected, but have no test. A device that is exchanged with a net's is not detected.
 6. **A limited Matrix sync** decodes the latest events of each room before it answers, long texts too. Each sync also scanned the whole backlog for replaced previews, which an index now finds; that gain is not measured by itself.
-7. **Showing a backlog.** On another host, with the camp held to four virtual cores and five clients, both commits showed about 730 messages a second with those cores saturated. That is 5.4 CPU ms a message against the 2.4 above, which was not traced.
-   The hub needed 6.6 and 6.0 CPU s there, in one run each.
+7. **Showing a backlog** is limited by the text model on processors without AVX-512 VNNI; see above.

@@ -21,7 +21,7 @@ pub(crate) fn multiply_block<const STEPS: usize>(block: &[u8], inputs: [&[i16]; 
         return unsafe { x86::multiply_avx512(levels, inputs) };
     } else if is_x86_feature_detected!("avx2") {
         // SAFETY: the processor supports AVX2.
-        return inputs.map(|inputs| unsafe { x86::multiply_avx2(levels, inputs) });
+        return unsafe { x86::multiply_avx2(levels, inputs) };
     }
     inputs.map(|inputs| multiply_portable(levels, inputs))
 }
@@ -87,21 +87,61 @@ mod x86 {
         products
     }
 
+    /// The 16 registers hold the sums of two steps for half of the rows, so a block takes several passes.
     #[target_feature(enable = "avx2")]
-    pub(super) fn multiply_avx2(levels: &[ColumnPair], inputs: &[[i16; 2]]) -> [i32; BLOCK_ROWS] {
-        let mut sums = [[_mm256_setzero_si256(); 2]; 4];
-        for (pair_index, (&pair, &input)) in levels.iter().zip(inputs).enumerate() {
-            prefetch_pair(levels, pair_index);
-            let input = _mm256_set1_epi32(must_cast(input));
-            for (half, mut lanes) in must_cast::<_, [__m256i; 2]>(pair).into_iter().enumerate() {
-                for sum in &mut sums {
-                    let products = _mm256_madd_epi16(_mm256_and_si256(lanes, _mm256_set1_epi16(15)), input);
-                    sum[half] = _mm256_add_epi32(sum[half], products);
-                    lanes = _mm256_srli_epi16::<4>(lanes);
+    pub(super) fn multiply_avx2<const STEPS: usize>(
+        levels: &[ColumnPair],
+        inputs: [&[[i16; 2]]; STEPS],
+    ) -> [[i32; BLOCK_ROWS]; STEPS] {
+        let mut products = [[0; BLOCK_ROWS]; STEPS];
+        for (products, inputs) in products.chunks_mut(2).zip(inputs.chunks(2)) {
+            for half in 0..2 {
+                match *inputs {
+                    [first, second] => multiply_half_avx2(levels, half, [first, second], products),
+                    _ => multiply_half_avx2(levels, half, [inputs[0]], products),
                 }
             }
         }
-        must_cast(sums)
+        products
+    }
+
+    /// Writes to `products` the 32 rows whose levels are in the first or second `half` of each pair.
+    #[target_feature(enable = "avx2")]
+    #[inline(never)] // Inlined, it keeps its sums on the stack.
+    fn multiply_half_avx2<const STEPS: usize>(
+        levels: &[ColumnPair],
+        half: usize,
+        inputs: [&[[i16; 2]]; STEPS],
+        products: &mut [[i32; BLOCK_ROWS]],
+    ) {
+        assert!(half < 2 && products.len() == STEPS && inputs.iter().all(|inputs| inputs.len() == levels.len()));
+        let mut sums = [[_mm256_setzero_si256(); 4]; STEPS];
+        for (pair_index, pair) in levels.iter().enumerate() {
+            prefetch_pair(levels, pair_index);
+            let lanes = must_cast(pair.as_chunks::<32>().0[half]);
+            let nibbles = [
+                _mm256_and_si256(lanes, _mm256_set1_epi16(15)),
+                _mm256_srli_epi16::<4>(lanes),
+                _mm256_srli_epi16::<8>(lanes),
+                _mm256_srli_epi16::<12>(lanes),
+            ];
+            for step in 0..STEPS {
+                let input = _mm256_set1_epi32(must_cast(inputs[step][pair_index]));
+                for index in 0..4 {
+                    sums[step][index] = _mm256_add_epi32(sums[step][index], _mm256_madd_epi16(nibbles[index], input));
+                }
+            }
+        }
+        for step in 0..STEPS {
+            let (products, mut sums) = (&mut products[step], sums[step]);
+            // As in `multiply_avx512`.
+            for index in [1, 2] {
+                sums[index] = _mm256_sub_epi32(sums[index], _mm256_slli_epi32::<4>(sums[index + 1]));
+            }
+            for (index, &sum) in sums.iter().enumerate() {
+                products.as_chunks_mut::<8>().0[2 * index + half] = must_cast(sum);
+            }
+        }
     }
 }
 
@@ -126,8 +166,10 @@ mod tests {
             prop_assert_eq!(multiply_portable(block.as_chunks().0, inputs.as_chunks().0), expected);
             #[cfg(target_arch = "x86_64")]
             if is_x86_feature_detected!("avx2") {
+                let inputs = inputs.as_chunks().0;
                 // SAFETY: the processor supports AVX2.
-                prop_assert_eq!(unsafe { x86::multiply_avx2(block.as_chunks().0, inputs.as_chunks().0) }, expected);
+                let products = unsafe { x86::multiply_avx2(block.as_chunks().0, [&[[0; 2]; 32], inputs, inputs]) };
+                prop_assert_eq!(products, [[0; BLOCK_ROWS], expected, expected]);
             }
         }
     }
