@@ -26,7 +26,7 @@ pub use routes::DurabilityView;
 
 use crate::config::Config;
 use crate::log::{LogIndex, Logs};
-use crate::message::{LogId, Message, MessageId, MessageKind, Neighbor, ServerId};
+use crate::message::{LogId, Message, MessageId, MessageKind, Neighbor, NetId, ServerId};
 use crate::range_set::RangeSet;
 use crate::storage::{StateKey, StorageError, Store, StoredState};
 use crate::time::Instant;
@@ -57,6 +57,8 @@ pub struct Durability {
     is_standalone: bool,
     origin: Origin,
     relay: Relay,
+    /// The nets whose new parent has sent nothing yet.
+    joining_nets: BTreeSet<NetId>,
 }
 
 impl Durability {
@@ -76,7 +78,13 @@ impl Durability {
         let (ledger, is_standalone) = (Ledger::load(config, stored, logs, store)?, config.is_standalone());
         // An answer to a request of the previous run must not match one of this run.
         let origin = Origin::new(now, ledger, (incarnation >> 16) as u16);
-        Ok(Self { server: config.server, is_standalone, origin, relay: Relay::new(history) })
+        Ok(Self {
+            server: config.server,
+            is_standalone,
+            origin,
+            relay: Relay::new(history),
+            joining_nets: BTreeSet::new(),
+        })
     }
 
     /// Returns what [`Self::count_unsent`] would after a start. It writes nothing.
@@ -130,6 +138,17 @@ impl Durability {
     /// Call it for each new session with `server`, on a link or a net.
     pub fn start_session(&mut self, now: Instant, server: ServerId) {
         self.origin.start_session(now, server);
+    }
+
+    pub fn record_parent_change(&mut self, net: NetId) {
+        self.joining_nets.insert(net);
+    }
+
+    /// The session with a `parent` starts with its first data, since a station can ask for ever to join one that does not hear it.
+    pub fn record_parent_data(&mut self, now: Instant, net: NetId, parent: ServerId) {
+        if self.joining_nets.remove(&net) {
+            self.start_session(now, parent);
+        }
     }
 
     /// Call it when stored messages have turned out to be damaged.

@@ -65,6 +65,8 @@ pub struct Origin {
     check_backoffs: BTreeMap<ServerId, Backoff>,
     reviewed_at: Instant,
     poll_at: Instant,
+    /// The holders that are suspected only because of the last poll, with its time. They count as present until it is overdue.
+    polled_holders: BTreeMap<ServerId, Instant>,
     /// From when the list of unreachable servers can be trusted.
     settled_at: Instant,
     /// What the last review saw.
@@ -89,6 +91,7 @@ impl Origin {
             check_backoffs: BTreeMap::new(),
             reviewed_at: now,
             poll_at: now.add_seconds(HOLDER_POLL_INTERVAL_S),
+            polled_holders: BTreeMap::new(),
             settled_at: now.add_seconds(SETTLING_DELAY_S),
             was_in_minority: false,
             neighbor_servers: BTreeSet::new(),
@@ -102,6 +105,7 @@ impl Origin {
         if let Some(holder) = self.ledger.holders.get_mut(&server).filter(|holder| Some(holder.token.run) != run) {
             holder.restart_count = holder.restart_count.saturating_add(1);
             self.check_backoffs.remove(&server);
+            self.polled_holders.remove(&server);
         }
     }
 
@@ -132,15 +136,22 @@ impl Origin {
         // A poll would make an idle mailbox link transmit.
         if now >= self.poll_at && view.list_hops().iter().any(|hop| hop.deferral_s == 0.0) {
             self.poll_at = now.add_seconds(HOLDER_POLL_INTERVAL_S);
-            let unfollowed = self.ledger.holders.keys().copied().filter(|&server| !view.logs.follows_origin(server));
-            Vec::from_iter(unfollowed).into_iter().for_each(|server| self.suspect_holder(server, None));
+            let unfollowed = self.ledger.holders.iter().filter(|&(&server, _)| !view.logs.follows_origin(server));
+            for (server, restart_count) in
+                Vec::from_iter(unfollowed.map(|(&server, holder)| (server, holder.restart_count)))
+            {
+                self.suspect_holder(server, None);
+                self.polled_holders.extend((restart_count == 0).then_some((server, now)));
+            }
         }
+        self.polled_holders.retain(|_, polled_at| now.get_seconds_since(*polled_at) < HOLDER_POLL_TIMEOUT_S);
         let mut has_changed = false;
         for (&server, holder) in &mut self.ledger.holders {
             let timeouts_s = [HOLDER_TIMEOUT_S, METERED_HOLDER_TIMEOUT_S, MINORITY_HOLDER_TIMEOUT_S];
             let count_timeouts = |absent_s: f64| timeouts_s.partition_point(|&timeout_s| timeout_s <= absent_s);
             let previous_s = holder.absent_s;
-            if !is_connected || !view.is_reachable(server) || holder.restart_count > 0 {
+            let is_suspect = holder.restart_count > 0 && !self.polled_holders.contains_key(&server);
+            if !is_connected || !view.is_reachable(server) || is_suspect {
                 holder.absent_s = (previous_s + elapsed_s).min(MINORITY_HOLDER_TIMEOUT_S);
             } else if now >= self.settled_at {
                 holder.absent_s = 0.0;

@@ -34,7 +34,14 @@ pub struct Relay {
     requests: BTreeMap<RequestId, Request>,
     /// The messages that neighbours have reported as missing, and that wait for their share of a hop.
     copies: VecDeque<(Neighbor, MessageId)>,
-    copy_share: TokenBucket,
+    copy_pacers: BTreeMap<Neighbor, CopyPacer>,
+}
+
+#[derive(Default)]
+struct CopyPacer {
+    share: TokenBucket,
+    /// When the last copy was released.
+    released_at: Instant,
 }
 
 /// Returns the stored messages of `selection` with their indexes, and the indexes that this server acknowledges. Those include what
@@ -69,7 +76,7 @@ fn shorten_indexes(indexes: &RangeSet, end: u32) -> RangeSet {
 
 impl Relay {
     pub fn new(history: DiskHistory) -> Self {
-        Self { history, requests: BTreeMap::new(), copies: VecDeque::new(), copy_share: TokenBucket::default() }
+        Self { history, requests: BTreeMap::new(), copies: VecDeque::new(), copy_pacers: BTreeMap::new() }
     }
 
     /// Handles a `record` of another origin.
@@ -228,16 +235,19 @@ impl Relay {
         self.copies.retain(|&(neighbor, id)| {
             let hop = hops.iter().find(|hop| hop.neighbor == neighbor && hop.accepts_copies(true));
             let Some(hop) = hop else { return false };
-            if !hop.is_unpaced() && self.copy_share.get_deficit_s(view.now) > COPY_BURST_S {
+            let pacer = self.copy_pacers.entry(neighbor).or_default();
+            let is_busy = matches!(neighbor, Neighbor::Link(link) if view.replicator.get_queue_delay_s(view.now, link) >= BUSY_QUEUE_DELAY_S);
+            let is_deferred = is_busy && view.now.get_seconds_since(pacer.released_at) < BUSY_COPY_INTERVAL_S;
+            if is_deferred || pacer.share.get_deficit_s(view.now) > COPY_BURST_S {
                 return true;
             }
             if let Some(message) = store.read_message(id) {
-                let paced_bits = if hop.is_unpaced() { 0 } else { message.estimate_item_bits() };
-                self.copy_share.spend_seconds(view.now, paced_bits as f64 / hop.copy_bps);
+                pacer.share.spend_seconds(view.now, message.estimate_item_bits() as f64 / hop.copy_bps);
                 released.entry((neighbor, id.log)).or_default().insert(id.sequence..id.sequence + 1);
             }
             false
         });
+        released.keys().for_each(|(neighbor, _)| self.copy_pacers.entry(*neighbor).or_default().released_at = view.now);
         actions.extend(released.into_iter().map(|((neighbor, log), sequences)| Action::Copy(neighbor, log, sequences)));
     }
 }

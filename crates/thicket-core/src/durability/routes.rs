@@ -8,6 +8,7 @@ use crate::config::Config;
 use crate::link::Links;
 use crate::log::Logs;
 use crate::message::{LogId, Message, MessageKind, Neighbor, ServerId};
+use crate::replication::Replicator;
 use crate::room_set::RoomSet;
 use crate::time::Instant;
 use crate::tree::Forest;
@@ -21,6 +22,7 @@ pub struct DurabilityView<'a> {
     pub logs: &'a Logs,
     pub forest: &'a Forest,
     pub broadcaster: &'a Broadcaster,
+    pub replicator: &'a Replicator,
     /// Whether this server is receiving a long backlog.
     pub has_backlog: bool,
     /// Above the ID of each server of the roster.
@@ -83,7 +85,7 @@ impl DurabilityView<'_> {
                 neighbor: Neighbor::Link(link),
                 server: self.config.links[link.0].peer,
                 mean_bps: path.mean_bps.into_iter().chain(path.peer_mean_bps).fold(path.get_urgent_bps(), f64::min),
-                copy_bps: path.get_urgent_bps() * if has_budget { COPY_SHARE } else { 1.0 },
+                copy_bps: path.get_urgent_bps() * if has_budget { COPY_SHARE } else { UNMETERED_COPY_SHARE },
                 has_budget,
                 deferral_s: self.links[link].get_deferral_s(),
                 spent_share: self.links.get_spent_share(link).unwrap_or(0.0),

@@ -14,6 +14,8 @@ pub const SETTLING_DELAY_S: f64 = 150.0;
 pub const RECONNECTION_DELAY_S: f64 = 45.0;
 /// A holder whose new logs are out of this server's scope is checked at this interval, since its restarts go unnoticed.
 pub const HOLDER_POLL_INTERVAL_S: f64 = 6.0 * 3600.0;
+/// Such a check is no sign of a restart, and can wait for a probe at each idle link. The holder is absent only after this time.
+pub const HOLDER_POLL_TIMEOUT_S: f64 = 3.0 * 3600.0;
 /// A server answers for the tokens of this many of its runs.
 pub const MAX_RUN_COUNT: usize = 256;
 /// Beyond this many earlier logs whose messages are safe, the holdings of all those stay on disk until a holder is gone.
@@ -76,8 +78,13 @@ pub const MAX_COPIED_MESSAGES: usize = 200;
 pub const MAX_COPY_BATCH_S: f64 = 240.0;
 /// Copies take at most this share of a net, or of a link with a budget.
 pub const COPY_SHARE: f64 = 0.25;
-/// They may run this far ahead of that share.
+/// The same for another link. Frame headers take the rest.
+pub const UNMETERED_COPY_SHARE: f64 = 0.85;
+/// They may run this far ahead of their share, so that few are queued when live messages arrive.
 pub const COPY_BURST_S: f64 = 10.0;
+/// While live messages have waited for a link for the first time, it takes one such burst in the second.
+pub const BUSY_QUEUE_DELAY_S: f64 = 3.0;
+pub const BUSY_COPY_INTERVAL_S: f64 = 240.0;
 /// A link takes no copies once this share of its allowance is spent.
 pub const MAX_COPY_BUDGET_SHARE: f64 = 0.4;
 /// A query that waits for copies is reviewed this long after any but its last one has arrived, which batches them.

@@ -20,7 +20,7 @@ impl Engine {
     /// Returns an upper bound of the time since the peer on link `id` last had nothing that it has yet to send or report.
     fn bound_link_silence_s(&self, now: Instant, id: LinkId) -> f64 {
         let link = &self.links[id];
-        let silence_s = link.session.as_ref().map_or(0.0, |session| now.get_seconds_since(session.current_at));
+        let silence_s = link.session.as_ref().map_or(0.0, |session| now.get_seconds_since(session.get_current_time()));
         let is_starting =
             link.is_mailbox() && !self.forest.is_parent(id) && link.get_session_age_s(now) < MAILBOX_START_S;
         let check_in = link.path.get_config().on_demand.filter(|_| is_starting).map(|on_demand| on_demand.idle_timeout);
@@ -53,21 +53,20 @@ impl Engine {
         }));
         for (index, status) in self.nets.get_status(now, |_| 0.0).into_iter().enumerate() {
             let net = NetId(index);
-            let find_silence_s = |server| {
-                let heard = status.stations.iter().find(|heard| heard.server == server)?;
-                Some((heard.last_heard_s? + NET_REPORT_CYCLES * status.cycle_s, heard.is_child))
-            };
+            let report_s = NET_REPORT_CYCLES * status.cycle_s;
             // A parent that this station has yet to join has sent no report, so its silence counts from now on.
             if let Some(peer) = self.get_uplink_peer().filter(|&peer| peer == ReportPeer::NetParent(net)) {
-                let silence_s = status.parent.and_then(find_silence_s).map_or(0.0, |(silence_s, _)| silence_s);
+                let parent = status.stations.iter().find(|station| Some(station.server) == status.parent);
+                let silence_s = parent.and_then(|parent| parent.last_heard_s).map_or(0.0, |heard_s| heard_s + report_s);
                 suppliers.push(Supplier { peer, silence_s, is_parent: true, role: Some(Role::Parent) });
             }
-            for (station, entry) in self.config.nets[index].stations.iter().enumerate() {
-                if let Some((silence_s, true)) = find_silence_s(entry.server) {
-                    let peer = ReportPeer::NetChild(NetPeer { net, station });
-                    suppliers.push(Supplier { peer, silence_s, is_parent: false, role: Some(Role::Child) });
-                }
-            }
+            // A child that has restarted is heard long before it sends messages again, so only the frames of its session count.
+            suppliers.extend(self.nets.list_child_frame_times(net).map(|(station, heard_at)| Supplier {
+                peer: ReportPeer::NetChild(NetPeer { net, station }),
+                silence_s: now.get_seconds_since(heard_at) + report_s,
+                is_parent: false,
+                role: Some(Role::Child),
+            }));
         }
         suppliers
     }
@@ -84,10 +83,23 @@ impl Engine {
         });
         let is_starting = now.get_seconds_since(self.start_recovery.started_at) < MAX_START_S
             && (self.forest.is_resuming() || !detached_servers.is_empty());
-        self.freshness.record_detached_servers(now, detached_servers, is_starting);
-        if !self.is_cut_off(now) && !self.is_history_incomplete(now) && self.get_lag(now).is_none() {
-            self.freshness.renew_claim(now, self.config.server);
-        }
+        let is_unreachable = |server| self.reachability.is_unreachable(server);
+        self.freshness.record_detached_servers(now, detached_servers, is_unreachable, is_starting);
+        let unreachable_servers = self.reachability.list_unreachable_servers();
+        self.freshness.claims.record_absences(now, &unreachable_servers, |server| self.logs.is_server_retired(server));
+        let is_complete = !self.is_cut_off(now) && !self.is_history_incomplete(now) && self.get_lag(now).is_none();
+        self.freshness.update_claims(now, self.config.server, is_complete);
+        tracing::trace!(
+            "server={} freshness ages_s={:.0?} incomplete={} cut={} lag={:?} delayed={} missing={} detached={detached_servers:?} unreachable={unreachable_servers:?} {}",
+            self.config.server.0,
+            self.freshness.claims.get_ages_s(now),
+            self.is_history_incomplete(now),
+            self.is_cut_off(now),
+            self.get_lag(now).map(|lag| lag.delay_s),
+            self.has_delayed_messages(),
+            self.count_missing(now),
+            self.freshness.describe_sides(),
+        );
         let reporters = suppliers.iter().filter(|supplier| !matches!(supplier.peer, ReportPeer::NetChild(_)));
         let reporters = reporters.filter_map(|supplier| Some((supplier.peer, supplier.role? == Role::Parent)));
         let nets = self.list_supplied_nets().into_iter().map(|net| (ReportPeer::NetChildren(net), false));

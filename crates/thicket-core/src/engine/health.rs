@@ -17,6 +17,8 @@ pub(super) const TREE: usize = 0;
 const SILENCE_TIMEOUT_S: f64 = 40.0;
 /// An idle link outside the tree may not be probed for an hour, so it shows that its peer is alive only for this long.
 const MAX_HEARD_AGE_S: f64 = 600.0;
+/// From this share of lost frames on, a metered link has the list of unreachable servers acknowledged.
+const MIN_ACKNOWLEDGED_LOSS: f64 = 0.02;
 
 impl Engine {
     pub(super) fn handle_health_record(
@@ -255,10 +257,11 @@ impl Engine {
             if let Some(report) = self.reachability.poll_report(now, peer) {
                 self.send_report(peer, HealthRecord::Unreachable(report));
                 // An idle link notices the loss of an advisory record only at its next probe. If it shares its airtime or has a
-                // budget, that can be 30 minutes later.
+                // budget, that can be 30 minutes later. An allowance pays for the acknowledgement only if the link has lost frames.
                 if let ReportPeer::Link(link) = peer
-                    && !self.links[link].path.has_own_transmitter()
-                    && !self.links[link].path.has_allowance_at_either_end()
+                    && let path = &self.links[link].path
+                    && !path.has_own_transmitter()
+                    && (!path.has_allowance_at_either_end() || path.get_loss() >= MIN_ACKNOWLEDGED_LOSS)
                 {
                     self.links[link].session.iter_mut().for_each(|session| session.require_acknowledgement());
                 }

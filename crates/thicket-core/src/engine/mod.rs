@@ -29,6 +29,7 @@ macro_rules! build_durability_view {
             logs: &$engine.logs,
             forest: &$engine.forest,
             broadcaster: &$engine.broadcaster,
+            replicator: &$engine.replicator,
         }
     };
 }

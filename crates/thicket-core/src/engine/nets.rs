@@ -77,9 +77,7 @@ impl Engine {
                     self.broadcaster.set_parent(&view, net, parent);
                     self.end_reports(ReportPeer::NetParent(net));
                     self.end_parent_file_session(net);
-                    if let Some(station) = parent {
-                        self.durability.start_session(now, self.config.nets[net.0].stations[station].server);
-                    }
+                    self.durability.record_parent_change(net);
                 }
                 NetEvent::ChildJoined { net, station } => {
                     self.broadcaster.add_child(&view, net, station);
@@ -105,6 +103,10 @@ impl Engine {
                     self.broadcaster.handle_acknowledgement(stream, station, symbols)
                 }
                 NetEvent::Received { stream, station, bytes } => {
+                    if stream.direction == Direction::Down {
+                        let parent = self.config.nets[stream.net.0].stations[station].server;
+                        self.durability.record_parent_data(now, stream.net, parent);
+                    }
                     if let Err(error) = self.broadcaster.read_stream(&view, stream, station, bytes) {
                         tracing::debug!(
                             "server {}: malformed {stream:?} from station {station}: {error}",

@@ -54,6 +54,7 @@ impl Engine {
 
     pub fn get_status(&self, now: Instant) -> Status {
         let (missing_count, lag) = (self.count_missing(now), self.get_lag(now));
+        let [up_to_date_age_s, all_up_to_date_age_s] = self.freshness.claims.get_ages_s(now);
         let min_unsent_count = u64::from(self.recovery.may_owe_gap_declaration(&self.config, &self.logs));
         Status {
             links: (0..self.config.links.len()).map(|index| self.get_link_status(now, LinkId(index))).collect(),
@@ -65,8 +66,8 @@ impl Engine {
             urgent_only_rooms: self.logs.get_own_rooms().iter().filter_map(RoomId::get_urgent_index).collect(),
             busiest_rooms: lag.map(|_| self.list_busiest_rooms()).unwrap_or_default(),
             is_catching_up: self.is_history_incomplete(now),
-            up_to_date_age_s: self.freshness.get_ages_s(now).map(|[age_s, _]| age_s),
-            all_up_to_date_age_s: self.freshness.get_ages_s(now).map(|[_, age_s]| age_s),
+            up_to_date_age_s,
+            all_up_to_date_age_s,
             rarely_heard_servers: self.list_rarely_heard_servers(),
             missing_count,
             catch_up_remaining_s: self.catch_up.estimate_remaining_s(),

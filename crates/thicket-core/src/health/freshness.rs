@@ -8,12 +8,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::ReportPeer;
+use super::claims::{Claims, DELIVERY_DELAY_S};
 use crate::message::ServerId;
 use crate::time::Instant;
 use crate::wire::health::SilenceReport;
 
-/// A message that has been on its way for this long has arrived, or its recipients know that it waits.
-const DELIVERY_DELAY_S: f64 = 360.0;
 /// The lowest bound on a link's silence, and the factor from each to the next.
 const MIN_LINK_MINUTES: u32 = 1;
 const LINK_BOUND_FACTOR: f64 = 1.5;
@@ -82,11 +81,19 @@ struct Side {
     reported_at: Instant,
 }
 
-/// The ages of a claim to be up to date, when it was made.
+/// A server that is, or has just been, outside the tree without counting as unreachable.
 #[derive(Clone, Copy)]
-struct Claim {
-    made_at: Instant,
-    ages_s: [f64; 2],
+struct Detachment {
+    started_at: Instant,
+    sampled_at: Instant,
+    /// The bound for all links at its start.
+    all_minutes: u32,
+}
+
+impl Detachment {
+    fn get_duration_s(&self) -> f64 {
+        self.sampled_at.get_seconds_since(self.started_at)
+    }
 }
 
 #[derive(Default)]
@@ -104,12 +111,11 @@ pub struct Freshness {
     /// Since when it has waited for that report.
     awaited_at: Option<Instant>,
     pub sent_count: u64,
-    /// For each server of [`Self::record_detached_servers`]: since when it is one, and the bound for all links at that time.
-    detached_servers: BTreeMap<ServerId, (Instant, u32)>,
+    detachments: BTreeMap<ServerId, Detachment>,
     /// The monotonic clock and the wall clock's minute at the last sample.
     sampled_at: Option<(Instant, u32)>,
     resumed_at: Option<Instant>,
-    claim: Option<Claim>,
+    pub claims: Claims,
 }
 
 impl Freshness {
@@ -128,9 +134,13 @@ impl Freshness {
         self.sent.entry(peer).and_modify(|(sent, _)| *sent = None);
     }
 
-    /// Returns the age of the last claim for the links toward the roots, and for all links.
-    pub fn get_ages_s(&self, now: Instant) -> Option<[f64; 2]> {
-        self.claim.map(|claim| claim.ages_s.map(|age_s| age_s + now.get_seconds_since(claim.made_at)))
+    /// Describes each supplier for the protocol log.
+    pub fn describe_sides(&self) -> String {
+        let describe = |side: &Side| {
+            let Side { supplier: Supplier { peer, silence_s, .. }, link_minutes, report, .. } = side;
+            format!("[{peer:?} silence_s={silence_s:.0} minutes={link_minutes}+{}] ", report.all_minutes)
+        };
+        self.sides.values().map(describe).collect()
     }
 
     /// Returns the servers that `server`, this one, rarely hears of, or `None` if that can be any.
@@ -160,8 +170,8 @@ impl Freshness {
         let Some((previous_at, previous_minute)) = previous else { return };
         let elapsed_s = now.get_seconds_since(previous_at);
         let suspended_s = 60.0 * f64::from(minute.saturating_sub(previous_minute)) - elapsed_s;
-        if let Some(claim) = self.claim.as_mut().filter(|_| suspended_s > MIN_PAUSE_S) {
-            claim.ages_s = claim.ages_s.map(|age_s| age_s + suspended_s + 60.0);
+        if suspended_s > MIN_PAUSE_S {
+            self.claims.record_suspension(suspended_s + 60.0);
         }
         if elapsed_s.max(suspended_s) > MIN_PAUSE_S {
             self.resumed_at = Some(now);
@@ -205,21 +215,34 @@ impl Freshness {
         self.awaited_at.take_if(|_| !self.is_unbounded);
     }
 
-    /// Call it after [`Self::record_silences`], with the servers that are outside the tree and do not count as unreachable. No link
-    /// covers those, so the bound stands still at the time at which each has left. `is_starting` says that there was none before.
-    pub fn record_detached_servers(&mut self, now: Instant, servers: &[ServerId], is_starting: bool) {
-        let previous = std::mem::take(&mut self.detached_servers);
+    /// Call it after [`Self::record_silences`], with the servers that are outside the tree and do not count as unreachable. No link covers
+    /// those, so the bound stands still at the time at which each has left. It still counts after a return, until the messages
+    /// of that period are due. `is_starting` says that there was no bound before.
+    pub fn record_detached_servers(
+        &mut self,
+        now: Instant,
+        servers: &[ServerId],
+        is_unreachable: impl Fn(ServerId) -> bool,
+        is_starting: bool,
+    ) {
+        self.detachments.retain(|&server, detachment| {
+            now.get_seconds_since(detachment.sampled_at) < DELIVERY_DELAY_S && !is_unreachable(server)
+        });
         let all_minutes = if servers.is_empty() { 0 } else { self.combine_sides(|_| true).all_minutes };
-        let find_departure = |server| previous.get(&server).copied().unwrap_or((now, all_minutes));
-        self.detached_servers.extend(servers.iter().map(|&server| (server, find_departure(server))));
+        for &server in servers {
+            let detachment = Detachment { started_at: now, sampled_at: now, all_minutes };
+            self.detachments.entry(server).or_insert(detachment).sampled_at = now;
+        }
         self.is_unbounded |= is_starting;
     }
 
-    /// Call it after [`Self::record_detached_servers`], if this node, `server`, is connected and knows of no missing message.
-    pub fn renew_claim(&mut self, now: Instant, server: ServerId) {
-        if self.is_unbounded {
-            return;
-        }
+    /// Call it after [`Self::record_detached_servers`]. `is_complete` says that this node, `server`, is connected and knows of no missing message.
+    pub fn update_claims(&mut self, now: Instant, server: ServerId, is_complete: bool) {
+        self.claims.update_times(now, (is_complete && !self.is_unbounded).then(|| self.bound_ages_s(server)));
+    }
+
+    /// Returns the ages that the bounds allow for the links toward the roots, and for all links.
+    fn bound_ages_s(&self, server: ServerId) -> [f64; 2] {
         let mut ages_s = [DELIVERY_DELAY_S; 2];
         for Side { supplier, report, .. } in self.sides.values() {
             let get_age_s = |minutes| DELIVERY_DELAY_S + supplier.silence_s + 60.0 * f64::from(minutes);
@@ -232,13 +255,11 @@ impl Freshness {
                 ages_s[0] = ages_s[0].max(get_age_s(report.all_minutes));
             }
         }
-        for &(detached_at, minutes) in self.detached_servers.values() {
-            ages_s[1] =
-                ages_s[1].max(DELIVERY_DELAY_S + now.get_seconds_since(detached_at) + 60.0 * f64::from(minutes));
+        for detachment in self.detachments.values() {
+            let age_s = DELIVERY_DELAY_S + detachment.get_duration_s() + 60.0 * f64::from(detachment.all_minutes);
+            ages_s[1] = ages_s[1].max(age_s);
         }
-        // The time for all servers goes back when one returns whose messages can be older.
-        ages_s[0] = self.get_ages_s(now).map_or(ages_s[0], |[previous_s, _]| ages_s[0].min(previous_s));
-        self.claim = Some(Claim { made_at: now, ages_s });
+        ages_s
     }
 
     /// Returns a child's report of the sides that satisfy `is_included`.
@@ -272,8 +293,8 @@ impl Freshness {
         let mut report = self.combine_sides(|side| side.supplier.peer != peer && (!is_parent || is_below(side)));
         report.upstream_minutes = report.upstream_minutes.filter(|_| !is_parent);
         // A parent either lists a detached server, or has it as one too.
-        for &(detached_at, minutes) in self.detached_servers.values().filter(|_| !is_parent) {
-            let minutes = minutes + find_link_minutes(now.get_seconds_since(detached_at));
+        for detachment in self.detachments.values().filter(|_| !is_parent) {
+            let minutes = detachment.all_minutes + find_link_minutes(detachment.get_duration_s());
             report.all_minutes = report.all_minutes.max(minutes.min(SilenceReport::MAX_MINUTES));
         }
         let sent = self.sent.get(&peer).and_then(|(sent, sent_at)| Some((sent.as_ref()?, *sent_at)));
@@ -354,15 +375,17 @@ mod tests {
         let supplier = Supplier { peer: PEER, silence_s: 0.0, is_parent: false, role: Some(Role::Child) };
         for (resumed_s, age_s) in [(1800.0, 2160.0), (10.0, 2220.0)] {
             let mut freshness = Freshness::default();
-            let resumed = [0.0, 50.0, 100.0].map(|elapsed_s| (resumed_s + elapsed_s, 31, age_s + elapsed_s));
+            let elapsed_times_s = (0..=450).step_by(50).map(f64::from);
+            let resumed =
+                Vec::from_iter(elapsed_times_s.map(|elapsed_s| (resumed_s + elapsed_s, 31, age_s + elapsed_s)));
             for (time_s, minute, expected_s) in
-                [&[(0.0, 1, 360.0)], &resumed[..], &[(resumed_s + 150.0, 32, 360.0)]].concat()
+                [&[(0.0, 1, 360.0)], &resumed[..], &[(resumed_s + 500.0, 32, 360.0)]].concat()
             {
                 let now = Instant::default().add_seconds(time_s);
                 freshness.record_clocks(now, minute);
                 freshness.record_silences(now, &[supplier], |_| Vec::new());
-                freshness.renew_claim(now, ServerId(0));
-                assert_eq!(freshness.get_ages_s(now), Some([expected_s; 2]), "time_s={time_s}");
+                freshness.update_claims(now, ServerId(0), true);
+                assert_eq!(freshness.claims.get_ages_s(now), [Some(expected_s); 2], "time_s={time_s}");
             }
         }
     }
@@ -373,14 +396,14 @@ mod tests {
         let supplier = Supplier { peer: PEER, silence_s: 100.0, is_parent: true, role: Some(Role::Parent) };
         let sample = |freshness: &mut Freshness| {
             freshness.record_silences(now, &[supplier], |_| Vec::new());
-            freshness.renew_claim(now, ServerId(0));
+            freshness.update_claims(now, ServerId(0), true);
             freshness.review_report(now, OTHER, false);
-            (freshness.get_ages_s(now), freshness.take_report(now, OTHER))
+            (freshness.claims.get_ages_s(now), freshness.take_report(now, OTHER))
         };
         let build_report =
             |minutes, all_minutes| SilenceReport { upstream_minutes: Some(minutes), all_minutes, ..Default::default() };
-        assert_eq!(sample(&mut freshness), (None, None));
+        assert_eq!(sample(&mut freshness), ([None; 2], None));
         freshness.handle_report(PEER, build_report(2, 10));
-        assert_eq!(sample(&mut freshness), (Some([580.0, 1060.0]), Some(build_report(4, 12))));
+        assert_eq!(sample(&mut freshness), ([Some(580.0), Some(1060.0)], Some(build_report(4, 12))));
     }
 }

@@ -3,6 +3,7 @@
 //! federation sends these reports only for a survey, or when a link becomes idle for long or busy again.
 
 mod backlog;
+mod claims;
 mod delays;
 mod freshness;
 mod lag;

@@ -304,6 +304,11 @@ impl Nets {
         servers
     }
 
+    /// Lists each child on `net`, with the time of its last frame in their session.
+    pub fn list_child_frame_times(&self, net: NetId) -> impl Iterator<Item = (usize, Instant)> {
+        self.stations[net.0].children.list_frame_times()
+    }
+
     pub fn get_status(&self, now: Instant, get_queue_delay_s: impl Fn(StreamId) -> f64) -> Vec<NetStatus> {
         let describe_net = |(index, own): (usize, &NetStation)| {
             let streams = [Direction::Up, Direction::Down].map(|direction| StreamId { net: NetId(index), direction });

@@ -291,6 +291,10 @@ impl ChildSessions {
         self.children.keys().copied()
     }
 
+    pub fn list_frame_times(&self) -> impl Iterator<Item = (usize, Instant)> {
+        self.children.iter().map(|(&station, child)| (station, child.heard_at))
+    }
+
     /// Lists the children that have shown that they hear this station.
     pub fn list_confirmed_children(&self) -> impl Iterator<Item = usize> {
         self.children.iter().filter(|(_, child)| child.has_confirmed).map(|(&station, _)| station)

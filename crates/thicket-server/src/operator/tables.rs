@@ -272,7 +272,8 @@ fn describe_freshness(status: &Status) -> String {
         [Some(age), Some(all_age)] => {
             format!("as of {age} ago; for the most distant or rarely heard camp, as of {all_age} ago")
         }
-        _ => "not confirmed since the start".to_owned(),
+        [Some(age), None] => format!("as of {age} ago; not confirmed yet for the most distant or a returning camp"),
+        [None, _] => "not confirmed since the start".to_owned(),
     }
 }
 

@@ -74,21 +74,27 @@ impl HistoryChecker {
         self.messages.insert(message.id, sent);
     }
 
-    /// Records that `inviter` has just invited `invitee` to the invite-only room `id`.
+    /// Lists the messages of the invite-only room `id` that `server` shows, by rank.
+    pub fn list_history(&self, simulator: &Simulator, server: ServerId, id: RoomId) -> Vec<MessageId> {
+        let mut shown_ids = Vec::from_iter(list_shown_messages(simulator, server).map(|(id, _)| id));
+        shown_ids.retain(|shown_id| self.messages.get(shown_id).is_some_and(|message| message.room == id));
+        shown_ids.sort_by_key(|id| self.messages[id].rank);
+        shown_ids
+    }
+
+    /// Records that `inviter` has just invited `invitee` to the invite-only room `id`. `shown_ids` is its history before that, since the
+    /// invitation can release own messages that it was holding.
     pub fn record_invitation(
         &mut self,
         simulator: &Simulator,
         id: RoomId,
-        inviter: ServerId,
+        (inviter, shown_ids): (ServerId, Vec<MessageId>),
         invitee: &UserId,
         history_limit: usize,
     ) {
         let Some(room) = find_room(simulator, inviter, id) else { return };
         let revision =
             room.list_members().iter().find(|member| member.user == *invitee).map_or(0, |member| member.revision);
-        let mut shown_ids = Vec::from_iter(list_shown_messages(simulator, inviter).map(|(id, _)| id));
-        shown_ids.retain(|shown_id| self.messages.get(shown_id).is_some_and(|message| message.room == id));
-        shown_ids.sort_by_key(|id| self.messages[id].rank);
         let window_length = if room.hides_earlier_messages() { 0 } else { history_limit };
         let window_ids = shown_ids.iter().rev().take(window_length).copied().collect();
         let (invitee, shown_ids) = (invitee.clone(), shown_ids.into_iter().collect());

@@ -189,6 +189,7 @@ impl RoomDriver<'_, '_> {
             _ => return self.send_text(&room, author),
         };
         let id = room.get_id();
+        let shown_ids = self.history.list_history(self.simulator, author.server, id);
         if let Some(((), record)) =
             self.commit_operation(node, |core, now| core.change_room(now, id, &author.name, change.clone()))?
         {
@@ -203,7 +204,7 @@ impl RoomDriver<'_, '_> {
             {
                 let history_limit =
                     if self.case.has_short_history() { SHORT_HISTORY_LIMIT } else { DEFAULT_HISTORY_LIMIT };
-                self.history.record_invitation(self.simulator, id, author.server, invitee, history_limit);
+                self.history.record_invitation(self.simulator, id, (author.server, shown_ids), invitee, history_limit);
                 if !room.hides_earlier_messages() {
                     self.checker.record_invitation(self.simulator, id, record, invitee.clone());
                 }

@@ -73,6 +73,7 @@ impl Simulator<'_> {
     pub(super) fn check_statuses(&mut self) {
         self.status_checker.next_sample_us = Some(self.now_us + convert_seconds_to_us(SAMPLE_INTERVAL_S));
         let (sample, now_s) = (self.take_sample(), convert_us_to_seconds(self.now_us));
+        tracing::trace!("sampled the statuses at t_s={now_s}");
         self.check_unsent_counts(&sample, now_s);
         let mut omissions = self.list_cut_omissions(&sample, now_s);
         for (node, status) in sample.statuses.iter().enumerate() {

@@ -190,9 +190,8 @@ fn bundle_ends_the_catch_up_over_a_slow_link() {
 
 /// Node 2 is the only possible second holder, so it has also sent a `Fetch` for a batch of copies.
 #[test]
-#[should_panic(expected = "exceeds the limit")]
-fn known_issue_link_finishes_a_batch_of_copies_that_a_bundle_has_brought() {
-    assert_known_excess(count_messages_after_import(build_chain(3, 9600)), 20.0, 220.0);
+fn bundle_ends_the_copies_over_a_slow_link() {
+    assert_at_most(count_messages_after_import(build_chain(3, 9600)), 20.0);
 }
 
 #[test]

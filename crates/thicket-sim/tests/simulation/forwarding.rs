@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use thicket_core::directory::{Access, Description, RoomSeed, UserId};
 use thicket_core::{Draft, Event, MessageId, MessageKind, RoomId, ServerId, Status, Storage, TimelineEntry};
-use thicket_sim::fuzz::FuzzMode;
+use thicket_sim::fuzz::{FuzzMode, GeneratorVersion};
 use thicket_sim::node_config::build_room_seed;
 use thicket_sim::scenario::{Budget, FaultKind, NodeFault, Priority, Room, Scenario};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
@@ -779,4 +779,34 @@ fn copies_for_another_origin_do_not_prolong_the_catch_up_of_a_new_server() {
     let unsent_count = get_unsent_count(&simulator, 1);
     assert!((1..4000).contains(&unsent_count), "no copies are being made: unsent_count={unsent_count}");
     assert!(!simulator.get_status(2).unwrap().is_catching_up);
+}
+
+/// Node 2, behind 300 bps, is the only second holder of `copied_count` texts of nodes 0 and 1. Returns how long it waits for a burst of node 1.
+fn measure_burst_delay_s(copied_count: usize) -> f64 {
+    let (mut scenario, burst_s) = (build_chain(3, 9600), SEND_S + 200.0);
+    scenario.links[1].bps = 300;
+    scenario.rooms.push(Room::new("pair".to_owned(), vec![0, 1]));
+    (0..copied_count)
+        .for_each(|index| scenario.add_room_message(SEND_S, 0, 2, Priority::Normal, &format!("{index:050}")));
+    (0..150).for_each(|index| scenario.add_message(burst_s, 1, &format!("live {index:045}")));
+    scenario.add_message(burst_s, 1, "last");
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, burst_s);
+    let sent_count = get_link_status(&simulator, 1, 2).counters.sent_messages;
+    assert!(copied_count == 0 || (1..300).contains(&sent_count), "the link has carried {sent_count} copies");
+    run_until_second(&mut simulator, burst_s + 2400.0);
+    assert_eq!(get_unsent_count(&simulator, 0), 0);
+    events.find_shown_time_s(2, "last").unwrap() - burst_s
+}
+
+#[test]
+fn second_copies_yield_to_live_messages() {
+    assert_at_most(measure_burst_delay_s(600), 1.1 * measure_burst_delay_s(0));
+}
+
+/// A station keeps asking to join one that does not hear it.
+#[test]
+fn unanswered_request_to_join_a_holder_causes_no_check() {
+    assert_pinned_seeds_pass([2_000_391], FuzzMode::Nets, GeneratorVersion::Files);
 }

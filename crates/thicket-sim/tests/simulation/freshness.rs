@@ -1,6 +1,7 @@
 //! A server is up to date only as of a time that it has heard of.
 
 use thicket_core::ServerId;
+use thicket_sim::fuzz::{FuzzMode, GeneratorVersion};
 use thicket_sim::scenario::{Budget, Priority, Scenario};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
@@ -89,4 +90,48 @@ fn time_for_all_servers_passes_no_failure_that_is_many_lossy_hops_away() {
     };
     let excesses_s = Vec::from_iter((3000..6000).step_by(50).map(measure_excess_s).filter(|&excess_s| excess_s > 0.0));
     assert_eq!(excesses_s, [0.0; 0]);
+}
+
+#[test]
+fn time_for_all_servers_precedes_the_missing_messages_of_a_server_that_has_returned() {
+    let (mut scenario, cut_s) =
+        (build_network(300, [(0, 1), (1, 2), (2, 3), (0, 4), (0, 5), (0, 6)]), START_S + 1200.0);
+    let (sent_s, return_s) = (cut_s + 600.0, cut_s + 7200.0);
+    scenario.add_cut(cut_s, return_s - cut_s, 2);
+    scenario.add_message(sent_s, 3, &"report ".repeat(300));
+    let mut simulator = start_simulator(&scenario);
+    let (events, mut check_count) = (EventLog::attach_to(&mut simulator), 0);
+    for time_s in (0..1800).step_by(2).map(|elapsed_s| return_s + f64::from(elapsed_s)) {
+        run_until_second(&mut simulator, time_s);
+        for node in (0..7).filter(|&node| events.find_shown_id(node).is_none()) {
+            let status = simulator.get_status(node).unwrap();
+            if !status.unreachable_servers.contains(&ServerId(3)) {
+                let age_s = status.all_up_to_date_age_s.unwrap();
+                assert!(age_s > time_s - sent_s, "node={node} time_s={time_s} age_s={age_s}");
+                check_count += 1;
+            }
+        }
+    }
+    assert!(check_count > 0, "every node has had the message before it has learned of the return");
+    run_until_second(&mut simulator, return_s + 5400.0);
+    (0..7).for_each(|node| assert_at_most(get_ages_s(&simulator, node)[1], 3600.0));
+}
+
+/// In each of these, a report of waiting messages ends before the last of them has arrived.
+#[test]
+fn time_does_not_advance_in_a_gap_between_reports_of_a_late_message() {
+    assert_pinned_seeds_pass([70_016, 70_037], FuzzMode::Nets, GeneratorVersion::Files);
+    assert_pinned_seeds_pass([2_000_104], FuzzMode::Faults, GeneratorVersion::Files);
+}
+
+/// A station restarts several times, and is heard long before it has joined its parent again.
+#[test]
+fn frames_of_a_station_without_a_session_renew_nothing() {
+    assert_pinned_seeds_pass([2_000_099], FuzzMode::Nets, GeneratorVersion::Files);
+}
+
+/// A hub's reports cross a lossy metered link that is probed every half hour.
+#[test]
+fn lost_report_renews_nothing_and_is_repeated() {
+    assert_pinned_seeds_pass([2_000_066], FuzzMode::Faults, GeneratorVersion::Files);
 }

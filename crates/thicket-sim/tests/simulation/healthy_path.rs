@@ -1,7 +1,7 @@
 //! Links and replicas without faults, on which an estimate or a timeout could wrongly delay messages.
 
 use thicket_core::LinkState;
-use thicket_sim::fuzz::{FuzzCase, FuzzMode};
+use thicket_sim::fuzz::{FuzzCase, FuzzMode, GeneratorVersion};
 use thicket_sim::scenario::{
     FaultKind, HalfDuplex, Link, LinkDegradation, Modem, Priority, Room, Scenario, convert_seconds_to_us,
 };
@@ -244,4 +244,10 @@ fn fixed_healthy_fuzz_seeds_pass() {
 #[test]
 fn fuzz_seed_with_crossing_dials_after_key_replacement_passes() {
     assert_recorded_seeds_pass(300_000_375..300_000_376, FuzzMode::Rooms);
+}
+
+/// A long message is still on its way along the tree when its second copy arrives, in one case against the tree's direction.
+#[test]
+fn second_copy_that_overtakes_the_tree_has_the_bound_of_the_tree() {
+    assert_pinned_seeds_pass([2_000_230, 2_000_510], FuzzMode::Healthy, GeneratorVersion::Files);
 }

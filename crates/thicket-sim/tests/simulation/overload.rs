@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use thicket_core::directory::{Access, Description, UserId};
 use thicket_core::{BusyReason, Draft, Federation, MessageKind, RoomId, SendError, ServerId};
-use thicket_sim::scenario::{ActionKind, Budget, NodeFault, Priority, Room, Scenario};
+use thicket_sim::scenario::{ActionKind, Budget, HalfDuplex, Modem, NodeFault, Priority, Room, Scenario};
 use thicket_sim::simulator::Simulator;
 
 use crate::support::*;
@@ -513,4 +513,18 @@ fn flood_over_new_link_is_refused_after_clock_of_its_origin_is_set_back_by_minut
         let first_refusal_s = (1..300).map(|index| 10.0 * f64::from(index)).find(is_refusing);
         assert_at_most(first_refusal_s, 290.0);
     }
+}
+
+#[test]
+#[should_panic(expected = "exceeds the limit")]
+fn known_issue_radios_that_start_overloaded_accept_messages_that_arrive_very_late() {
+    let mut scenario = build_network(600, (1..40).map(|node| ((node - 1) / 3, node)));
+    let modem = Modem { name: "radio".to_owned(), bps: 600, budget: None };
+    scenario.nodes.iter_mut().for_each(|node| node.modems.push(modem.clone()));
+    for link in &mut scenario.links {
+        (link.modem, link.half_duplex) = (Some(modem.name.clone()), Some(HalfDuplex { turnaround_ms: 500 }));
+    }
+    scenario.add_load(START_S..START_S + 2400.0, 0.25, 0..40);
+    let (result, _) = run_scenario(&scenario);
+    assert_known_excess(result.latency.all.max, 900.0, 2400.0);
 }

@@ -321,3 +321,9 @@ fn origin_asks_neighbor_outside_its_tree_before_declaring_gap() {
 fn relay_requests_gap_for_absent_server_only_once() {
     assert_recorded_seeds_pass(7_103_217..7_103_218, FuzzMode::Rooms);
 }
+
+/// A restored inviter holds three texts of its own, and the invitation releases them.
+#[test]
+fn invitee_is_entitled_to_the_texts_that_its_inviter_was_holding() {
+    assert_pinned_seeds_pass([2_000_110], FuzzMode::Rooms, GeneratorVersion::Files);
+}

@@ -235,3 +235,16 @@ fn silent_rollback_of_holder_outside_the_scope_is_noticed_by_a_periodic_check() 
     assert!(holder_count >= 2, "holder_count={holder_count}");
     assert_eq!(simulator.get_status(STRANGER).unwrap().unsent_count, Some(0));
 }
+
+#[test]
+fn periodic_check_that_waits_for_a_metered_link_makes_no_message_unsent() {
+    let (mut scenario, sent_s) = (build_scenario(), START_S + 600.0);
+    let budget = Some(thicket_sim::scenario::Budget { bytes: 100_000, window_s: 86_400.0 });
+    scenario.links.iter_mut().for_each(|link| link.budget = budget);
+    scenario.add_room_message(sent_s, STRANGER, STRANGER_ROOM, Priority::Normal, "order");
+    let mut simulator = start_scoped_simulator(&scenario);
+    for time_s in (5 * 3600..9 * 3600).step_by(60) {
+        run_until_second(&mut simulator, time_s.into());
+        assert_eq!(simulator.get_status(STRANGER).unwrap().unsent_count, Some(0), "time_s={time_s}");
+    }
+}

@@ -214,6 +214,11 @@ pub struct ControlReceiver {
 }
 
 impl ControlReceiver {
+    /// Returns whether records wait behind a lost segment.
+    pub fn has_early_segments(&self) -> bool {
+        !self.early_segments.is_empty()
+    }
+
     /// Appends the batches that `segment` completes to `batches`. No segment arrives twice; see `receive_window`.
     pub fn handle_segment(&mut self, segment: Segment, batches: &mut Vec<Payload>) -> DecodeResult<()> {
         self.early_segments.insert(expand_number(segment.index, SEGMENT_INDEX_BITS, self.next_index), segment);

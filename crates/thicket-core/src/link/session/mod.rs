@@ -70,7 +70,9 @@ pub struct Session {
     /// Since when each frame has left control records waiting.
     control_backlog_at: Instant,
     /// When the last frame arrived whose sender had no delayed control records, or else the start of the session.
-    pub current_at: Instant,
+    current_at: Instant,
+    /// The value of [`Self::get_current_time`] before that frame.
+    previous_current_at: Instant,
 }
 
 /// Returns whether no parity is still to come for the frames before this one, so that the receiver may time them out.
@@ -107,6 +109,7 @@ impl Session {
             has_only_attached_record: false,
             control_backlog_at: Instant::NEVER,
             current_at: now,
+            previous_current_at: now,
         }
     }
 
@@ -114,6 +117,11 @@ impl Session {
     pub fn attach_record(&mut self, record: Record) {
         self.has_only_attached_record = self.control.get_queued_count() == 0;
         self.control.enqueue_record(record);
+    }
+
+    /// Returns the latest time as of which all control records of the peer have been processed.
+    pub fn get_current_time(&self) -> Instant {
+        if self.control_receiver.has_early_segments() { self.previous_current_at } else { self.current_at }
     }
 
     pub fn request_acknowledgement(&mut self) {

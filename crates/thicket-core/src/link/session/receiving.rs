@@ -74,6 +74,7 @@ impl Session {
         self.timing_reporter.record_arrival(now, number, path.receive_wait_s);
         if Some(number) > self.highest_received {
             self.highest_received = Some(number);
+            self.previous_current_at = self.get_current_time();
             self.current_at = if header.has_delayed_records { self.current_at } else { now };
             summary = self.handle_acknowledgement(path, now, &header)?;
         }

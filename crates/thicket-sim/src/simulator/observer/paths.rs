@@ -76,7 +76,9 @@ impl<'a> PathObserver<'a> {
                     let can_show_log = self.healthy_paths.periods.contains_time(now_us)
                         && !self.healthy_paths.trees.is_stripe(id.log)
                         && !self.blocked_ids.contains(&id);
-                    let is_on_tree = !self.pulled_ids.contains(&id);
+                    // A second copy can overtake the tree, like a pulled message. The bound of the tree's path applies to both.
+                    let is_on_tree =
+                        !self.pulled_ids.contains(&id) && self.healthy_paths.trees.is_tree_hop(id, arrival);
                     self.delays.record_arrival(now_us, id, arrival, can_show_log, is_on_tree, &self.healthy_paths);
                 }
             }

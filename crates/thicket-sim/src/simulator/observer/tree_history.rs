@@ -123,6 +123,18 @@ impl<'a> TreeHistory<'a> {
         self.list_tree_nodes(node, id).any(|tree_node| tree_node.parent_link == Some(link))
     }
 
+    /// Returns whether a tree of message `id` leads away from its origin over the link and in the direction of `arrival`.
+    pub(super) fn is_tree_hop(&self, id: MessageId, &Arrival { link, from, to, .. }: &Arrival) -> bool {
+        (0..self.redundancy).map(|replica| self.get_tree(id.log, replica)).any(|tree| {
+            let has_origin_below = |node| {
+                let ancestors = iter::successors(Some(id.log.origin.0.into()), |&node| self.get_parent(node, tree));
+                ancestors.take(self.tree_nodes.len()).any(|ancestor| ancestor == node)
+            };
+            self.tree_nodes[from][tree].parent_link == Some(link) && has_origin_below(from)
+                || self.tree_nodes[to][tree].parent_link == Some(link) && !has_origin_below(to)
+        })
+    }
+
     pub(super) fn is_settled(&self, node: usize, id: MessageId, sent_us: u64) -> bool {
         self.logs.get(&id.log).is_none_or(|&(_, settled_us)| settled_us <= sent_us)
             && self.list_tree_nodes(node, id).all(|tree_node| tree_node.settled_us <= sent_us)
