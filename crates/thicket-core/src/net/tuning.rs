@@ -148,7 +148,7 @@ pub const STREAM_START_CYCLES: f64 = 2.2;
 pub const COVERAGE_CYCLES: f64 = 4.0;
 
 /// A burst follows a group of at least this many slots and seconds, if it would carry this many symbols.
-pub const MIN_GROUP_SLOTS: f64 = 2.4;
+pub const MIN_GROUP_SLOTS: f64 = 1.6;
 pub const MIN_GROUP_S: f64 = 3.8;
 pub const MIN_BURST_SYMBOLS: f64 = 7.0;
 /// It is sized for this multiple of the mean traffic and this many frames more, but for at most this share of the time.

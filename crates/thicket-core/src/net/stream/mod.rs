@@ -1,9 +1,10 @@
 //! A reliable stream of 32-bit symbols from one station to any number of others.
 //!
-//! A *repair* symbol is the XOR of a pseudorandom half of the unacknowledged symbols, so one frame of them repairs a
+//! A *repair* symbol is a pseudorandom linear combination of the unacknowledged symbols, so one frame of them repairs a
 //! different loss at each receiver, and a receiver has to report only how many symbols it lacks. Each stream starts at a
 //! random position, which also tells it from the sender's earlier streams.
 
+mod field;
 mod receiver;
 mod sender;
 #[cfg(test)]
@@ -16,8 +17,8 @@ pub use sender::{StreamSender, SymbolCounts};
 
 use crate::wire::net_frame::PeerParity;
 
-/// A receiver that lacks `n` symbols decodes from `n` plus this many repair symbols with a probability of 97%.
-pub const DECODING_MARGIN: usize = 5;
+/// A receiver that lacks `n` symbols decodes from `n` repair symbols with a probability of 99.6%, and almost surely from this many more.
+pub const DECODING_MARGIN: usize = 1;
 /// Added to a 32-bit start, so that no window reaches below 0.
 const POSITION_ORIGIN: u64 = 1 << 32;
 
@@ -52,29 +53,24 @@ impl Window {
         Self { range: next.saturating_sub(parity.window_length.into())..end, hole }
     }
 
-    /// Returns the symbols that repair symbol `index` of the frame with timestamp `time` combines. Bit `i` of word `k` stands for
-    /// position `64 * (range.start / 64 + k) + i`.
-    fn draw_coefficients(&self, time: u16, index: usize) -> Vec<u64> {
-        let draw_word = |block: u64| {
-            let word = mix_bits(u64::from(time) << 48 | (index as u64) << 32 | block & 0x3ff_ffff);
-            let get_mask_from =
-                |position: u64| u64::MAX.unbounded_shl(position.saturating_sub(64 * block).min(64) as u32);
-            let get_mask = |range: &Range<u64>| get_mask_from(range.start) & !get_mask_from(range.end);
-            word & get_mask(&self.range) & !get_mask(&self.hole)
+    /// Lists each position with its coefficient in repair symbol `index` of the frame with timestamp `time`, in ascending order.
+    fn draw_coefficients(&self, time: u16, index: usize) -> impl Iterator<Item = (u64, u8)> {
+        let draw_block = move |block: u64| {
+            let word = mix_bits(u64::from(time) << 48 | (index as u64) << 32 | block & 0x1fff_ffff);
+            (8 * block..).zip(word.to_le_bytes().map(|coefficient| coefficient.max(1)))
         };
-        (self.range.start / 64..self.range.end.div_ceil(64)).map(draw_word).collect()
+        let blocks = self.range.start / 8..self.range.end.div_ceil(8);
+        blocks
+            .flat_map(draw_block)
+            .filter(|(position, _)| self.range.contains(position) && !self.hole.contains(position))
     }
 
     /// Computes `repairs` for a frame with timestamp `time`.
     fn compute_repairs(&self, repairs: &mut [u32], time: u16, get_symbol: impl Fn(u64) -> u32) {
         let symbols = Vec::from_iter(self.range.clone().map(get_symbol));
+        let get_term = |(position, coefficient)| (symbols[(position - self.range.start) as usize], coefficient);
         for (index, repair) in repairs.iter_mut().enumerate() {
-            for (block, mut word) in (self.range.start / 64..).zip(self.draw_coefficients(time, index)) {
-                while word != 0 {
-                    *repair ^= symbols[(64 * block + u64::from(word.trailing_zeros()) - self.range.start) as usize];
-                    word &= word - 1;
-                }
-            }
+            *repair = field::combine_symbols(self.draw_coefficients(time, index).map(get_term));
         }
     }
 }

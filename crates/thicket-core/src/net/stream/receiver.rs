@@ -1,40 +1,36 @@
-//! Decodes a stream in order, by Gaussian elimination over GF(2).
+//! Decodes a stream in order, by Gaussian elimination over GF(2^8).
 
 use std::collections::VecDeque;
 
+use super::field::{combine_symbols, invert_element, multiply_elements, multiply_symbol};
 use super::{POSITION_ORIGIN, Window, expand_position};
 use crate::wire::net_frame::{Acknowledgement, MAX_WINDOW_SYMBOLS, PeerParity, Segment};
 
-/// The XOR of the symbols whose bits are set in `words` equals `value`.
+/// The sum of the symbols at the positions of `terms`, each times its coefficient, equals `value`.
 struct Equation {
-    /// The position of bit 0 of the first word, divided by 64.
-    first_block: u64,
-    words: Vec<u64>,
+    /// In ascending order, and without a coefficient of 0.
+    terms: Vec<(u64, u8)>,
     value: u32,
 }
 
 impl Equation {
-    fn find_last_position(&mut self) -> Option<u64> {
-        while self.words.pop_if(|word| *word == 0).is_some() {}
-        let last_word = self.words.last()?;
-        Some(64 * (self.first_block + self.words.len() as u64 - 1) + u64::from(last_word.ilog2()))
+    fn multiply_by(&mut self, factor: u8) {
+        self.terms.iter_mut().for_each(|(_, coefficient)| *coefficient = multiply_elements(*coefficient, factor));
+        self.value = multiply_symbol(self.value, factor);
     }
 
-    /// Removes the term of the position that [`Self::find_last_position`] has returned.
-    fn substitute_last(&mut self, position: u64, symbol: u32) {
-        self.words[(position / 64 - self.first_block) as usize] ^= 1 << (position % 64);
-        self.value ^= symbol;
-    }
-
-    /// `other` has the same last position.
-    fn add_equation(&mut self, other: &Self) {
-        if other.first_block < self.first_block {
-            self.words.splice(0..0, std::iter::repeat_n(0, (self.first_block - other.first_block) as usize));
-            self.first_block = other.first_block;
+    /// Adds `other` times `factor`.
+    fn add_equation(&mut self, other: &Self, factor: u8) {
+        let mut own_terms = std::mem::take(&mut self.terms).into_iter().peekable();
+        self.terms.reserve(own_terms.len().max(other.terms.len()));
+        for &(position, coefficient) in &other.terms {
+            self.terms.extend(std::iter::from_fn(|| own_terms.next_if(|term| term.0 < position)));
+            let own_coefficient = own_terms.next_if(|term| term.0 == position).map_or(0, |term| term.1);
+            let sum = own_coefficient ^ multiply_elements(coefficient, factor);
+            self.terms.extend((sum != 0).then_some((position, sum)));
         }
-        let words = self.words.iter_mut().skip((other.first_block - self.first_block) as usize);
-        words.zip(&other.words).for_each(|(word, other_word)| *word ^= other_word);
-        self.value ^= other.value;
+        self.terms.extend(own_terms);
+        self.value ^= multiply_symbol(other.value, factor);
     }
 }
 
@@ -43,7 +39,7 @@ enum Slot {
     #[default]
     Missing,
     Known(u32),
-    /// An equation whose last position is this one. It is solved once all earlier symbols are known.
+    /// An equation whose last term is this position with the coefficient 1. It is solved once all earlier symbols are known.
     Pivot(Box<Equation>),
 }
 
@@ -67,6 +63,13 @@ impl StreamReceiver {
         self.base + self.slots.len() as u64
     }
 
+    fn find_symbol(&self, position: u64) -> Option<u32> {
+        match self.slots[(position - self.base) as usize] {
+            Slot::Known(symbol) => Some(symbol),
+            _ => None,
+        }
+    }
+
     pub fn count_decoded(&self) -> u64 {
         self.next - self.start
     }
@@ -84,11 +87,8 @@ impl StreamReceiver {
 
     /// Computes the repair symbols of `parity`, for a frame with timestamp `time`.
     pub fn fill_repairs(&self, parity: &mut PeerParity, time: u16) {
-        // The other slots are in the window's hole.
-        let get_symbol = |position| match self.slots[(position - self.base) as usize] {
-            Slot::Known(symbol) => symbol,
-            _ => 0,
-        };
+        // The positions that are not known are in the window's hole.
+        let get_symbol = |position| self.find_symbol(position).unwrap_or(0);
         let window = Window::from_peer_parity(self.next, self.get_acknowledgement().span, parity);
         window.compute_repairs(&mut parity.repairs, time, get_symbol);
     }
@@ -133,10 +133,23 @@ impl StreamReceiver {
     fn insert_repairs(&mut self, time: u16, window: &Window, repairs: &[u32]) {
         for (index, &value) in repairs.iter().enumerate() {
             if self.missing_count > 0 && window.range.start >= self.base {
-                let words = window.draw_coefficients(time, index);
-                self.insert_equation(Equation { first_block: window.range.start / 64, words, value });
+                let equation = self.substitute_symbols(window.draw_coefficients(time, index), value);
+                self.insert_equation(equation);
             }
         }
+    }
+
+    /// Returns the equation of those of `terms` whose symbols are not known, if all of them add up to `value`.
+    fn substitute_symbols(&self, terms: impl Iterator<Item = (u64, u8)>, value: u32) -> Equation {
+        let mut unknown_terms = Vec::new();
+        let known_sum = combine_symbols(terms.filter_map(|(position, coefficient)| {
+            let symbol = self.find_symbol(position);
+            if symbol.is_none() {
+                unknown_terms.push((position, coefficient));
+            }
+            Some((symbol?, coefficient))
+        }));
+        Equation { terms: unknown_terms, value: value ^ known_sum }
     }
 
     fn insert_symbol(&mut self, position: u64, symbol: u32) {
@@ -148,11 +161,15 @@ impl StreamReceiver {
     }
 
     fn insert_equation(&mut self, mut equation: Equation) {
-        while let Some(position) = equation.find_last_position().filter(|&position| position >= self.next) {
+        while let Some(&(position, coefficient)) = equation.terms.last().filter(|term| term.0 >= self.next) {
             match &mut self.slots[(position - self.base) as usize] {
-                Slot::Known(symbol) => equation.substitute_last(position, *symbol),
-                Slot::Pivot(other) => equation.add_equation(other),
+                Slot::Known(symbol) => {
+                    equation.terms.pop();
+                    equation.value ^= multiply_symbol(*symbol, coefficient);
+                }
+                Slot::Pivot(other) => equation.add_equation(other, coefficient),
                 slot @ Slot::Missing => {
+                    equation.multiply_by(invert_element(coefficient));
                     *slot = Slot::Pivot(Box::new(equation));
                     self.missing_count -= 1;
                     return;
@@ -167,15 +184,8 @@ impl StreamReceiver {
             let symbol = match std::mem::take(slot) {
                 Slot::Missing => break,
                 Slot::Known(symbol) => symbol,
-                Slot::Pivot(mut equation) => {
-                    while let Some(position) = equation.find_last_position() {
-                        let slot = position.checked_sub(self.base).map(|index| &self.slots[index as usize]);
-                        // The only term that is not known is the one that the equation is solved for.
-                        equation
-                            .substitute_last(position, if let Some(&Slot::Known(symbol)) = slot { symbol } else { 0 });
-                    }
-                    equation.value
-                }
+                // The only term that is not known is the one that the equation is solved for.
+                Slot::Pivot(equation) => self.substitute_symbols(equation.terms.into_iter(), equation.value).value,
             };
             self.slots[(self.next - self.base) as usize] = Slot::Known(symbol);
             bytes.extend(symbol.to_be_bytes());

@@ -29,6 +29,22 @@ fn repairs_different_loss_at_each_receiver_with_one_frame() {
 }
 
 #[test]
+fn one_repair_frame_replaces_lost_frame_of_same_length() {
+    let bytes = Vec::from_iter((0..136).map(|byte| byte as u8));
+    let is_decoded = |&time: &u16| {
+        let mut sender = StreamSender::new(0, FRAME_SYMBOLS);
+        let mut receiver = StreamReceiver::new(sender.add_receiver(0));
+        sender.append_bits(&Payload::from(bytes.clone()));
+        let [_, source, repair] =
+            [(17, 0), (17, 0), (0, 17)].map(|(source, repair)| send_frame(&mut sender, time, source, repair));
+        receiver.handle_segment(time, &source);
+        receiver.handle_segment(time, &repair).unwrap() == bytes
+    };
+    let decoded_count = (0..1000).filter(is_decoded).count();
+    assert!(decoded_count >= 985, "decoded_count={decoded_count}");
+}
+
+#[test]
 fn peer_parity_covers_symbols_after_loss_of_its_sender() {
     let (mut sender, bytes) = (StreamSender::new(100, FRAME_SYMBOLS), Vec::from_iter((0..240).map(|byte| byte as u8)));
     let [mut peer, mut receiver] = [0, 1].map(|station| StreamReceiver::new(sender.add_receiver(station)));
