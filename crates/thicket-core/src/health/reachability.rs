@@ -22,7 +22,7 @@ const DAMPING_PERIOD_S: f64 = 7200.0;
 const START_DELAY_S: f64 = 120.0;
 /// The least time between two reports to one peer.
 const REPORT_INTERVAL_S: f64 = 30.0;
-/// A long list extends that time to this much for each server. That is about 4 bps on a net, whose lists are always whole.
+/// A long report on a net extends that time to this much for each server in it, which limits the reports to about 5 bps.
 const NET_INTERVAL_PER_SERVER_S: f64 = 1.0;
 /// A peer that has restarted repeats its report within this time.
 const REPETITION_TIMEOUT_S: f64 = START_DELAY_S + REPORT_INTERVAL_S;
@@ -44,6 +44,8 @@ pub enum Route {
 #[derive(Default)]
 struct Reports {
     received: BTreeSet<ServerId>,
+    /// A station that has just entered a stream may read changes to a list that it lacks.
+    has_whole_list: bool,
     sent: BTreeSet<ServerId>,
     is_repeat_due: bool,
     next_report_at: Instant,
@@ -78,12 +80,16 @@ impl Reachability {
     }
 
     pub fn handle_report(&mut self, peer: ReportPeer, report: UnreachableReport) {
-        self.previous_reports.retain(|_, &mut (source, _)| source != peer);
-        let received = &mut self.peers.entry(peer).or_default().received;
-        *received = match report {
+        let reports = self.peers.entry(peer).or_default();
+        reports.received = match report {
             UnreachableReport::All(servers) => servers.into_iter().collect(),
-            UnreachableReport::Changes(servers) => &*received ^ &servers.into_iter().collect(),
+            UnreachableReport::Changes(_) if matches!(peer, ReportPeer::NetParent(_)) && !reports.has_whole_list => {
+                return;
+            }
+            UnreachableReport::Changes(servers) => &reports.received ^ &servers.into_iter().collect(),
         };
+        reports.has_whole_list = true;
+        self.previous_reports.retain(|_, &mut (source, _)| source != peer);
     }
 
     /// Returns whether `route` leads nowhere, as far as this node or the next one knows.
@@ -175,15 +181,12 @@ impl Reachability {
         }
         let previous = std::mem::replace(&mut reports.sent, own_side.copied().collect());
         let changes = Vec::from_iter(previous.symmetric_difference(&reports.sent).copied());
-        // A station may have missed the previous report.
+        let is_whole = std::mem::take(&mut reports.is_repeat_due) || changes.len() >= reports.sent.len();
+        let servers = if is_whole { Vec::from_iter(reports.sent.iter().copied()) } else { changes };
         let is_link = matches!(peer, ReportPeer::Link(_));
-        let list_s = if is_link { 0.0 } else { NET_INTERVAL_PER_SERVER_S * reports.sent.len() as f64 };
-        (reports.is_repeat_due, reports.next_report_at) = (false, now.add_seconds(REPORT_INTERVAL_S.max(list_s)));
-        Some(if is_link && changes.len() < reports.sent.len() {
-            UnreachableReport::Changes(changes)
-        } else {
-            UnreachableReport::All(reports.sent.iter().copied().collect())
-        })
+        let list_s = if is_link { 0.0 } else { NET_INTERVAL_PER_SERVER_S * servers.len() as f64 };
+        reports.next_report_at = now.add_seconds(REPORT_INTERVAL_S.max(list_s));
+        Some(if is_whole { UnreachableReport::All(servers) } else { UnreachableReport::Changes(servers) })
     }
 }
 
@@ -206,7 +209,7 @@ mod tests {
     }
 
     #[test]
-    fn long_list_is_sent_as_changes_on_a_link_and_less_often_on_a_net() {
+    fn long_list_is_sent_as_changes_and_delays_next_report_on_a_net() {
         let [mut sender, mut receiver] = [(); 2].map(|()| Reachability::new(Instant::default()));
         let source = ReportPeer::Link(crate::LinkId(2));
         let list_servers = |indexes: std::ops::Range<u16>| indexes.map(ServerId);
@@ -218,10 +221,29 @@ mod tests {
         };
         let ([_, first], [on_net, second]) = (poll_reports(0.0, 0..100), poll_reports(30.0, 1..101));
         assert_eq!((on_net, &second), (None, &Some(UnreachableReport::Changes(vec![ServerId(0), ServerId(100)]))));
-        assert_eq!(poll_reports(100.0, 1..101), [Some(UnreachableReport::All(list_servers(1..101).collect())), None]);
+        assert_eq!(poll_reports(100.0, 1..101), [second.clone(), None]);
         [first, second].into_iter().flatten().for_each(|report| receiver.handle_report(CHILD, report));
         receiver.update_routes(Instant::default(), list_servers(0..200).map(|server| (server, Route::Beyond(CHILD))));
         assert_eq!(receiver.list_unreachable_servers(), Vec::from_iter(list_servers(1..101)));
+    }
+
+    #[test]
+    fn station_that_enters_a_stream_ignores_changes_until_the_list_is_repeated() {
+        let [mut sender, mut receiver] = [(); 2].map(|()| Reachability::new(Instant::default()));
+        let children = ReportPeer::NetChildren(crate::NetId(0));
+        let poll_report = |sender: &mut Reachability, time_s, indexes: std::ops::Range<u16>| {
+            let now = Instant::default().add_seconds(time_s);
+            sender.handle_report(CHILD, UnreachableReport::All(indexes.map(ServerId).collect()));
+            sender.update_routes(now, (0..20).map(|index| (ServerId(index), Route::Beyond(CHILD))));
+            sender.poll_report(now, children).unwrap()
+        };
+        poll_report(&mut sender, 0.0, 0..10);
+        receiver.handle_report(PARENT, poll_report(&mut sender, 30.0, 1..10));
+        assert_eq!(receiver.list_suspects(), []);
+        sender.repeat_report(children);
+        receiver.handle_report(PARENT, poll_report(&mut sender, 60.0, 2..10));
+        receiver.handle_report(PARENT, poll_report(&mut sender, 90.0, 3..10));
+        assert_eq!(receiver.list_suspects(), Vec::from_iter((3..10).map(ServerId)));
     }
 
     #[test]
