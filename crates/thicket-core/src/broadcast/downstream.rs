@@ -209,6 +209,11 @@ impl Downstream {
         } else {
             self.children.update_rooms();
         }
+        // A child whose links return subscribes for the servers beyond them, until it has left this parent a moment later.
+        self.outgoing.control.retain(|control| match control {
+            &Control::ExtentForOrigin(log) => self.children.find_supplier(view.logs[log].id.origin).is_some(),
+            _ => true,
+        });
     }
 
     /// Makes the later answers hold for the rooms of `station`.

@@ -70,11 +70,12 @@ impl Downstream {
     }
 
     /// Asks the child that is furthest ahead for its positions, or else sends the children the names that they lack.
+    /// `timeout_s` is 0 while the net has no plan, as at the start of a term. No answer is due then.
     pub(super) fn review_frontiers(&mut self, view: &View, net_bps: f64, timeout_s: f64) {
         let (children, clock) = (&mut self.children.by_station, self.outgoing.get_frontier().get_clock());
         self.position_request.take_if(|request| {
             !children.get(&request.station).is_some_and(|child| child.frontier.was_asked)
-                || view.now.get_seconds_since(request.progress_at) > timeout_s
+                || timeout_s > 0.0 && view.now.get_seconds_since(request.progress_at) > timeout_s
         });
         let leaders =
             children.iter_mut().filter(|(_, child)| !child.frontier.was_asked && child.frontier.clock > Some(clock));

@@ -99,13 +99,18 @@ impl Stream {
         sequences.into_iter().for_each(|sequence| self.store_message(sequence, SHARED_ROOM, Priority::Normal, 8));
     }
 
-    /// Drains the stream into the reader a byte at a time, and asserts that each message equals the stored one.
-    fn receive_answers(&mut self) -> Vec<Answer> {
+    /// Drains the stream into the reader a byte at a time.
+    fn receive_statements(&mut self) -> Vec<Statement> {
         let view = self.node.get_view();
         let bits = self.outgoing.take_bits(&view, &|_, _| self.rooms.clone(), usize::MAX);
         let read_byte = |byte| self.reader.read_statements(&view.config.federation, vec![byte]).unwrap();
-        let mut answers = Vec::new();
-        for statement in bits.bytes.into_iter().flat_map(read_byte) {
+        bits.bytes.into_iter().flat_map(read_byte).collect()
+    }
+
+    /// Also asserts that each message equals the stored one.
+    fn receive_answers(&mut self) -> Vec<Answer> {
+        let (statements, view, mut answers) = (self.receive_statements(), self.node.get_view(), Vec::new());
+        for statement in statements {
             if let Statement::Answer { sequences, message, audience, .. } = statement {
                 let stored = view.read_messages(self.log, sequences.end - 1..sequences.end, 1).pop();
                 assert!(message.is_none() || message == stored, "received {message:?}, but stored {stored:?}");
@@ -314,6 +319,83 @@ fn announced_length_ends_deferral_for_open_request() {
     assert_eq!(stream.receive_answers(), [(1..2, true, None)]);
     stream.outgoing.control.push_back(Control::ExtentForOrigin(stream.log));
     assert_eq!(stream.receive_answers(), [(2..3, false, None)]);
+}
+
+#[test]
+fn length_for_origin_does_not_make_other_children_request_log() {
+    let (mut stream, mut incoming) = (Stream::new(1), Incoming::default());
+    stream.store_normal_messages([1, 5]);
+    stream.receive_answers();
+    incoming.record_name(LOG, 1, true);
+    incoming.record_answer(LOG, 1..2, true, false);
+    incoming.record_answer(LOG, 5..6, true, false);
+    stream.node.logs.raise_known_end(stream.log, 9);
+    stream.outgoing.control.push_back(Control::ExtentForOrigin(stream.log));
+    for statement in stream.receive_statements() {
+        match statement {
+            Statement::Item(NetItem::Name { end, is_live, .. }) => incoming.record_name(LOG, end, is_live),
+            Statement::Answer { sequences, .. } => incoming.record_answer(LOG, sequences, true, false),
+            _ => {}
+        }
+    }
+    assert_eq!(incoming.get_known_end(LOG), 9);
+    let needs = RangeSet::from(2..OPEN_END).get_difference(&(5..6).into());
+    assert_eq!(incoming.find_unrequested(&stream.node.logs[stream.log], &needs), RangeSet::default());
+}
+
+#[test]
+fn subscription_that_is_withdrawn_at_once_costs_no_lengths() {
+    let (Stream { mut node, .. }, mut downstream) = (Stream::new(1), Downstream::new(Frontier::default(), 1200.0));
+    downstream.add_child(1);
+    for expected_count in [1, 0] {
+        downstream.handle_subscription(&node.get_view(), 1, (&[LOG.origin], &[]), &[]);
+        let lengths =
+            downstream.outgoing.control.iter().filter(|control| matches!(control, Control::ExtentForOrigin(_)));
+        assert_eq!(lengths.count(), expected_count);
+    }
+}
+
+#[test]
+fn filtered_numbers_below_announced_length_are_answered() {
+    let mut stream = Stream::new(1);
+    stream.node.logs.raise_known_end(stream.log, 4);
+    stream.outgoing.live.get_mut(&stream.log).unwrap().is_length_due = true;
+    stream.store_normal_messages([1]);
+    assert_eq!(stream.receive_sequences(), [1]);
+    (2..4).for_each(|sequence| stream.store_message(sequence, OTHER_ROOM, Priority::Normal, 8));
+    assert_eq!(stream.receive_answers(), [(2..4, false, None)]);
+}
+
+#[test]
+fn requested_filtered_numbers_wait_for_next_number_that_sender_lacks() {
+    let mut stream = Stream::new(1);
+    [1, 3, 5].into_iter().for_each(|sequence| stream.store_message(sequence, OTHER_ROOM, Priority::Normal, 8));
+    stream.node.logs.raise_known_end(stream.log, 7);
+    stream.outgoing.add_request(stream.log, &(1..7).into(), 0b10);
+    assert_eq!(stream.receive_answers(), []);
+    [2, 4, 6].into_iter().for_each(|sequence| stream.store_message(sequence, OTHER_ROOM, Priority::Normal, 8));
+    assert_eq!(stream.receive_answers(), [(1..7, false, None)]);
+}
+
+#[test]
+fn chunk_is_no_demand_while_message_waits() {
+    let mut stream = Stream::new(1);
+    stream.outgoing.background.push_back(NetItem::Optional { kind: 1, bits: vec![0; 100].into() });
+    assert_eq!(stream.outgoing.get_backlog(&stream.node.get_view()).catch_up_bits, 800);
+    stream.store_normal_messages([1]);
+    assert_eq!(stream.outgoing.get_backlog(&stream.node.get_view()).catch_up_bits, 0);
+}
+
+#[test]
+fn request_for_positions_outlasts_start_of_term() {
+    let (mut node, mut downstream) = (Node::new(), Downstream::new(Frontier::default(), 1200.0));
+    downstream.add_child(1);
+    downstream.handle_clock(&node.get_view(), 1, 500, &Frontier::default());
+    for (time_s, timeout_s, is_expected) in [(0.0, 100.0, true), (5.0, 0.0, true), (101.0, 100.0, false)] {
+        let view = View { now: Instant::default().add_seconds(time_s), ..node.get_view() };
+        downstream.review_frontiers(&view, 1200.0, timeout_s);
+        assert_eq!(downstream.position_request.is_some(), is_expected, "time_s={time_s}");
+    }
 }
 
 #[test]

@@ -305,14 +305,17 @@ impl Outgoing {
             NetItem::WantListed { ranges, .. } => ranges.len() * TYPICAL_LISTED_BITS,
             _ => 0,
         };
+        let live_bits = self.queue.count_bits()
+            + item_count * TYPICAL_ITEM_BITS
+            + self.transfers.iter().map(Transfer::count_remaining_bits).sum::<usize>();
+        // A chunk would lengthen the cycle of the messages that wait.
+        let chunks = self.background.iter().filter(|_| self.count_live_messages() == 0);
         Backlog {
-            live_bits: self.queue.count_bits()
-                + item_count * TYPICAL_ITEM_BITS
-                + self.transfers.iter().map(Transfer::count_remaining_bits).sum::<usize>(),
+            live_bits,
             catch_up_bits: (self.unannounced_logs.len() + self.requests_to_send.len()) * TYPICAL_ITEM_BITS
                 + self.checkpoints.count_waiting_bits()
                 + self.copies.iter().map(|(_, message)| message.estimate_item_bits()).sum::<usize>()
-                + self.requests_to_send.iter().chain(&self.background).map(count_body_bits).sum::<usize>()
+                + self.requests_to_send.iter().chain(chunks).map(count_body_bits).sum::<usize>()
                 + self.count_backlog_bits(view)
                 + self.count_requested_bits(view, !self.bulk.stations),
         }

@@ -73,6 +73,14 @@ impl Outgoing {
     fn write_control(&mut self, view: &View) -> bool {
         match self.control.pop_front() {
             Some(Control::Item(item)) => self.writer.write_item(&item),
+            // A name without a live start would make all other children request the log, and whatever its backlog has yet to send.
+            Some(Control::ExtentForOrigin(log)) if self.live.contains_key(&log) => {
+                self.announce_log(view, log);
+                let end = view.logs[log].state.known_end;
+                self.live.entry(log).and_modify(|live| live.flush_end = live.flush_end.max(end));
+                self.write_log_range(view, log);
+                self.write_length(view, log);
+            }
             Some(Control::Extent(log) | Control::ExtentForOrigin(log)) => {
                 let end = view.logs[log].state.known_end;
                 self.writer.write_name(&view.logs[log], end, false);
@@ -137,13 +145,20 @@ impl Outgoing {
         self.due_logs.pop_first().map(|log| self.write_log_range(view, log)).is_some()
     }
 
-    /// Writes the first filtered range of `log` that is due. If another one follows, the log becomes due again.
-    pub(super) fn write_log_range(&mut self, view: &View, log: LogIndex) {
+    /// Writes an empty answer at the end of `log`, unless the live answers have reached that. It overtakes all numbers below it, so
+    /// the receivers count them as missing and do not request them.
+    fn write_length(&mut self, view: &View, log: LogIndex) {
         let end = view.logs[log].state.known_end;
-        // An empty answer overtakes all numbers below it, so the receivers count them as missing and do not request them.
-        if self.live.get_mut(&log).is_some_and(|live| std::mem::take(&mut live.is_length_due) && live.sent_end < end) {
+        if self.live.get(&log).is_some_and(|live| live.sent_end < end) {
             self.announce_start(view, log, true);
             self.write_answer(view, log, end..end, None, None);
+        }
+    }
+
+    /// Writes the first filtered range of `log` that is due. If another one follows, the log becomes due again.
+    pub(super) fn write_log_range(&mut self, view: &View, log: LogIndex) {
+        if self.live.get_mut(&log).is_some_and(|live| std::mem::take(&mut live.is_length_due)) {
+            self.write_length(view, log);
         }
         let Some(live) = self.live.get(&log) else { return };
         let range = live.find_due_range(view, log);
