@@ -24,7 +24,7 @@ mod stream;
 #[cfg(test)]
 pub(crate) mod tests;
 mod transmitter;
-mod tuning;
+pub mod tuning;
 
 use std::ops::Range;
 
