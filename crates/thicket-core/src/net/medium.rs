@@ -37,14 +37,14 @@ impl Medium {
             (wire_bytes - config.frame_overhead_bytes).min(config.mtu_bytes)
         };
         let min_bytes = crate::config::get_min_net_mtu_bytes(config.stations.len());
-        let fit_frame = |bits: f64| fill_block(scale_bytes(bits, knob(23, FRAME_SIZE_POWER)).max(min_bytes));
+        let fit_frame = |bits: f64| fill_block(scale_bytes(bits, FRAME_SIZE_POWER).max(min_bytes));
         let max_datagram_bytes = fit_frame(MAX_FRAME_BITS);
         let [overhead_bytes, reference_bytes] =
             [config.frame_overhead_bytes, REFERENCE_OVERHEAD_BYTES].map(|bytes| (TYPICAL_HEADER_BYTES + bytes) as f64);
-        let live_bits = if config.budget.is_some() { MAX_FRAME_BITS } else { knob(14, LIVE_FRAME_BITS) };
+        let live_bits = if config.budget.is_some() { MAX_FRAME_BITS } else { LIVE_FRAME_BITS };
         let live_bytes = fit_frame(live_bits * (overhead_bytes / reference_bytes).sqrt().max(1.0));
         let base_bytes =
-            fill_block((TYPICAL_HEADER_BYTES + scale_bytes(knob(13, BASE_SLOT_BITS), knob(20, SLOT_SIZE_POWER))).max(GRANT_BYTES));
+            fill_block((TYPICAL_HEADER_BYTES + scale_bytes(BASE_SLOT_BITS, SLOT_SIZE_POWER)).max(GRANT_BYTES));
         Self {
             config: config.clone(),
             latency_s: config.latency.as_secs_f64(),

@@ -24,7 +24,7 @@ mod stream;
 #[cfg(test)]
 pub(crate) mod tests;
 mod transmitter;
-pub mod tuning;
+mod tuning;
 
 use std::ops::Range;
 

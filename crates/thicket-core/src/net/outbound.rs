@@ -1,7 +1,7 @@
 //! Divides a turn between repairs, new data and the parity that protects it, for one outgoing stream.
 
 use super::medium::Medium;
-use super::stream::{margin, StreamSender, SymbolCounts};
+use super::stream::{DECODING_MARGIN, StreamSender, SymbolCounts};
 use super::tuning::*;
 use super::{Backlog, StreamId, StreamSource};
 use crate::message::TYPICAL_MESSAGE_BITS;
@@ -69,11 +69,11 @@ impl Outbound {
                 self.sender.assume_loss();
             }
             // A child that lost the end of the previous turn does not know it.
-            Direction::CatchUp => self.optional_parity = margin() as f64,
+            Direction::CatchUp => self.optional_parity = DECODING_MARGIN as f64,
             // A child that lost the whole previous burst does not know it.
             Direction::Down => {
                 self.optional_parity = CARRIED_PARITY_SHARE * previous_count
-                    + if previous_count > 0.0 { margin() as f64 } else { 0.0 }
+                    + if previous_count > 0.0 { DECODING_MARGIN as f64 } else { 0.0 }
             }
         }
     }
@@ -118,9 +118,9 @@ impl Outbound {
     fn count_parity(&self, source_count: usize, frame_symbols: usize) -> f64 {
         let (share, frame_count) = match self.id.direction {
             Direction::Up => (UP_PARITY_SHARE, 0.0),
-            Direction::CatchUp => (knob(19, CATCH_UP_PARITY_SHARE), 0.0),
+            Direction::CatchUp => (CATCH_UP_PARITY_SHARE, 0.0),
             Direction::Down => {
-                (self.get_own_parity_share() * knob(11, DOWN_PARITY_SHARE), self.get_own_parity_share() * knob(12, DOWN_PARITY_FRAMES))
+                (self.get_own_parity_share() * DOWN_PARITY_SHARE, self.get_own_parity_share() * DOWN_PARITY_FRAMES)
             }
         };
         share * source_count as f64 + frame_count * source_count.min(frame_symbols) as f64
@@ -185,7 +185,7 @@ impl Outbound {
         let useful_count =
             self.sender.count_unacknowledged().min(
                 self.turn_source_count.max(self.optional_parity as usize * usize::from(self.turn_source_count == 0)),
-            ) + margin();
+            ) + DECODING_MARGIN;
         // In frames that are filled anyway, it waits for the end of the turn, and so protects all of that.
         let is_parity_due = !capacity.is_shared || capacity.turn < 3 * capacity.frame / 2 + reserved_count;
         let parity_count = (self.optional_parity as usize)
@@ -199,7 +199,7 @@ impl Outbound {
     fn record_frame(&mut self, medium: &Medium, source_count: usize, parity_count: usize, is_shared: bool) {
         // A lost frame that has also carried catch-up takes only a few symbols of this stream with it.
         let count_parity = |this: &Self| match is_shared {
-            true => this.count_parity(this.turn_source_count, this.frame_source_count + margin()),
+            true => this.count_parity(this.turn_source_count, this.frame_source_count + DECODING_MARGIN),
             false => this.count_required_parity(medium, this.turn_source_count),
         };
         let previous_parity = count_parity(self);
@@ -211,7 +211,7 @@ impl Outbound {
         if source_count > 0 {
             let copy_count =
                 if self.id.direction == Direction::Down { DOWN_OPTIONAL_COPIES } else { UP_OPTIONAL_COPIES };
-            self.optional_parity += copy_count * (source_count + margin()) as f64;
+            self.optional_parity += copy_count * (source_count + DECODING_MARGIN) as f64;
         }
     }
 }

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use super::stream::{margin, StreamReceiver};
+use super::stream::{DECODING_MARGIN, StreamReceiver};
 use super::tuning::*;
 use crate::time::Instant;
 use crate::wire::net_frame::{NetFrame, PeerParity, Reply, Segment};
@@ -57,7 +57,7 @@ impl PeerRepair {
             _ if first_lacking.is_some() => f64::INFINITY,
             _ if new_count == 0.0 => 0.0,
             _ => {
-                let share = knob(10, PEER_PARITY_COPIES) * (new_count + margin() as f64) / f64::from(sibling_count);
+                let share = PEER_PARITY_COPIES * (new_count + DECODING_MARGIN as f64) / f64::from(sibling_count);
                 self.credit.min(new_count) + share
             }
         };
@@ -127,7 +127,7 @@ impl PeerRepair {
         let header_count = 1 + usize::from(tail_length > 0);
         let known_count = (window_length + tail_length) as usize;
         let repair_count =
-            symbol_count.saturating_sub(header_count).min(known_count.min(self.credit as usize) + margin());
+            symbol_count.saturating_sub(header_count).min(known_count.min(self.credit as usize) + DECODING_MARGIN);
         let min_credit = if is_sent_anyway || frame.forwarded.is_some() { 0.0 } else { repair_count as f64 / 2.0 };
         if known_count > 0 && repair_count > 0 && self.credit > min_credit {
             self.credit = if self.credit.is_finite() { (self.credit - repair_count as f64).max(0.0) } else { 0.0 };

@@ -132,10 +132,10 @@ impl Planner {
 fn add_bursts(medium: &Medium, slots_s: &[f64], demand: BurstDemand, burst_s: f64) -> (f64, u8, f64) {
     let (slot_count, slots_s) = (slots_s.len(), slots_s.iter().sum::<f64>());
     let symbol_count = demand.rate * (slots_s + burst_s);
-    let group_count = (slots_s / knob(26, MIN_GROUP_S))
-        .min(slot_count as f64 / knob(21, MIN_GROUP_SLOTS))
+    let group_count = (slots_s / MIN_GROUP_S)
+        .min(slot_count as f64 / MIN_GROUP_SLOTS)
         .clamp(1.0, f64::from(MAX_EXTRA_BURSTS + 1))
-        .min(symbol_count / knob(27, MIN_BURST_SYMBOLS))
+        .min(symbol_count / MIN_BURST_SYMBOLS)
         .floor();
     let first_s = choose_burst_s(medium, BurstDemand { catch_up_symbols: 0, ..demand });
     // The burst has yielded to a relay, or live data alone fills the longest one.
@@ -144,8 +144,8 @@ fn add_bursts(medium: &Medium, slots_s: &[f64], demand: BurstDemand, burst_s: f6
         return (burst_s, 0, 0.0);
     }
     // The traffic that arrives during a group of slots and during the burst itself.
-    let load = (knob(15, EXTRA_BURST_FACTOR) * demand.rate * medium.get_symbol_s()).min(knob(22, MAX_BURST_LOAD));
-    let fixed_s = medium.estimate_transmission_s((knob(16, EXTRA_BURST_FRAMES) * medium.count_frame_symbols() as f64) as usize);
+    let load = (EXTRA_BURST_FACTOR * demand.rate * medium.get_symbol_s()).min(MAX_BURST_LOAD);
+    let fixed_s = medium.estimate_transmission_s((EXTRA_BURST_FRAMES * medium.count_frame_symbols() as f64) as usize);
     let live_s = (fixed_s + load * slots_s / group_count) / (1.0 - load);
     // The bursts share the catch-up.
     let catch_up_s = (demand.catch_up_symbols as f64 * medium.get_symbol_s()).min(get_max_catch_up_s(medium, demand));
@@ -156,7 +156,7 @@ fn add_bursts(medium: &Medium, slots_s: &[f64], demand: BurstDemand, burst_s: f6
 
 /// A longer cycle spends less on slots, and delays the stations that are not catching up.
 fn get_max_catch_up_s(medium: &Medium, demand: BurstDemand) -> f64 {
-    (knob(17, MAX_CATCH_UP_S) + knob(18, LAGGING_CATCH_UP_S) * demand.lagging_share).max(medium.get_airtime_s(medium.max_datagram_bytes))
+    (MAX_CATCH_UP_S + LAGGING_CATCH_UP_S * demand.lagging_share).max(medium.get_airtime_s(medium.max_datagram_bytes))
 }
 
 /// The first slot starts only when its station can have received the plan. A burst without data is as long as a slot, since the
@@ -166,7 +166,7 @@ fn choose_burst_s(medium: &Medium, demand: BurstDemand) -> f64 {
     let live_s = medium.estimate_transmission_s(demand.live_symbols);
     let all_s = medium.estimate_transmission_s(demand.live_symbols + demand.catch_up_symbols);
     let max_burst_s = get_max_burst_s(medium);
-    let lagging_s = (all_s - live_s).min(knob(18, LAGGING_CATCH_UP_S) * demand.lagging_share);
+    let lagging_s = (all_s - live_s).min(LAGGING_CATCH_UP_S * demand.lagging_share);
     let data_s = all_s.min(live_s + get_max_catch_up_s(medium, demand)).min(max_burst_s + lagging_s);
     let plan_s = data_s
         .max(medium.estimate_transmission_s(medium.count_slot_symbols(0)))
@@ -177,7 +177,7 @@ fn choose_burst_s(medium: &Medium, demand: BurstDemand) -> f64 {
 }
 
 fn get_max_burst_s(medium: &Medium) -> f64 {
-    knob(24, MAX_BURST_S).max(knob(25, MAX_BURST_FRAMES) * medium.get_airtime_s(medium.max_datagram_bytes))
+    MAX_BURST_S.max(MAX_BURST_FRAMES * medium.get_airtime_s(medium.max_datagram_bytes))
 }
 
 /// Lowers the highest of `classes` until all extensions together fit in the limit, and returns the length of the burst. They may

@@ -148,7 +148,7 @@ pub const STREAM_START_CYCLES: f64 = 2.2;
 pub const COVERAGE_CYCLES: f64 = 4.0;
 
 /// A burst follows a group of at least this many slots and seconds, if it would carry this many symbols.
-pub const MIN_GROUP_SLOTS: f64 = 2.4;
+pub const MIN_GROUP_SLOTS: f64 = 1.6;
 pub const MIN_GROUP_S: f64 = 3.8;
 pub const MIN_BURST_SYMBOLS: f64 = 7.0;
 /// It is sized for this multiple of the mean traffic and this many frames more, but for at most this share of the time.
@@ -186,8 +186,3 @@ pub const CATCH_UP_FRAME_INTERVAL: usize = 5;
 
 /// On a busy net, a station that only listens has a slot in one of this many cycles.
 pub const STANDBY_INTERVAL_CYCLES: u32 = 3;
-
-pub fn knob(index: usize, default: f64) -> f64 {
-    static K: std::sync::LazyLock<Vec<Option<f64>>> = std::sync::LazyLock::new(|| (0..32).map(|i| std::env::var(format!("K{i}")).ok().map(|v| v.parse().unwrap())).collect());
-    K[index].unwrap_or(default)
-}

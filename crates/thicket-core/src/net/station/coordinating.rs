@@ -73,7 +73,6 @@ impl NetStation {
 
     /// Plans the cycle that starts at the net time `start_s`.
     fn start_cycle(&mut self, now: Instant, start_s: f64, path: Path, source: &dyn StreamSource, rng: &mut impl Rng) {
-        self.children.outbound.iter_mut().for_each(|outbound| outbound.sender.renew_repairs());
         self.offer_key(now, false);
         self.send_pending_offers(now, 0.0);
         let previous = self.election.schedule.as_ref();
@@ -108,8 +107,6 @@ impl NetStation {
         }
         let rate = self.list_outbound().map(|outbound| outbound.get_rate(now)).sum();
         let resuming_stations = source.find_awaited_stations(self.id);
-        let bulk_symbols = self.children.catch_up.outbound.as_ref().map_or(0, |outbound| outbound.estimate_demand(now, &self.medium, source, 0.0).1);
-        let catch_up_symbols = catch_up_symbols - if resuming_stations == 0 { 0 } else { bulk_symbols.saturating_sub(self.medium.estimate_symbol_count(knob(7, 1e5))) };
         let demand = BurstDemand {
             resuming_stations,
             delay_s: grant_s + pause_s + budget_s,

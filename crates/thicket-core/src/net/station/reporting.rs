@@ -77,7 +77,7 @@ impl NetStation {
         let is_source = self.election.is_coordinator() || self.neighbors.needs_plans(now, &self.medium);
         let has_plan = (is_source || self.owed_plan_count > 0) && !self.election.is_orphan(now, &self.medium);
         let has_plan = has_plan
-            && (self.turn_frame_count < knob(5, 2.0) as usize
+            && (self.turn_frame_count < 2
                 || self.turn_frame_count.is_multiple_of(PLAN_FRAME_INTERVAL)
                 || self.planner.cycle_count <= STARTUP_CYCLES);
         let is_beacon_due = now.get_seconds_since(self.plan_sent_at) >= self.get_regular_interval_s();
@@ -97,8 +97,8 @@ impl NetStation {
             && self.medium.config.budget.is_none()
             && self.election.get_relay().is_none()
             && self.election.has_plans(now, &self.medium)
-            && (self.medium.count_stations() > 2 * PEER_PLAN_INTERVAL
-            && self.neighbors.own.is_multiple_of(PEER_PLAN_INTERVAL) || knob(6, 0.0) > 0.0 && self.medium.count_stations() <= 2 * PEER_PLAN_INTERVAL)
+            && self.medium.count_stations() > 2 * PEER_PLAN_INTERVAL
+            && self.neighbors.own.is_multiple_of(PEER_PLAN_INTERVAL)
     }
 
     /// Returns whether a frame without symbols is worth sending.

@@ -17,8 +17,8 @@ pub use sender::{StreamSender, SymbolCounts};
 
 use crate::wire::net_frame::PeerParity;
 
-/// A receiver that lacks `n` symbols decodes from `n` plus this many repair symbols with a probability of 97%.
-pub fn margin() -> usize { crate::net::tuning::knob(0, 1.0) as usize }
+/// A receiver that lacks `n` symbols decodes from `n` repair symbols with a probability of 99.6%, and almost surely from this many more.
+pub const DECODING_MARGIN: usize = 1;
 /// Added to a 32-bit start, so that no window reaches below 0.
 const POSITION_ORIGIN: u64 = 1 << 32;
 
@@ -60,7 +60,9 @@ impl Window {
             (8 * block..).zip(word.to_le_bytes().map(|coefficient| coefficient.max(1)))
         };
         let blocks = self.range.start / 8..self.range.end.div_ceil(8);
-        blocks.flat_map(draw_block).filter(|(position, _)| self.range.contains(position) && !self.hole.contains(position))
+        blocks
+            .flat_map(draw_block)
+            .filter(|(position, _)| self.range.contains(position) && !self.hole.contains(position))
     }
 
     /// Computes `repairs` for a frame with timestamp `time`.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use super::{margin, POSITION_ORIGIN, Window, expand_position};
+use super::{DECODING_MARGIN, POSITION_ORIGIN, Window, expand_position};
 use crate::message::Payload;
 use crate::net::tuning::*;
 use crate::time::Instant;
@@ -30,7 +30,6 @@ struct ReceiverState {
     /// The number of symbols that it lacked below that.
     reported_deficit: usize,
     owed_count: usize,
-    silent_count: u32,
 }
 
 struct FrameRecord {
@@ -54,7 +53,6 @@ pub struct StreamSender {
     frames: VecDeque<FrameRecord>,
     /// The symbols that a repair has beyond the reported lack.
     reserve_count: usize,
-    frame_symbols: usize,
 }
 
 impl StreamSender {
@@ -70,7 +68,6 @@ impl StreamSender {
             sent_end: start,
             receivers: BTreeMap::new(),
             frames: VecDeque::new(),
-            frame_symbols,
             reserve_count: REPAIR_RESERVE_SYMBOLS.min(frame_symbols / 2),
         }
     }
@@ -84,7 +81,7 @@ impl StreamSender {
         let start = self.get_end();
         self.receivers.insert(
             station,
-            ReceiverState { start, next: start, reported_end: start, reported_deficit: 0, owed_count: 0, silent_count: 0 },
+            ReceiverState { start, next: start, reported_end: start, reported_deficit: 0, owed_count: 0 },
         );
         start as u32
     }
@@ -157,11 +154,10 @@ impl StreamSender {
         let deficit = acknowledgement.deficit as usize + settled_end.saturating_sub(seen_end) as usize;
         let in_flight_count: usize = self.frames.range(settled_count..).map(|frame| frame.redundant_count).sum();
         let lacking_count =
-            (deficit + margin()).saturating_sub((IN_FLIGHT_SHARE * in_flight_count as f64) as usize);
+            (deficit + DECODING_MARGIN).saturating_sub((IN_FLIGHT_SHARE * in_flight_count as f64) as usize);
         // Each failed repair holds all later messages for another cycle, so a repair has a reserve.
         let is_stalled = receiver.reported_deficit > 0 && next < receiver.reported_end;
-        let reserve_count = (self.reserve_count << u32::from(is_stalled)) + (knob(1 + usize::from(is_stalled), 0.0) * (self.frame_symbols + deficit / 4) as f64) as usize;
-        receiver.silent_count = 0;
+        let reserve_count = self.reserve_count << u32::from(is_stalled);
         receiver.owed_count = if deficit == 0 { 0 } else { lacking_count + reserve_count };
         (receiver.reported_end, receiver.reported_deficit) = (seen_end.max(settled_end), deficit);
         let acknowledged = std::mem::replace(&mut receiver.next, next) - self.start..next - self.start;
@@ -173,16 +169,7 @@ impl StreamSender {
     pub fn assume_loss(&mut self) {
         for receiver in self.receivers.values_mut().filter(|receiver| receiver.next < self.sent_end) {
             let unreported_count = self.sent_end.saturating_sub(receiver.reported_end) as usize;
-            receiver.owed_count = receiver.reported_deficit + unreported_count + margin();
-        }
-    }
-
-    pub fn renew_repairs(&mut self) {
-        for receiver in self.receivers.values_mut().filter(|receiver| receiver.reported_deficit > 0) {
-            if (1..=knob(3, 0.0) as u32).contains(&receiver.silent_count) {
-                receiver.owed_count = receiver.owed_count.max(receiver.reported_deficit.min(self.frame_symbols) + self.frame_symbols);
-            }
-            receiver.silent_count += 1;
+            receiver.owed_count = receiver.reported_deficit + unreported_count + DECODING_MARGIN;
         }
     }
 
@@ -245,8 +232,7 @@ impl StreamSender {
 
     /// A receiver cannot use a window that starts before it did, so the older losses are repaired first.
     fn find_window_start(&self) -> u64 {
-        let is_owed = self.count_owed() > 0;
-        let owed = self.receivers.values().filter(|receiver| receiver.owed_count > 0 || knob(4, 0.0) > 0.0 && !is_owed && receiver.reported_deficit > 0 && receiver.silent_count <= 2);
+        let owed = self.receivers.values().filter(|receiver| receiver.owed_count > 0);
         let latest_start = self.receivers.values().map(|receiver| receiver.start).fold(self.base, u64::max);
         owed.map(|receiver| receiver.next).fold(latest_start, u64::min)
     }
