@@ -24,6 +24,8 @@ pub struct Attachment {
     /// The former parent for which the tree waits, and until when; see `reattachment`.
     pub(super) awaited_parent: Option<(LinkId, Instant)>,
     in_own_subtree_since: Option<Instant>,
+    /// While the parent has not acknowledged the `Graft`: its link, the position that it has acknowledged, and since when.
+    graft_wait: Option<(LinkId, u64, Instant)>,
     pub(super) had_majority_at: Instant,
     pub(super) majority_loss_count: u32,
     /// The time of a live message, and the number of voluntary moves between it and the next one.
@@ -119,7 +121,9 @@ impl Forest {
         self.neighbors.iter().filter_map(move |(&link, neighbor)| {
             let (root, summary) = (neighbor.routes[index].root?, neighbor.routes[index].summary?);
             let is_outside = root.server != self.server && !tree.interest.contains_server(neighbor.server);
-            (neighbor.silent_since.is_none() && is_outside && tree.parent != Some(link)).then_some(Candidate {
+            let is_working =
+                neighbor.silent_since.is_none() && neighbor.acknowledged_position >= neighbor.overdue_position;
+            (is_working && is_outside && tree.parent != Some(link)).then_some(Candidate {
                 link,
                 root,
                 depth: summary.depth,
@@ -145,6 +149,7 @@ impl Forest {
         tree.attachment.confirmations.retain(|(_, time)| now.get_seconds_since(*time) < CONFIRMATION_LIFETIME_S);
 
         self.update_awaited_parent(now, index);
+        self.leave_unresponsive_parent(now, index);
         self.break_loop(now, index);
         self.inherit_root(now, index);
         self.leave_replaced_root(now, index);
@@ -168,6 +173,26 @@ impl Forest {
         let interval_s = if is_stable && !has_deferred_parent { STABLE_CHECK_INTERVAL_S } else { CHECK_INTERVAL_S };
         tree.attachment.check_at =
             now.add_seconds(interval_s).min(tree.previous_parent.map_or(Instant::NEVER, |(_, deadline)| deadline));
+    }
+
+    /// A spent allowance or heavy loss can stop a link's records for hours without making it silent. The subtree is outside the tree until
+    /// its `Graft` arrives, so it leaves such a parent if it has another route.
+    fn leave_unresponsive_parent(&mut self, now: Instant, index: usize) {
+        let tree = &mut self.trees[index];
+        let parent = tree.parent.map(|link| (link, self.neighbors[&link].acknowledged_position));
+        let parent = parent.filter(|&(link, position)| position < tree.graft_position && !self.links[&link].is_mailbox);
+        let wait = &mut tree.attachment.graft_wait;
+        let previous = wait.filter(|&(link, position, _)| parent == Some((link, position)));
+        *wait = previous.or(parent.map(|(link, position)| (link, position, now)));
+        let Some((link, _, since)) = *wait else { return };
+        let (root, graft_position) = (tree.root, tree.graft_position);
+        if now.get_seconds_since(since) >= GRAFT_TIMEOUT_S
+            && graft_position < u64::MAX
+            && self.list_candidates(index).any(|candidate| Some(candidate.root) == root)
+        {
+            self.neighbors.entry(link).and_modify(|neighbor| neighbor.overdue_position = graft_position);
+            self.abandon_link(now, index, link);
+        }
     }
 
     fn break_loop(&mut self, now: Instant, index: usize) {

@@ -67,6 +67,8 @@ pub(super) struct Neighbor {
     pub rate_share: f64,
     /// The stream position up to which the peer has acknowledged this node's records.
     pub acknowledged_position: u64,
+    /// The position of a `Graft` that has timed out. The peer is no candidate until it has acknowledged that.
+    pub overdue_position: u64,
     /// The run-time rooms in the order in which this node's grafts, and the peer's, first mentioned them.
     pub own_rooms: IndexSet<RoomId, FxBuildHasher>,
     pub peer_rooms: IndexSet<RoomId, FxBuildHasher>,
@@ -110,6 +112,7 @@ impl Forest {
             recovery_end_times: vec![now.add_seconds(RECOVERY_S); self.trees.len()],
             rate_share: 1.0,
             acknowledged_position: 0,
+            overdue_position: 0,
             marginal_shares: vec![0.0; self.trees.len()],
             own_rooms: IndexSet::default(),
             peer_rooms: IndexSet::default(),

@@ -5,6 +5,8 @@
 
 /// An orphan waits this long for its best candidate to be confirmed, before it takes a worse one or tells its subtree.
 pub const VERIFY_TIMEOUT_S: f64 = 16.0;
+/// A node leaves a parent that has acknowledged no record for this long while its `Graft` waits.
+pub const GRAFT_TIMEOUT_S: f64 = 600.0;
 pub const STABLE_CHECK_INTERVAL_S: f64 = 60.0;
 pub const CONFIRMATION_LIFETIME_S: f64 = 20.0;
 /// Moves in the subtree can make a node appear in a child's interest for a while without a loop.
