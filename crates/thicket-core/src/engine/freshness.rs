@@ -73,6 +73,7 @@ impl Engine {
 
     pub(super) fn report_freshness(&mut self, now: Instant, detached_servers: &[ServerId]) {
         let suppliers = self.list_suppliers(now);
+        self.freshness.traffic_at = self.forest.get_traffic_time();
         self.freshness.record_clocks(now, self.minute);
         self.freshness.record_silences(now, &suppliers, |peer| match peer {
             ReportPeer::Link(link) => {

@@ -25,6 +25,11 @@ const JITTER_FACTOR: f64 = 1.25;
 /// A link keeps its bound until its silence has stayed below half of that for this many times the bound, and at least for the minimum.
 const HOLD_FACTOR: f64 = 3.0;
 const MIN_HOLD_S: f64 = 900.0;
+/// Random loss would make a bound rise and fall for ever. So without messages, that minimum grows by this factor whenever a bound
+/// returns, up to this many times. A link forgets that this long after its last hold.
+const RELAPSE_FACTOR: f64 = 4.0;
+const MAX_RELAPSE_COUNT: i32 = 2;
+const RELAPSE_MEMORY_S: f64 = 4.0 * 3600.0;
 /// The servers beyond a link with a higher bound are rarely heard.
 const MAX_FREQUENT_MINUTES: u32 = 20;
 /// A neighbour that has left the trees counts for this long, until the servers beyond it are listed as unreachable.
@@ -67,6 +72,9 @@ struct LinkBound {
     minutes: u32,
     raised_at: Instant,
     held_until: Instant,
+    /// The bound whose hold has ended last, until the link needs it again.
+    expired_minutes: Option<u32>,
+    relapse_count: i32,
 }
 
 /// What a node knows of the servers on the side of one supplier.
@@ -115,6 +123,8 @@ pub struct Freshness {
     /// The monotonic clock and the wall clock's minute at the last sample.
     sampled_at: Option<(Instant, u32)>,
     resumed_at: Option<Instant>,
+    /// When this node last saw a live message.
+    pub traffic_at: Option<Instant>,
     pub claims: Claims,
 }
 
@@ -150,6 +160,9 @@ impl Freshness {
 
     fn update_link_bound(&mut self, now: Instant, &Supplier { peer, silence_s, .. }: &Supplier) -> u32 {
         let mut bound = self.link_bounds.get(&peer).copied().unwrap_or_default();
+        if bound.minutes > 0 && now >= bound.held_until {
+            bound.expired_minutes = Some(std::mem::take(&mut bound.minutes));
+        }
         let is_new = bound.minutes >= MIN_JITTER_MINUTES
             && now.get_seconds_since(bound.raised_at) < 60.0 * f64::from(bound.minutes);
         let minutes = find_link_minutes(silence_s * if is_new { JITTER_FACTOR } else { 1.0 });
@@ -157,7 +170,12 @@ impl Freshness {
             (bound.minutes, bound.raised_at) = (minutes, now);
         }
         if bound.minutes > MIN_LINK_MINUTES && find_link_minutes(2.0 * silence_s) >= bound.minutes {
-            bound.held_until = now.add_seconds(MIN_HOLD_S.max(HOLD_FACTOR * 60.0 * f64::from(bound.minutes)));
+            let has_relapsed = bound.expired_minutes.take_if(|minutes| *minutes <= bound.minutes).is_some();
+            let is_idle = self.traffic_at.is_none_or(|time| now.get_seconds_since(time) >= MIN_HOLD_S);
+            bound.relapse_count =
+                if is_idle { MAX_RELAPSE_COUNT.min(bound.relapse_count + i32::from(has_relapsed)) } else { 0 };
+            let min_hold_s = MIN_HOLD_S * RELAPSE_FACTOR.powi(bound.relapse_count);
+            bound.held_until = now.add_seconds(min_hold_s.max(HOLD_FACTOR * 60.0 * f64::from(bound.minutes)));
             self.link_bounds.insert(peer, bound);
         }
         bound.minutes
@@ -187,7 +205,7 @@ impl Freshness {
     ) {
         let is_recent = |time| now.get_seconds_since(time) < DEPARTURE_DELAY_S;
         self.sides.retain(|_, side| is_recent(side.sampled_at));
-        self.link_bounds.retain(|_, bound| now < bound.held_until);
+        self.link_bounds.retain(|_, bound| now.get_seconds_since(bound.held_until) < RELAPSE_MEMORY_S);
         self.is_unbounded = self.resumed_at.is_some_and(|time| now.get_seconds_since(time) < RESUMPTION_DELAY_S);
         for mut supplier @ Supplier { peer, role, .. } in suppliers.iter().copied() {
             let fits_role = |report: &&SilenceReport| {
@@ -368,6 +386,22 @@ mod tests {
         }
         assert_eq!(report_times_s[..9], [0, 50, 110, 170, 290, 370, 570, 850, 1290]);
         assert_eq!((report_times_s.len(), report), (11, SilenceReport { all_minutes: 1, ..SilenceReport::default() }));
+    }
+
+    #[test]
+    fn bound_that_keeps_returning_stops_falling_unless_there_is_traffic() {
+        for (has_traffic, expected_count) in [(false, 0), (true, 18)] {
+            let (mut freshness, mut minutes, mut fall_count) = (Freshness::default(), 0, 0);
+            for time_s in (0..48_000).step_by(10) {
+                let silence_s = if time_s % 2000 == 0 { 150.0 } else { 0.0 };
+                let now = Instant::default().add_seconds(time_s.into());
+                freshness.traffic_at = has_traffic.then_some(now);
+                let supplier = Supplier { peer: PEER, silence_s, is_parent: false, role: Some(Role::Child) };
+                let previous = std::mem::replace(&mut minutes, freshness.update_link_bound(now, &supplier));
+                fall_count += u32::from(minutes < previous && time_s >= 12_000);
+            }
+            assert_eq!(fall_count, expected_count, "has_traffic={has_traffic}");
+        }
     }
 
     #[test]
