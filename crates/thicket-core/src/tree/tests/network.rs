@@ -24,6 +24,8 @@ struct Direction {
     cut_at: Option<Instant>,
     /// Added to the time after which the cut link is unresponsive.
     verdict_delay_s: f64,
+    /// Whether it delivers no record, although it is not silent.
+    is_stalled: bool,
     queued: Vec<Record>,
     sent_count: u64,
 }
@@ -62,6 +64,7 @@ impl Network {
                     profile,
                     cut_at: None,
                     verdict_delay_s: 0.0,
+                    is_stalled: false,
                     queued,
                     sent_count: 0,
                 });
@@ -90,6 +93,13 @@ impl Network {
     pub fn set_link_cut(&mut self, link_index: usize, is_cut: bool) {
         for direction in self.directions.iter_mut().filter(|direction| direction.link.0 == link_index) {
             direction.cut_at = is_cut.then_some(self.now);
+        }
+    }
+
+    /// Stops the records of `sender` on a link, as a spent allowance does.
+    pub fn stall_link(&mut self, link_index: usize, sender: usize) {
+        for direction in &mut self.directions {
+            direction.is_stalled |= (direction.link.0, direction.sender) == (link_index, sender);
         }
     }
 
@@ -139,7 +149,9 @@ impl Network {
     }
 
     fn deliver_records(&mut self) {
-        for direction in self.directions.iter_mut().filter(|direction| direction.cut_at.is_none()) {
+        for direction in
+            self.directions.iter_mut().filter(|direction| direction.cut_at.is_none() && !direction.is_stalled)
+        {
             let receiver = &mut self.forests[direction.receiver];
             for record in direction.queued.drain(..) {
                 match record {

@@ -104,3 +104,14 @@ fn backlog_of_outage_is_explained_below_it_for_a_limited_time() {
     network.advance_time(1200.0);
     assert_eq!(network.forests[4].get_outage_backlog_s(network.now), 0.0);
 }
+
+#[test]
+fn child_leaves_a_parent_that_never_acknowledges_its_graft() {
+    let mut network = Network::new(4, &[(0, 1, 9600.0), (1, 2, 9600.0), (2, 0, 9600.0), (3, 0, 1200.0), (3, 1, 100.0)]);
+    network.stall_link(3, 3);
+    network.advance_time(300.0);
+    assert!(network.count_trees_on_link(3, 3) > 0);
+    network.advance_time(900.0);
+    assert_eq!(network.count_trees_on_link(3, 3), 0);
+    network.assert_spanning_trees(&[0, 1, 2, 3]);
+}
