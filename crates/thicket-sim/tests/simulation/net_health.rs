@@ -1,6 +1,7 @@
 //! What a server that has only a net is told about the rest of the federation.
 
 use thicket_core::ServerId;
+use thicket_sim::fuzz::{FuzzMode, GeneratorVersion};
 use thicket_sim::scenario::{NodeFault, Priority, Room};
 
 use crate::nets::build_fed_net;
@@ -59,4 +60,10 @@ fn stations_of_a_full_net_are_behind_until_its_queue_drains() {
             assert_eq!((is_behind, lag.is_some()), (expected, expected), "node is {node} and time_s is {time_s}");
         }
     }
+}
+
+/// A parent announces the length of a log whose last numbers are for other rooms.
+#[test]
+fn filtered_numbers_below_an_announced_length_are_answered() {
+    assert_pinned_seeds_pass([2_000_681], FuzzMode::Nets, GeneratorVersion::Files);
 }
