@@ -236,18 +236,18 @@ impl Relay {
             let hop = hops.iter().find(|hop| hop.neighbor == neighbor && hop.accepts_copies(true));
             let Some(hop) = hop else { return false };
             let pacer = self.copy_pacers.entry(neighbor).or_default();
-            let is_busy = matches!(neighbor, Neighbor::Link(link) if view.replicator.get_queue_delay_s(view.now, link) >= BUSY_QUEUE_DELAY_S);
-            let is_deferred = is_busy && view.now.get_seconds_since(pacer.released_at) < BUSY_COPY_INTERVAL_S;
+            let is_deferred =
+                view.has_live_backlog(neighbor) && view.now.get_seconds_since(pacer.released_at) < BUSY_COPY_INTERVAL_S;
             if is_deferred || pacer.share.get_deficit_s(view.now) > COPY_BURST_S {
                 return true;
             }
             if let Some(message) = store.read_message(id) {
+                pacer.released_at = view.now;
                 pacer.share.spend_seconds(view.now, message.estimate_item_bits() as f64 / hop.copy_bps);
                 released.entry((neighbor, id.log)).or_default().insert(id.sequence..id.sequence + 1);
             }
             false
         });
-        released.keys().for_each(|(neighbor, _)| self.copy_pacers.entry(*neighbor).or_default().released_at = view.now);
         actions.extend(released.into_iter().map(|((neighbor, log), sequences)| Action::Copy(neighbor, log, sequences)));
     }
 }

@@ -70,6 +70,13 @@ impl DurabilityView<'_> {
         traffic_at.map_or(f64::INFINITY, |time| self.now.get_seconds_since(time))
     }
 
+    /// Returns whether live messages wait for the link to `neighbor`.
+    pub fn has_live_backlog(&self, neighbor: Neighbor) -> bool {
+        let Neighbor::Link(link) = neighbor else { return false };
+        self.replicator.get_queue_delay_s(self.now, link) >= BUSY_QUEUE_DELAY_S
+            || self.replicator.has_live_transfer(link)
+    }
+
     pub fn get_tree(&self, id: LogId) -> usize {
         let federation = &self.config.federation;
         self.logs.find_log(id).map_or(federation.get_tree(id.origin, 0), |log| self.logs[log].get_tree(federation, 0))

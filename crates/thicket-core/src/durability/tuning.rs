@@ -82,9 +82,9 @@ pub const COPY_SHARE: f64 = 0.25;
 pub const UNMETERED_COPY_SHARE: f64 = 0.85;
 /// They may run this far ahead of their share, so that few are queued when live messages arrive.
 pub const COPY_BURST_S: f64 = 10.0;
-/// While live messages have waited for a link for the first time, it takes one such burst in the second.
+/// While live messages have waited for a link for the first time, it takes one copy in the second.
 pub const BUSY_QUEUE_DELAY_S: f64 = 3.0;
-pub const BUSY_COPY_INTERVAL_S: f64 = 240.0;
+pub const BUSY_COPY_INTERVAL_S: f64 = 60.0;
 /// A link takes no copies once this share of its allowance is spent.
 pub const MAX_COPY_BUDGET_SHARE: f64 = 0.4;
 /// A query that waits for copies is reviewed this long after any but its last one has arrived, which batches them.

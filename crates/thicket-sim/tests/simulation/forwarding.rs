@@ -781,14 +781,15 @@ fn copies_for_another_origin_do_not_prolong_the_catch_up_of_a_new_server() {
     assert!(!simulator.get_status(2).unwrap().is_catching_up);
 }
 
-/// Node 2, behind 300 bps, is the only second holder of `copied_count` texts of nodes 0 and 1. Returns how long it waits for a burst of node 1.
-fn measure_burst_delay_s(copied_count: usize) -> f64 {
+/// Node 2, behind 300 bps, is the only second holder of `copied_count` texts of nodes 0 and 1. Returns how long it waits for a burst of node 1, whose
+/// texts have `text_bytes` each.
+fn measure_burst_delay_s(copied_count: usize, text_bytes: usize) -> f64 {
     let (mut scenario, burst_s) = (build_chain(3, 9600), SEND_S + 200.0);
     scenario.links[1].bps = 300;
     scenario.rooms.push(Room::new("pair".to_owned(), vec![0, 1]));
     (0..copied_count)
         .for_each(|index| scenario.add_room_message(SEND_S, 0, 2, Priority::Normal, &format!("{index:050}")));
-    (0..150).for_each(|index| scenario.add_message(burst_s, 1, &format!("live {index:045}")));
+    (0..7500 / text_bytes).for_each(|index| scenario.add_message(burst_s, 1, &format!("{index:-<text_bytes$}")));
     scenario.add_message(burst_s, 1, "last");
     let mut simulator = start_simulator(&scenario);
     let events = EventLog::attach_to(&mut simulator);
@@ -802,7 +803,10 @@ fn measure_burst_delay_s(copied_count: usize) -> f64 {
 
 #[test]
 fn second_copies_yield_to_live_messages() {
-    assert_at_most(measure_burst_delay_s(600), 1.1 * measure_burst_delay_s(0));
+    // Two bursts of copies may be on their way. With their share as catch-up, copies would add about a minute.
+    for text_bytes in [50, 2500] {
+        assert_at_most(measure_burst_delay_s(600, text_bytes), measure_burst_delay_s(0, text_bytes) + 35.0);
+    }
 }
 
 /// A station keeps asking to join one that does not hear it.

@@ -62,6 +62,12 @@ impl Replicator {
         delays
     }
 
+    /// Returns whether a live message of several frames has bytes to send on `link`.
+    pub fn has_live_transfer(&self, link: LinkId) -> bool {
+        let mut transfers = self.peers.get(&link).into_iter().flat_map(|peer| &peer.scheduler.transfers.unfinished);
+        transfers.any(|transfer| transfer.get_class().is_live() && !transfer.unsent.is_empty())
+    }
+
     /// Returns whether a message of several frames is being sent on `link`. It is then in no queue and in no scan.
     pub fn has_unfinished_transfer(&self, link: LinkId) -> bool {
         self.peers.get(&link).is_some_and(|peer| !peer.scheduler.transfers.unfinished.is_empty())
