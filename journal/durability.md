@@ -87,6 +87,25 @@ That still left the other order: the origin closes, and the only recipient loses
 which removed the ledger's sets of delivered messages. Commit 6e5a3757 had kept those for federations of two, where a third camp that was added later would not have caused a copy. The price is one more copy of a root's messages to or from a single neighbour,
 which can spend an allowance up to its 40%.
 
+## Copies and live text
+
+A query's batch of 200 copies was offered at once, and then had catch-up's fifth of a busy link. The copies are now released 10 s of airtime at a time, and one a minute while live messages wait.
+
+| Delay of the last live message, at 300 bps | No copies | Before | Now |
+|---|---|---|---|
+| 7,500 bytes in long texts, beside 600 copies | 254 s | 315 s | Under 289 s, the test's limit |
+| The same in short texts | 238 s | | 265 s |
+| An invitee's history and one more text, on real processes, one run each on a loaded machine | 62 s with 0.3.0, 65 s after the copies | 95 s | 81 s |
+
+The rest is the two bursts that can be on their way. A first version looked only at the queues, and left the real case at 106 s, since enclosures are long messages and wait as transfers.
+At the full line rate the releases outran the link, so they take 85% of it. The pacing also ends the copies that a bundle has brought, which was a known issue.
+
+The fuzzer found two needless alarms. The check of a holder every 6 hours counted as an absence, so on a metered link the count rose whenever it waited for a probe (seed 73).
+A station that kept asking to join a holder checked it each time (`--nets` 2000391).
+
+Two oracles were wrong. A copy of a long message can overtake the tree, and was held to the bound of a live hop (`--healthy` 3098, 2000230, 2000510). It now has the bound of the tree's path, like a pull.
+An invitation can release the inviter's held texts, and the check took the window from after that (`--rooms` 2000110).
+
 ## Gaps
 
 A message is of no use to a recipient that holds it behind a number which nobody answers. Only the origin can declare such a gap, and its declaration follows the messages, so no acknowledgement of theirs covers it. The declaration now counts as a message,

@@ -45,6 +45,43 @@ The fuzzer now also compares the time with each message that a server lacks, and
 
 Seeds 805 and 93 stay open, and no report can fix them. `Graft` records wait for a starved link, so the tree itself has a server in the wrong subtree. The tree has to leave such a link. Expediting the list was rejected, since it would spend the allowance on every nightly stop.
 
+## Holding the times after a report
+
+A campaign of 2,600 cases (seeds from 2,000,000, all modes) had 19 failures. In 14 a server's time for all servers was later than a message that it lacked, and in one later than a death. Most had one cause.
+The bounds prove that a late message is *reported* within the claimed age. The code required that no report be active *now*. But `Lag` ends when its estimate falls below 45 s, `Delays` when a message
+leaves a queue, and a known number is overdue only after 60 s. Between two such reports the time jumped over a message that was an hour late.
+
+| Option | Result |
+|---|---|
+| Close each gap: keep each report until its messages are acknowledged and the next hop has reported | Not built. There are three reports on links and nets each, and a change of parent leaves a gap anyway |
+| Put the age of the oldest waiting message into the bounds | Not built. Only tree 0 carries bounds, so each nightly catch-up would age every camp |
+| Advance only to a time after the last report | Not built. With a bound of 48 minutes, one overdue number in that period would stop the time for ever |
+| **Hold the times for as long as reports have lasted, up to their ages** | Chosen. All the traced cases pass. A message old enough to matter has caused a long report, and a short one costs as little |
+| The same without the limit of an hour | `federation_that_exhausts_all_allowances_delivers_within_day` had no time at its end |
+
+The price is that after a long cut or catch-up, the times stay old for up to their usual age once the catch-up has ended.
+A founding start counts too. With all changes of this section, on `mixed` with 100 servers (seed 501, one run each), the median ages were:
+
+| Time | `up_to_date_at_ms` before, now | `all_up_to_date_at_ms` before, now | Reports so far |
+|---|---|---|---|
+| 15 min | 16 min, no time yet | 39 min, no time yet | 924, 942 |
+| 30 min | 9, 9 min | 39, 38 min | 1,081, 1,086 |
+| 50 min | 9, 9 min | 20, 26 min | 1,303, 1,253 |
+
+| Seed | Cause | Fix |
+|---|---|---|
+| A tester, on real processes | A camp left the unreachable list before its messages of the cut had arrived. The rule excused that, but a user cannot know who was listed | The time for all servers goes back to its value at the listing |
+| `--nets` 2000099 | A station that kept restarting was heard, but had no session. Its bound ended with its return | Only the session's frames count, and a detached server's bound lasts 6 more minutes |
+| 2000066 | A report was lost, and the next one waited behind it, in a frame that renewed the old bound | Such a frame renews nothing. A lossy metered link also has the unreachable list acknowledged |
+| `--nets` 2000750 | Random loss made idle links' bounds rise and fall for ever | Without traffic, a bound that returns is held four times as long |
+| 2000539 | A server moved to a link with a spent allowance, and its `Graft` waited for two hours | It leaves such a parent after 10 minutes. Seeds 805 and 93 still fail |
+
+A flag on each frame that follows an unacknowledged report would also cover a lost report that no further record follows. It doubled the silence of idle metered links, whose reports are acknowledged only at the next
+probe (the all-servers age in `rarely_heard_branch_ages_only_the_time_for_all_servers_elsewhere` rose above 9,600 s, against a limit of 9,000), so it was dropped. That case is wrong by at most one step of a bound, and no seed has shown it.
+
+**Still open:** about one case in 500 omits a cut for an hour, or lists a returned server for half an hour (70067, 73, 2000699, 2000894, `--nets` 2000810). In each traced one, the hub's allowance is spent, its
+slow modem has dozens of links, a net's budget pays for a few frames, or a link loses most frames. The news then cannot arrive in that time. The oracle was left as it is.
+
 ## What failed
 
 - **Dropping a link's bound when the trees gave it up.** The lower bound then overtook the list of unreachable servers. A neighbour now counts for 5 more minutes.
@@ -55,6 +92,7 @@ Seeds 805 and 93 stay open, and no report can fix them. `Graft` records wait for
 ## Why `Lag`, `Backlog` and `Delays` stay
 
 The bounds cover silence, and those reports cover queues: the time allows a message 6 minutes only because a later one is reported. `Lag` and `Backlog` also supply `behind_s` and `missing_count` of 0.3.0's API, and `Delays` warns only the rooms of the messages that wait.
+The hold relies on them too, so they cannot be derived from the times.
 One rule became needless and is deleted: from 82% of an allowance on, `Delays` was never withdrawn, since the next report might not cross. That silence now ages the time.
 
 ## The status that lingered on a net of 100 bps

@@ -2,7 +2,7 @@
 
 use thicket_core::{ServerId, Status};
 use thicket_sim::fuzz::{CaseId, FuzzCase, FuzzMode, GeneratorVersion};
-use thicket_sim::scenario::{Budget, Link, NodeFault, Scenario};
+use thicket_sim::scenario::{Budget, Link, Modem, NodeFault, Scenario};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
 use crate::support::*;
@@ -48,6 +48,27 @@ fn known_issue_dead_server_behind_a_spent_allowance_is_only_rarely_heard() {
     let is_warned = status.rarely_heard_servers.contains(&ServerId(3)) && status.all_up_to_date_age_s > Some(5400.0);
     assert!(is_listed || is_warned, "the status has no warning: {status:?}");
     assert!(is_listed, "the dead server is not listed");
+}
+
+#[test]
+#[should_panic(expected = "exceeds the limit")]
+fn known_issue_dead_leaf_of_a_hub_with_many_links_on_a_slow_modem_is_listed_after_an_hour() {
+    let mut scenario = build_network(1200, (1..33).map(|node| (0, node)));
+    let modem = Modem { name: "modem".to_owned(), bps: 100, budget: Some(Budget { bytes: 10_000, window_s: 7200.0 }) };
+    scenario.nodes[0].modems.push(modem.clone());
+    scenario.links.iter_mut().for_each(|link| link.modem = Some(modem.name.clone()));
+    let death_s = 12.0 * 3600.0;
+    (1..5).for_each(|node| scenario.add_node_fault(death_s, None, node, NodeFault::Kill));
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, death_s);
+    let delay_s = (0..86_400).step_by(60).map(f64::from).find(|&elapsed_s| {
+        run_until_second(&mut simulator, death_s + elapsed_s);
+        let status = simulator.get_status(5).unwrap();
+        let is_listed = (1..5).all(|index| status.unreachable_servers.contains(&ServerId(index)));
+        assert!(is_listed || status.all_up_to_date_age_s.is_none_or(|age_s| age_s > elapsed_s), "{status:?}");
+        is_listed
+    });
+    assert_known_excess(delay_s, 3600.0, 21_600.0);
 }
 
 /// Runs the scenario of a fuzz `seed` with the keys, delays and losses of up to 12 link seeds, and panics at the first failure.
