@@ -114,14 +114,10 @@ impl LiveRange {
     pub fn find_due_range(&self, view: &View, log: LogIndex) -> Option<Range<u32>> {
         let log = &view.logs[log];
         let is_due = |range: &Range<u32>| {
-            // No receiver can pass a number that this node has yet to resolve, and the next answer can cover the range before it.
-            let awaits_next = |end: u32| range.end < end && self.unresolved.contains(range.end);
-            let is_overtaken = range.start < self.sent_end && !awaits_next(self.sent_end);
-            // The range may hold back a message of another stripe.
-            let is_striped = log.extension.placement.last_stripe > 0;
-            let is_requested =
-                range.start < self.flush_end && (is_striped || !awaits_next(self.flush_end.min(log.state.known_end)));
-            is_overtaken || is_requested || range.len() >= MAX_DEFERRED_LENGTH || range.start < log.aged_end
+            // The answer to the next number can cover the range, if that number is known to exist.
+            let awaits_next = range.end < self.sent_end && self.unresolved.contains(range.end);
+            let is_overtaken = range.start < self.sent_end && !awaits_next;
+            is_overtaken || range.len() >= MAX_DEFERRED_LENGTH || range.start < self.flush_end.max(log.aged_end)
         };
         self.filtered
             .iter()

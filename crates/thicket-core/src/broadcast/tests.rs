@@ -367,14 +367,12 @@ fn filtered_numbers_below_announced_length_are_answered() {
 }
 
 #[test]
-fn requested_filtered_numbers_wait_for_next_number_that_sender_lacks() {
+fn filtered_numbers_before_gap_are_answered() {
     let mut stream = Stream::new(1);
-    [1, 3, 5].into_iter().for_each(|sequence| stream.store_message(sequence, OTHER_ROOM, Priority::Normal, 8));
-    stream.node.logs.raise_known_end(stream.log, 7);
-    stream.outgoing.add_request(stream.log, &(1..7).into(), 0b10);
-    assert_eq!(stream.receive_answers(), []);
-    [2, 4, 6].into_iter().for_each(|sequence| stream.store_message(sequence, OTHER_ROOM, Priority::Normal, 8));
-    assert_eq!(stream.receive_answers(), [(1..7, false, None)]);
+    [1, 3].into_iter().for_each(|sequence| stream.store_message(sequence, OTHER_ROOM, Priority::Normal, 8));
+    stream.node.logs.mark_unavailable(&mut stream.node.store, stream.log, &(2..3).into());
+    stream.outgoing.report_gaps(&stream.node.get_view(), stream.log, 0);
+    assert_eq!(stream.receive_answers(), [(1..2, false, None)]);
 }
 
 #[test]
