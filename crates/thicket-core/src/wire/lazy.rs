@@ -116,12 +116,10 @@ impl Announcements {
 /// Asks for announcements, and says where the sender's path is stalled. It replaces the sender's previous `Watch`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Watch {
-    /// The bit set of the stalled trees.
+    /// The bit set of the stalled trees. The other fields are unused if it is empty.
     pub trees: u32,
     /// For how long the stall has lasted. In the trees that this record adds, the messages of that time are announced too.
     pub age_s: u32,
-    /// Whether the messages of all other trees are announced too.
-    pub is_standing: bool,
     /// The servers whose messages are of interest, in ascending order. An empty list stands for all, and `None` for the last list.
     pub servers: Option<Vec<ServerId>>,
 }
@@ -131,19 +129,17 @@ impl Watch {
         if writer.write_flag(self.trees != 0) {
             writer.write_bits(self.trees, tree_count);
             writer.write_golomb(self.age_s, AGE_ORDER);
+            writer.write_flag(self.servers.is_some());
+            self.servers.iter().for_each(|servers| write_servers(servers, writer));
         }
-        writer.write_flag(self.is_standing);
-        writer.write_flag(self.servers.is_some());
-        self.servers.iter().for_each(|servers| write_servers(servers, writer));
     }
 
     pub(super) fn decode(reader: &mut BitReader, tree_count: u32) -> DecodeResult<Self> {
-        let (trees, age_s) = match reader.read_flag()? {
-            true => (reader.read_bits(tree_count)?, reader.read_golomb(AGE_ORDER)?),
-            false => (0, 0),
-        };
-        let is_standing = reader.read_flag()?;
-        Ok(Self { trees, age_s, is_standing, servers: reader.read_flag()?.then(|| read_servers(reader)).transpose()? })
+        if !reader.read_flag()? {
+            return Ok(Self::default());
+        }
+        let (trees, age_s) = (reader.read_bits(tree_count)?, reader.read_golomb(AGE_ORDER)?);
+        Ok(Self { trees, age_s, servers: reader.read_flag()?.then(|| read_servers(reader)).transpose()? })
     }
 }
 

@@ -32,11 +32,7 @@ fn build_ring() -> Scenario {
 
 /// Returns the events of a run on one tree, after checking that the last fade has changed no parent.
 fn run_ring(scenario: &Scenario) -> EventLog {
-    run_ring_with_seed(scenario, build_options().seed)
-}
-
-fn run_ring_with_seed(scenario: &Scenario, seed: u64) -> EventLog {
-    let mut simulator = Simulator::new(scenario, SimulatorOptions { tree_count: 1, seed, ..build_options() }).unwrap();
+    let mut simulator = Simulator::new(scenario, SimulatorOptions { tree_count: 1, ..build_options() }).unwrap();
     let events = EventLog::attach_to(&mut simulator);
     let changes = [FADE_START_S, FADE_START_S + FADE_S + 60.0].map(|time_s| {
         run_until_second(&mut simulator, time_s);
@@ -55,28 +51,6 @@ fn camp_shows_pulled_messages_during_a_fade_although_its_neighbour_lacks_those_b
     for sent_s in [4.0, 28.0, 60.0].map(|offset_s| FADE_START_S + offset_s) {
         assert_at_most(events.find_shown_time_s(CAMP, &format!("at {sent_s}")), sent_s + 40.0);
     }
-}
-
-/// Returns the mean delay of the first message of the last fade, over 8 seeds, if the camp's spare link has `spare_bps`.
-fn measure_first_delay_s(spare_bps: u32) -> f64 {
-    let (mut scenario, sent_s) = (build_ring(), FADE_START_S + 4.0);
-    scenario.links[3].bps = spare_bps;
-    let measure_delay_s =
-        |seed| run_ring_with_seed(&scenario, seed).find_shown_time_s(CAMP, &format!("at {sent_s}")).unwrap() - sent_s;
-    (0..8).map(measure_delay_s).sum::<f64>() / 8.0
-}
-
-#[test]
-fn standing_watch_brings_the_first_message_of_a_fade_without_a_further_round_trip() {
-    [460, 600].into_iter().for_each(|spare_bps| assert_at_most(measure_first_delay_s(spare_bps), 21.0));
-}
-
-/// A spare link of 440 bps is just too slow for a standing watch.
-#[test]
-#[should_panic(expected = "exceeds the limit")]
-fn known_issue_standing_watch_saves_under_5_seconds() {
-    let thinner_s = measure_first_delay_s(440);
-    assert_known_excess(measure_first_delay_s(460), thinner_s - 5.0, thinner_s - 4.0);
 }
 
 #[test]

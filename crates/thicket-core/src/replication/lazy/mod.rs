@@ -1,7 +1,7 @@
 //! Lazy announcements: brings live messages around a stalled path, without a change of the trees.
 //!
-//! A node whose path is stalled, or often fades, *watches* its other neighbours, which then announce their messages in a few bits. It
-//! pulls the ones that it lacks. A message that cannot climb to its root takes a *detour* through a neighbour's path. The subscriptions stay as they
+//! A node whose path is stalled *watches* its other neighbours, which then announce their messages in a few bits. It pulls the ones
+//! that it lacks. A message that cannot climb to its root takes a *detour* through a neighbour's path. The subscriptions stay as they
 //! are and still answer every number, so the loss of anything here costs only time.
 
 mod answers;

@@ -25,8 +25,6 @@ pub const HISTORY_MARGIN_S: f64 = 6.0;
 pub const MAX_WATCHED_SERVERS: usize = 16;
 /// The last list of servers is reused while it is at most this many times as long as a new one.
 pub const MAX_LISTED_SERVERS_RATIO: usize = 2;
-/// A link of at least this rate has a standing watch while a parent's link has short fades.
-pub const MIN_STANDING_BPS: f64 = 450.0;
 
 // Pulls
 

@@ -17,13 +17,12 @@ use crate::wire::lazy::{AnnouncementKind, Watch};
 #[derive(Default)]
 struct WatchState {
     trees: u32,
-    is_standing: bool,
     servers: Option<Vec<ServerId>>,
 }
 
 impl WatchState {
     fn apply_watch(&mut self, watch: &Watch) {
-        (self.trees, self.is_standing) = (watch.trees, watch.is_standing);
+        self.trees = watch.trees;
         self.servers = watch.servers.clone().or(self.servers.take());
     }
 
@@ -59,7 +58,7 @@ impl LinkWatches {
     pub fn is_watched(&self, view: &View, link: LinkId, RecentMessage { tree, message, .. }: &RecentMessage) -> bool {
         // A watch does not list the rooms that were created at run time.
         let is_unlisted = message.room.is_created() && message.addressing.recipients.is_empty();
-        (self.received.is_standing || self.is_peer_stalled(*tree))
+        self.is_peer_stalled(*tree)
             && (is_unlisted || self.rooms.matches(message))
             && !self.received.servers.iter().flatten().any(|&server| server == message.id.log.origin)
             && view.forest.get_supplying_parent(*tree) != Some(link)
@@ -91,10 +90,10 @@ impl StalledTrees {
     }
 }
 
-/// Returns the bit set of the trees that have a parent whose link satisfies `is_selected`.
-fn select_trees(view: &View, is_selected: impl Fn(LinkId) -> bool) -> u32 {
+/// Returns the bit set of the trees that have a parent on another link than `link`.
+fn select_trees_with_other_parent(view: &View, link: LinkId) -> u32 {
     let indexes = 0..view.config.federation.tree_count;
-    let selected = indexes.filter(|&tree| view.forest.get_supplying_parent(tree).is_some_and(&is_selected));
+    let selected = indexes.filter(|&tree| view.forest.get_supplying_parent(tree).is_some_and(|parent| parent != link));
     selected.fold(0, |trees, tree| trees | 1 << tree)
 }
 
@@ -126,13 +125,10 @@ impl Lazy {
                 false => view.config.federation.build_room_set(servers.iter().copied(), &BTreeSet::new()),
             };
         }
-        if !watch.is_standing {
-            peer.scheduler.lazy.retain_watched_trees(view, watch.trees);
-        }
-        let needs_history = !watches.received.is_standing;
+        peer.scheduler.lazy.retain_watched_trees(view, watch.trees);
         watches.received.apply_watch(&watch);
         let start = watches.stalled_since.subtract_seconds(HISTORY_MARGIN_S);
-        for recent in self.recent.iter().filter(|recent| needs_history && recent.stored_at >= start) {
+        for recent in self.recent.iter().filter(|recent| recent.stored_at >= start) {
             if added_trees >> recent.tree & 1 == 1 && peer.lazy.watches.is_watched(view, link, recent) {
                 recent.send_announcement(view, peer, AnnouncementKind::Watched);
             }
@@ -170,33 +166,15 @@ impl Lazy {
     }
 
     /// Sends the watches that have changed. To a child, a watch is the news that its own path is stalled.
-    ///
-    /// A standing watch saves the round trip at the start of a fade, and also brings the messages that wait in a queue.
     pub(super) fn update_watches(&mut self, view: &View, peers: &mut Peers) {
         self.update_stalled_trees(view, peers);
-        let has_short_fades = |link| self.has_fades && view.forest.has_short_fades(link);
-        let has_traffic =
-            view.forest.get_traffic_time().is_some_and(|time| view.now.get_seconds_since(time) < TRAFFIC_TIMEOUT_S);
-        let fading_trees = select_trees(view, |parent| has_traffic && has_short_fades(parent));
-        let is_affected = |sent: &WatchState| sent.is_standing || sent.trees | self.stalled.watched | fading_trees != 0;
-        let affected = peers.iter().filter(|(_, peer)| is_affected(&peer.lazy.watches.sent)).map(|(&link, _)| link);
+        let is_affected = |watches: &LinkWatches| watches.sent.trees | self.stalled.watched != 0;
+        let affected = peers.iter().filter(|(_, peer)| is_affected(&peer.lazy.watches)).map(|(&link, _)| link);
         for link in Vec::from_iter(affected.filter(|&link| is_available(view, peers, link))) {
             let Some(peer) = peers.get_mut(&link) else { continue };
             let (path, watches) = (&view.links[link].path, &mut peer.lazy.watches);
-            let other_trees = select_trees(view, |parent| parent != link);
-            let standing_trees =
-                if path.get_sustained_bps() >= MIN_STANDING_BPS { fading_trees } else { 0 } & other_trees;
-            // Without traffic a standing watch costs nothing, and its end would cost a record.
-            let is_standing = standing_trees != 0 || watches.sent.is_standing && !has_traffic;
-            let trees = self.stalled.watched & other_trees;
-            let is_unchanged = (trees, is_standing) == (watches.sent.trees, watches.sent.is_standing);
-            if is_unchanged && !is_standing {
-                continue;
-            }
-            let servers = Some(trees | standing_trees).filter(|&all_trees| all_trees != 0);
-            let servers = servers.map(|all_trees| list_subtree_servers(view, all_trees));
-            let servers = servers.filter(|servers| !watches.sent.can_reuse_servers(servers));
-            if is_unchanged && servers.is_none() {
+            let trees = self.stalled.watched & select_trees_with_other_parent(view, link);
+            if trees == watches.sent.trees {
                 continue;
             }
             let frame_s = path.get_empty_frame_bits() / path.get_sustained_bps();
@@ -208,7 +186,9 @@ impl Lazy {
             }
             watches.next_send_at = view.now.add_seconds(WATCH_INTERVAL_S + WATCH_INTERVAL_FRAMES * frame_s);
             let age_s = view.now.get_seconds_since(self.stalled.since).min(RECENT_TIMEOUT_S) as u32;
-            let watch = Watch { trees, age_s, is_standing, servers };
+            let servers = (trees != 0).then(|| list_subtree_servers(view, trees));
+            let servers = servers.filter(|servers| !watches.sent.can_reuse_servers(servers));
+            let watch = Watch { trees, age_s, servers };
             watches.sent.apply_watch(&watch);
             peer.session.send_record(LogRecord::Watch(watch));
         }
