@@ -17,7 +17,7 @@ impl Forest {
     ///
     /// A link has few outages to judge by, so the node's other fading links count as much as its own. One that has had none is
     /// taken to fade like them, if it is of the same kind as one of them.
-    pub fn has_short_fades(&self, link: LinkId) -> bool {
+    pub(super) fn has_short_fades(&self, link: LinkId) -> bool {
         let (profile, fading) =
             (&self.links[&link], self.links.values().filter(|profile| profile.outage_share > MIN_FADING_SHARE));
         // Modems differ in their overhead. Where they do not, a hub's fastest links are still likely to be of another kind.

@@ -1,5 +1,6 @@
 //! Lazy announcements, pulls and detours around links that fade.
 
+use thicket_core::BitClass;
 use thicket_sim::checker::ViolationKind;
 use thicket_sim::fuzz::{FuzzCase, FuzzMode, GeneratorVersion};
 use thicket_sim::scenario::{Budget, Fade, Priority, Room, Scenario, convert_seconds_to_us};
@@ -51,6 +52,31 @@ fn camp_shows_pulled_messages_during_a_fade_although_its_neighbour_lacks_those_b
     for sent_s in [4.0, 28.0, 60.0].map(|offset_s| FADE_START_S + offset_s) {
         assert_at_most(events.find_shown_time_s(CAMP, &format!("at {sent_s}")), sent_s + 40.0);
     }
+}
+
+/// Returns the header bits of 40 messages on a leaf's link of 150 bps that has had `fade_count` short fades. Each message follows
+/// three for another room.
+fn count_thin_link_header_bits(fade_count: u32) -> f64 {
+    let mut scenario = build_network(2000, [(0, 1), (1, 2)]);
+    scenario.links[1].bps = 150;
+    let hub_room = scenario.rooms.len();
+    scenario.rooms.push(Room::new("hubs".to_owned(), vec![0, 1]));
+    for index in 0..400 {
+        let room = if index % 4 == 0 { ALL_NODES_ROOM } else { hub_room };
+        scenario.add_room_message(START_S + 4.0 * f64::from(index), 0, room, Priority::Normal, "report");
+    }
+    (0..fade_count).for_each(|index| scenario.add_cut(START_S + 100.0 + 200.0 * f64::from(index), 60.0, 1));
+    let mut simulator = Simulator::new(&scenario, SimulatorOptions { tree_count: 1, ..build_options() }).unwrap();
+    let [start_bits, end_bits] = [960.0, 1600.0].map(|offset_s| {
+        run_until_second(&mut simulator, START_S + offset_s);
+        simulator.get_status(1).unwrap().links[1].counters.sent_bits.get(BitClass::MessageHeader)
+    });
+    (end_bits - start_bits) as f64
+}
+
+#[test]
+fn short_fades_add_no_destinations_to_a_thin_link() {
+    assert_at_most(Some(count_thin_link_header_bits(3)), 1.05 * count_thin_link_header_bits(0));
 }
 
 #[test]

@@ -29,15 +29,15 @@ fn build_announcements(view: &View, kind: AnnouncementKind, queued: &[(Announcem
 impl FrameFiller<'_, '_> {
     /// Returns the destinations that a live item states for the numbers that it skips.
     ///
-    /// A peer behind a thin or a full link is the last to get a message, so no neighbour pulls from it unless links fade.
+    /// A peer behind a thin or a full link is the last to get a message, so no neighbour pulls from it.
     pub(super) fn describe_skipped(&self, log: LogIndex, skipped: Range<u32>) -> Vec<Destination> {
         let (view, link) = (self.view, self.session.link);
         let has_fades = view.links[link].path.outages.get_count(view.now) >= MIN_FADING_OUTAGE_COUNT;
         let max_wait_s = if has_fades { MAX_FADING_WAIT_FOR_DESTINATIONS_S } else { MAX_WAIT_FOR_DESTINATIONS_S };
-        let is_prompt = view.links[link].path.get_sustained_bps() >= MIN_DESCRIBED_BPS
+        let is_useful = !skipped.is_empty()
+            && is_eligible(view.links, link)
+            && view.links[link].path.get_sustained_bps() >= MIN_DESCRIBED_BPS
             && self.scheduler.live.get_wait_s(view.now) < max_wait_s;
-        let is_useful =
-            !skipped.is_empty() && is_eligible(view.links, link) && (is_prompt || view.forest.has_short_fades(link));
         let described = skipped.start.max(skipped.end.saturating_sub(MAX_DESCRIBED_COUNT))..skipped.end;
         let destinations = is_useful.then(|| self.destinations.describe_sequences(view, log, described));
         destinations
