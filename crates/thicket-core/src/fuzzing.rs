@@ -124,7 +124,7 @@ pub fn import_edited_bundle(input: &[u8]) -> bool {
     for &[code, offset, operand] in input.as_chunks().0 {
         edit_bytes(&mut records[if code < 224 { 0 } else { record_count - 1 }], code, offset, operand);
     }
-    let mut sealer = Sealer::new(&network.configs[0], ServerId(1), [1; 32]).unwrap();
+    let mut sealer = Sealer::new(&network.configs[0], &roster, ServerId(1), [1; 32]).unwrap();
     records.iter().for_each(|record| sealer.write_record(record));
 
     // On an empty disk every message is new.

@@ -8,7 +8,7 @@ use std::io::{ErrorKind, Read};
 use snow::{Builder, TransportState};
 
 use super::{BundleError, MAX_BUNDLE_BYTES};
-use crate::config::{Config, Key};
+use crate::config::{Config, Key, Roster};
 use crate::link::SeededResolver;
 use crate::message::ServerId;
 use crate::wire::WIRE_VERSION;
@@ -38,9 +38,9 @@ pub struct Sealer {
 }
 
 impl Sealer {
-    /// `seed` must be secret and unique.
-    pub fn new(config: &Config, recipient: ServerId, seed: [u8; 32]) -> Result<Self, BundleError> {
-        let entry = config.roster.get_server(recipient).filter(|entry| !entry.is_retired && recipient != config.server);
+    /// `roster` must have every update that is known. `seed` must be secret and unique.
+    pub fn new(config: &Config, roster: &Roster, recipient: ServerId, seed: [u8; 32]) -> Result<Self, BundleError> {
+        let entry = roster.get_server(recipient).filter(|entry| !entry.is_retired && recipient != config.server);
         let public_key = entry.ok_or(BundleError::InvalidRecipient)?.public_key;
         let (header, mut message) = (build_header(config.federation.digest, recipient), [0; HANDSHAKE_BYTES]);
         let mut write_handshake = || {

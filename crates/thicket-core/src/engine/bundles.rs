@@ -37,7 +37,7 @@ impl Engine {
         recipient: ServerId,
         includes_acknowledged: bool,
     ) -> Result<BundleExport, BundleError> {
-        let sealer = Sealer::new(&self.config, recipient, self.rng.random())?;
+        let sealer = Sealer::new(&self.config, self.directory.get_roster(), recipient, self.rng.random())?;
         if !self.logs.has_header() && self.logs[self.logs.get_current()].state.known_end > 0 {
             return Err(BundleError::MissingHeader);
         }

@@ -2,6 +2,7 @@
 
 use serde_json::json;
 use thicket_server::Server;
+use thicket_server::keys::ServerKey;
 use thicket_server::operator::find_operator_address;
 use thicket_server::testing::InjectedFaults;
 
@@ -110,6 +111,34 @@ async fn bundle_of_a_retired_camp_is_refused() {
     apply_updates(&deployment, &hq).await;
     wait_until("the update", async || hq.get_context().node.get_roster().servers[1].retired).await;
     assert_contains(import_bundle(&hq, &export_bundle(&north, "hq").await).await.1, &["not that of an active camp"]);
+    assert_eq!(request_bundle(&hq, reqwest::Method::GET, "?for=north", &[]).await.0, 400);
+}
+
+#[tokio::test]
+async fn bundle_is_sealed_to_the_key_of_the_latest_roster_update() {
+    let deployment = Deployment::new(FEDERATION);
+    let [hq, replaced_north] = [deployment.start_server("hq").await, deployment.start_server("north").await];
+    let key = ServerKey::generate();
+    key.save(&deployment.get_path("camps/north/new.key")).unwrap();
+    let fields = format!("'north', public_key = '{}', key_file = 'new.key' }}, {{ name = 'east'", key.get_public_key());
+    deployment.provision_text(&FEDERATION.replace("'north'", &fields)).unwrap();
+    apply_updates(&deployment, &hq).await;
+    wait_until("the updates", async || {
+        let roster = hq.get_context().node.get_roster();
+        roster.servers[1].public_key == key.get_public_key() && roster.find_server("east").is_some()
+    })
+    .await;
+    send_text(&hq, "first").await.unwrap();
+    assert_contains(
+        import_bundle(&replaced_north, &export_bundle(&hq, "north").await).await.1,
+        &["cannot be decrypted"],
+    );
+
+    replaced_north.stop().await.unwrap();
+    let north = deployment.start_server("north").await;
+    carry_bundle(&hq, &north).await;
+    assert_eq!(read_texts(&north), ["first"]);
+    carry_bundle(&hq, &deployment.start_server("east").await).await;
 }
 
 #[tokio::test]
