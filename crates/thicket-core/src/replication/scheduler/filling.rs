@@ -215,7 +215,7 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
             {
                 outcome = self.write_next_answer(key, kind);
             }
-            written_bits = self.writer.get_bit_count() - start_bits;
+            written_bits = self.writer.count_bits_since(start_bits);
             // The fragments of a live transfer are not charged, so the scan would otherwise take every free slot.
             let started =
                 self.scheduler.transfers.unfinished.last().filter(|_| self.started_transfer_count > transfer_count);
@@ -260,7 +260,7 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
             if !self.write_answer(answer, false, false) {
                 break;
             }
-            self.charge_catch_up(self.writer.get_bit_count() - start_bits);
+            self.charge_catch_up(self.writer.count_bits_since(start_bits));
             self.subscriptions.finish_urgent_turn(self.view.now, Some(next_start));
         }
         false
@@ -465,7 +465,7 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
             let (transfer, start_bits) = (&mut self.scheduler.transfers.unfinished[index], self.writer.get_bit_count());
             let is_written = self.writer.write_transfer(&self.session.compressor, transfer, stream, MIN_FRAGMENT_BITS);
             if !transfer.get_class().is_live() {
-                self.charge_catch_up(self.writer.get_bit_count() - start_bits);
+                self.charge_catch_up(self.writer.count_bits_since(start_bits));
             }
             is_written
         })

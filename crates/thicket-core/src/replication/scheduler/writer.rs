@@ -114,6 +114,12 @@ impl<'a> DataWriter<'a> {
         self.frame.body.get_bit_count() - self.start_bits
     }
 
+    /// Returns the growth since [`Self::get_bit_count`] was `start_bits`. A probable item can shorten the arithmetic code, since it
+    /// replaces the code's end, and then counts as 0.
+    pub fn count_bits_since(&self, start_bits: usize) -> usize {
+        self.get_bit_count().saturating_sub(start_bits)
+    }
+
     /// Returns the bits that remain until the frame has its target length.
     pub fn get_free_bits(&self) -> usize {
         self.frame.target_bits.saturating_sub(self.frame.body.get_bit_count())
