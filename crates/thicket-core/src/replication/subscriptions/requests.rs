@@ -167,11 +167,12 @@ impl Subscriptions {
     }
 
     /// Sends an `Extent` for each of `logs` of which the peer has not answered numbers that this node knows to exist. A supplier
-    /// defers a filtered range at the end of an open request, except below a shared extent.
+    /// defers a filtered range at the end of an open request, except below a shared extent. A closed request states its own extent.
     pub fn request_deferred_answers(&mut self, view: &View, session: &mut Session, logs: &[LogIndex]) {
         let is_deferred = |&log: &LogIndex| {
             let Some(channel) = self.find_channel(log) else { return false };
-            let mut requests = channel.subscriptions.iter().flat_map(|subscription| subscription.requested.iter());
+            let requests = channel.subscriptions.iter().flat_map(|subscription| subscription.requested.iter());
+            let mut requests = requests.filter(|request| request.end == OPEN_END);
             let unreported = channel.shared_extent..view.logs[log].state.known_end;
             requests.any(|request| request.start.max(unreported.start) < request.end.min(unreported.end))
         };
