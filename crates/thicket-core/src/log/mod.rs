@@ -9,6 +9,7 @@ mod backfill;
 mod carried;
 mod clock_offsets;
 mod coverage;
+mod empty_logs;
 mod first_release;
 mod gaps;
 mod lists;
@@ -447,9 +448,11 @@ impl Logs {
         }
     }
 
-    /// Returns the entries of a lineage record, each with the log that it is about.
+    /// Returns the entries of a lineage record, each with the log that it is about. It omits one that [`Self::skips_first_entry`].
     fn read_lineage(&mut self, store: &mut Store, message: &Message) -> Vec<(LogIndex, LineageEntry)> {
-        let entries = decode_lineage(&message.payload).unwrap_or_default().entries.into_iter();
+        let record = decode_lineage(&message.payload).unwrap_or_default();
+        let skipped_count = usize::from(self.skips_first_entry(store, message.id.log, &record));
+        let entries = record.entries.into_iter().skip(skipped_count);
         let resolve_entry = |entry: LineageEntry| {
             let (incarnation, descriptor) = entry.get_log();
             let index = self.find_or_add_log(store, LogId { incarnation, ..message.id.log }, descriptor);

@@ -145,6 +145,9 @@ impl Logs {
             log.waiters.shrink_to_fit();
             self.mark_ready(index);
         }
+        if start == 0 && self[index].may_be_skipped() {
+            self.add_skipped_logs(store, self[index].id.origin);
+        }
     }
 
     /// Returns whether a gap at `start` is next in its origin's order. A late message in a gap that was passed too early
@@ -308,7 +311,7 @@ impl Logs {
         while visited.insert(log.incarnation) {
             let Some(header) = store.read_messages(log, 0..1, 1).pop() else { return true };
             let record = decode_lineage(&header.payload).unwrap_or_default();
-            let Some(continued) = record.entries.first().filter(|_| record.continues_first_entry) else { break };
+            let Some(continued) = record.get_continued_entry() else { break };
             let (incarnation, descriptor) = continued.get_log();
             if !descriptor.placement.audience.contains_server(&self.federation, log.origin, self.server) {
                 break;

@@ -22,7 +22,7 @@ use crate::wire::room_clock::is_clock_reference;
 const MAX_LINEAGE_ENTRIES: usize = 250;
 /// Each header whose number is a multiple of a power of this also names the previous such log. A server with an empty disk
 /// then discovers all logs in a logarithmic number of round trips.
-const CHECKPOINT_BASE: u64 = 4;
+pub(super) const CHECKPOINT_BASE: u64 = 4;
 /// How far a room's clock jumps after a disk loss, to pass that of lost messages which no reachable server has.
 const ROLLBACK_CLOCK_STEP: u64 = 1 << 16;
 
@@ -93,8 +93,8 @@ fn build_predecessor_entries(logs: &[&Log], audience: Audience, is_final: bool) 
     logs.iter().take(MAX_LINEAGE_ENTRIES).map(build_entry).collect()
 }
 
-fn build_lineage_draft(entries: Vec<LineageEntry>, continues_first_entry: bool) -> Draft {
-    Draft::from_lineage(encode_lineage(&LineageRecord { entries, continues_first_entry }))
+fn build_lineage_draft(entries: Vec<LineageEntry>) -> Draft {
+    Draft::from_lineage(encode_lineage(&LineageRecord { entries, ..LineageRecord::default() }))
 }
 
 impl Logs {
@@ -243,7 +243,7 @@ impl Logs {
         self.make_current(store, self.writer.next.clone());
         self.write_header(store, self.get_current());
         for index in self.writer.current.clone().into_iter().skip(1) {
-            self.write_message(store, index, 0, build_lineage_draft(Vec::new(), false), 0, |_| {});
+            self.write_message(store, index, 0, build_lineage_draft(Vec::new()), 0, |_| {});
         }
     }
 
@@ -317,20 +317,30 @@ impl Logs {
                 && continued_log.is_some_and(|log| self[log].get_audience().is_superset(audience))
         };
         self.writer.inherited = self.list_own_logs().iter().copied().filter(is_inherited).collect();
+        // Any other header fits into a `Successor` record.
+        let may_span = is_final && !checkpoints.is_empty() && marker.is_none();
+        let span_start = continued_log.filter(|_| may_span).and_then(|log| self.find_span_start(store, index, log));
         let find_log = |incarnation| self.find_log(LogId { incarnation, ..id }).map(|other| &self[other]);
         let continued = continued.and_then(find_log);
         let mut predecessors = Vec::from_iter(continued);
         let undeclared = self.list_undeclared_logs(index, is_final);
         predecessors
             .extend(undeclared.into_iter().filter(|log| continued.is_none_or(|continued| continued.id != log.id)));
-        predecessors.extend(checkpoints.into_iter().filter_map(find_log));
+        let span_start = span_start.filter(|_| predecessors.len() == 1);
+        match span_start {
+            Some(start) => predecessors.push(&self[start]),
+            None => predecessors.extend(checkpoints.into_iter().filter_map(find_log)),
+        }
         let marker =
             marker.map(|marker| &self[marker]).filter(|marker| predecessors.iter().all(|log| log.id != marker.id));
         // A long list is cut at its end.
         marker.into_iter().for_each(|marker| predecessors.insert(continued.iter().len(), marker));
-        let draft =
-            build_lineage_draft(build_predecessor_entries(&predecessors, audience, is_final), continued.is_some());
-        self.write_message(store, index, 0, draft, 0, |_| {});
+        let record = LineageRecord {
+            entries: build_predecessor_entries(&predecessors, audience, is_final),
+            continues_first_entry: continued.is_some(),
+            spans_empty_logs: span_start.is_some(),
+        };
+        self.write_message(store, index, 0, Draft::from_lineage(encode_lineage(&record)), 0, |_| {});
     }
 
     pub fn append_message(&mut self, store: &mut Store, draft: Draft, sent_minute: u32) -> MessageId {
@@ -356,7 +366,7 @@ impl Logs {
             if draft.kind.is_chat() || draft.kind.is_acknowledgement() || index == self.get_current() {
                 return self.write_message(store, index, sequence, draft, sent_minute, finish_message);
             }
-            self.write_message(store, index, sequence, build_lineage_draft(Vec::new(), false), 0, |_| {});
+            self.write_message(store, index, sequence, build_lineage_draft(Vec::new()), 0, |_| {});
         }
     }
 
@@ -410,7 +420,7 @@ impl Logs {
             (self.list_undeclared_logs(self.get_current(), true), self[self.get_current()].get_audience());
         let entries = build_predecessor_entries(&logs, audience, true);
         if self.has_header() && !entries.is_empty() {
-            self.append_message(store, build_lineage_draft(entries, false), 0);
+            self.append_message(store, build_lineage_draft(entries), 0);
         }
     }
 
@@ -420,7 +430,7 @@ impl Logs {
         let entries =
             Vec::from_iter(sequences.iter().map(|sequences| LineageEntry::Gap { incarnation, descriptor, sequences }));
         for entries in entries.chunks(MAX_LINEAGE_ENTRIES) {
-            self.append_message(store, build_lineage_draft(entries.to_vec(), false), 0);
+            self.append_message(store, build_lineage_draft(entries.to_vec()), 0);
         }
     }
 }

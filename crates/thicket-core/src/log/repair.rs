@@ -86,6 +86,10 @@ pub(super) struct RepairedLogs {
 }
 
 impl RepairedLogs {
+    pub fn is_pending(&self, id: LogId) -> bool {
+        self.pending.contains_key(&id)
+    }
+
     pub fn record_new_log(&mut self, id: LogId, index: LogIndex) {
         self.added.extend(self.pending.contains_key(&id).then_some((index, true)));
     }

@@ -177,6 +177,67 @@ fn archived_log_keeps_its_state_when_it_is_named_or_changed() {
     assert_eq!(texts.join(" "), "1 2 4 5 6 7 8 9");
 }
 
+/// Returns all that the origin writes in 90 starts, of which only those in `sending_starts` send their number.
+fn run_idle_starts(sending_starts: &[u8]) -> Vec<Arc<Message>> {
+    let (mut run, mut messages) = (Run::start(ORIGIN, 0, MemoryStorage::default()), Vec::new());
+    for number in 1..=90 {
+        run = Run::start(ORIGIN, number.into(), run.copy_disk());
+        run.logs.write_header(&mut run.store, run.logs.get_current());
+        if sending_starts.contains(&number) {
+            run.logs.append_message(&mut run.store, build_draft(MessageKind::Text, number), 0);
+        }
+        messages.extend(std::iter::from_fn(|| run.logs.poll_written()).map(|written| written.message));
+    }
+    messages
+}
+
+impl Run {
+    /// Adds the origin's log `incarnation` as a `Name` does, and receives those of `messages` that this server then needs.
+    fn fetch_named_log(&mut self, incarnation: u32, messages: &[Arc<Message>]) {
+        self.logs.find_or_add_log(
+            &mut self.store,
+            LogId { origin: ServerId(0), incarnation },
+            LogDescriptor::default(),
+        );
+        while let Some(message) = messages.iter().find(|message| {
+            let index = self.logs.find_log(message.id.log);
+            index.is_some_and(|index| self.logs.find_own_needs(index).contains(message.id.sequence))
+        }) {
+            self.receive_messages(std::slice::from_ref(message));
+        }
+    }
+
+    fn list_unsettled_incarnations(&self) -> Vec<u32> {
+        let logs = self.logs.list_origin_logs(ServerId(0)).iter().map(|&index| &self.logs[index]);
+        logs.filter(|log| !log.is_settled()).map(|log| log.id.incarnation).collect()
+    }
+}
+
+#[test]
+fn empty_disk_skips_empty_logs_and_no_message() {
+    for middle_start in 40..48 {
+        let mut reader = Run::start_reader();
+        reader.fetch_named_log(90, &run_idle_starts(&[1, middle_start, 90]));
+        assert_eq!(reader.describe_timeline(), format!("1 {middle_start} 90"));
+        assert_eq!(reader.list_unsettled_incarnations(), [90]);
+        assert!(reader.logs.count_logs() <= 16, "middle_start={middle_start} count={}", reader.logs.count_logs());
+    }
+}
+
+#[test]
+fn unsettled_log_among_skipped_ones_is_closed_whether_it_is_named_before_or_after_the_archiving_of_later_ones() {
+    let messages = run_idle_starts(&[1, 90]);
+    for [first, second] in [[50, 90], [90, 50]] {
+        let mut reader = Run::start_reader();
+        reader.fetch_named_log(first, &messages);
+        reader.logs.archive_logs(&mut reader.store);
+        let mut reader = Run { timeline: reader.timeline.clone(), ..Run::start(READER, 2, reader.copy_disk()) };
+        reader.fetch_named_log(second, &messages);
+        assert_eq!((reader.describe_timeline(), reader.list_unsettled_incarnations()), ("1 90".into(), vec![90]));
+        assert_eq!(reader.logs.count_missing(), 0);
+    }
+}
+
 #[test]
 fn headers_lead_to_250_logs_in_few_round_trips() {
     let (mut reader, (_, messages)) = (Run::start_reader(), run_starts(250));

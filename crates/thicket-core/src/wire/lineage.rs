@@ -31,6 +31,15 @@ pub struct LineageRecord {
     pub entries: Vec<LineageEntry>,
     /// Set if the first entry names the log that was last written on the origin's disk.
     pub continues_first_entry: bool,
+    /// Set if there is only one further entry, and the logs after that one, up to the first entry's, have nothing but a header.
+    pub spans_empty_logs: bool,
+}
+
+impl LineageRecord {
+    /// Returns the entry of the log that was last written on the origin's disk, not counting the empty logs that the record spans.
+    pub fn get_continued_entry(&self) -> Option<&LineageEntry> {
+        self.entries.get(usize::from(self.spans_empty_logs)).filter(|_| self.continues_first_entry)
+    }
 }
 
 /// Returns whether the lineage `record` names an earlier log that has messages.
@@ -45,10 +54,10 @@ pub fn declares_gap(record: &Message) -> bool {
     decode_lineage(&record.payload).is_ok_and(|record| record.entries.iter().any(is_gap))
 }
 
-/// Returns the log that was written before that of `header`, on the same disk.
+/// Returns the log that was written before that of `header`, on the same disk. It may pass over logs without messages.
 pub fn get_continued_log(header: &Message) -> Option<LogId> {
-    let record = decode_lineage(&header.payload).ok().filter(|record| record.continues_first_entry)?;
-    Some(LogId { incarnation: record.entries.first()?.get_log().0, ..header.id.log })
+    let record = decode_lineage(&header.payload).ok()?;
+    Some(LogId { incarnation: record.get_continued_entry()?.get_log().0, ..header.id.log })
 }
 
 /// A log whose header names only the log that it continues, as after most restarts.
@@ -66,7 +75,7 @@ impl Succession {
     /// Returns the payload of the header, given the `incarnation` and the `descriptor` of the predecessor.
     pub fn build_header(self, incarnation: u32, descriptor: LogDescriptor) -> Payload {
         let entry = LineageEntry::Predecessor { incarnation, descriptor, end: self.end, is_final: self.is_final };
-        encode_lineage(&LineageRecord { entries: vec![entry], continues_first_entry: true })
+        encode_lineage(&LineageRecord { entries: vec![entry], continues_first_entry: true, spans_empty_logs: false })
     }
 
     pub fn encode(self, writer: &mut BitWriter) {
@@ -108,13 +117,16 @@ pub fn encode_lineage(record: &LineageRecord) -> Payload {
     }
     if record.continues_first_entry {
         writer.write_flag(true);
+        if record.spans_empty_logs {
+            writer.write_flag(true);
+        }
     }
     writer.into_payload()
 }
 
 pub fn decode_lineage(payload: &Payload) -> DecodeResult<LineageRecord> {
     let (mut reader, mut entries) = (BitReader::new(payload), Vec::new());
-    while reader.get_remaining_bits() > 1 {
+    while reader.get_remaining_bits() > 2 {
         let (incarnation, descriptor) = (reader.read_bits(32)?, LogDescriptor::decode_stored(&mut reader)?);
         let (is_gap, sequence) = (reader.read_flag()?, read_sequence(&mut reader, 4, 0)?);
         entries.push(if is_gap {
@@ -123,5 +135,8 @@ pub fn decode_lineage(payload: &Payload) -> DecodeResult<LineageRecord> {
             LineageEntry::Predecessor { incarnation, descriptor, end: sequence, is_final: reader.read_flag()? }
         });
     }
-    Ok(LineageRecord { entries, continues_first_entry: reader.get_remaining_bits() > 0 && reader.read_flag()? })
+    let continues_first_entry = reader.get_remaining_bits() > 0 && reader.read_flag()?;
+    let spans_empty_logs =
+        continues_first_entry && entries.len() == 2 && reader.get_remaining_bits() > 0 && reader.read_flag()?;
+    Ok(LineageRecord { entries, continues_first_entry, spans_empty_logs })
 }

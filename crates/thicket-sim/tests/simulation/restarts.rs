@@ -1,6 +1,9 @@
 //! What a restart costs the server and the others.
 
-use thicket_core::Event;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use thicket_core::{Event, Federation};
+use thicket_sim::fuzz::run_to_convergence;
 use thicket_sim::scenario::{NodeFault, Priority, Room, Scenario};
 use thicket_sim::simulator::Simulator;
 
@@ -81,6 +84,77 @@ fn wiped_server_is_hardly_slower_for_an_origin_with_1000_starts() {
     let [steady_s, restarted_s] = [0, 1000].map(measure_recovery_s);
     // Each log takes two round trips of 5 s if they are found one after the other.
     assert_at_most(restarted_s, steady_s + 200.0);
+}
+
+/// The servers around a hub restart `restart_count` times, every 400 s, and each sends only in one start. Returns how
+/// long a 100 bps leaf then needs to show the next messages, if it was off from the second restart on because of `fault`.
+fn measure_leaf_return_s(restart_count: u32, fault: NodeFault) -> f64 {
+    const LEAF: usize = 8;
+    let mut scenario = build_network(1200, (1..=LEAF).map(|node| (0, node)));
+    scenario.links[LEAF - 1].bps = 100;
+    let return_s = START_S + 400.0 * f64::from(restart_count + 1);
+    for (index, node) in (0..restart_count).flat_map(|index| (1..LEAF).map(move |node| (index, node))) {
+        let at_s = START_S + 400.0 * f64::from(index) + node as f64;
+        scenario.add_node_fault(at_s, Some(5.0), node, NodeFault::Kill);
+        if index == restart_count / 2 {
+            scenario.add_message(at_s + 300.0, node, &format!("old {node}"));
+        }
+    }
+    scenario.add_node_fault(START_S + 700.0, Some(return_s - START_S - 700.0), LEAF, fault);
+    (1..LEAF).for_each(|node| scenario.add_message(return_s, node, &format!("new {node}")));
+    let (result, events) = run_scenario(&scenario);
+    assert_eq!(result.recovered_out_of_order, 0);
+    (1..LEAF).map(|node| events.find_shown_time_s(LEAF, &format!("new {node}")).unwrap() - return_s).fold(0.0, f64::max)
+}
+
+#[test]
+fn ninety_idle_starts_of_every_server_hardly_delay_a_leaf_that_was_off_or_is_wiped() {
+    for fault in [NodeFault::Kill, NodeFault::Wipe] {
+        let [few_s, many_s] = [6, 90].map(|restart_count| measure_leaf_return_s(restart_count, fault));
+        // Reading all headers takes over 600 s.
+        assert_at_most(many_s, few_s + 120.0);
+    }
+}
+
+/// Returns a ring of five whose servers start 30 times, mostly without sending, and are sometimes off for long or lose their disk.
+/// The fuzzer's starts are too short and too busy to leave empty logs.
+fn draw_idle_starts(seed: u64) -> Scenario {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let mut scenario = build_network(1200, (0..5).map(|node| (node, (node + 1) % 5)));
+    for node in 0..5 {
+        let mut at_s = START_S + 50.0 * node as f64;
+        for _ in 0..30 {
+            let snapshot_at_s = (at_s * rng.random::<f64>()).floor();
+            let (duration_s, fault) = match rng.random_range(0..30) {
+                0 => (5.0, NodeFault::Wipe),
+                1 => (5.0, NodeFault::Restore { snapshot_at_s }),
+                2 | 3 => (3000.0, NodeFault::Kill),
+                _ => (5.0, NodeFault::Kill),
+            };
+            scenario.add_node_fault(at_s, Some(duration_s), node, fault);
+            at_s += duration_s + 300.0;
+            if rng.random_bool(0.15) {
+                let (send_s, room) = (at_s - rng.random_range(1.0..299.0), rng.random_range(0..=1 - node % 2));
+                scenario.add_room_message(send_s, node, room, Priority::Normal, &format!("{node} at {at_s}"));
+            }
+        }
+    }
+    scenario
+}
+
+#[test]
+fn servers_that_skip_empty_logs_keep_the_promises_through_absences_and_disk_losses() {
+    // In the last three, a skipped log turns up whose header is lost.
+    for seed in [0, 105, 156, 215] {
+        let scenario = draw_idle_starts(seed);
+        let simulator = Simulator::with_config_override(&scenario, build_options(), |config| {
+            if seed % 2 == 1 {
+                config.federation = Federation::clone(&config.federation).with_scoped_logs(3).into();
+            }
+        });
+        let result = run_to_convergence(simulator.unwrap());
+        assert!(result.is_ok(), "seed={seed}: {}", result.unwrap_err());
+    }
 }
 
 /// Returns a chain of three servers, whose last restarts `start_count` times, once a minute, and sends a message in each start.
