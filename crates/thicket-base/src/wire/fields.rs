@@ -13,25 +13,38 @@ pub fn read_server(reader: &mut Reader<impl BitSource>) -> DecodeResult<ServerId
 }
 
 /// The Exp-Golomb order for the distances in a list of `count` servers: longer lists are denser.
-fn get_server_list_order(count: u32) -> u32 {
+pub fn get_server_list_order(count: u32) -> u32 {
     7u32.saturating_sub(count.max(1).ilog2())
 }
 
 /// `servers` is in ascending order.
 pub fn write_servers(servers: &[ServerId], writer: &mut Writer<impl BitSink>) {
     writer.write_golomb(servers.len() as u32, 1);
+    write_server_distances(servers, get_server_list_order(servers.len() as u32), writer);
+}
+
+/// Writes the distance of each of the ascending `servers` from the previous one, with the Exp-Golomb `order`.
+pub fn write_server_distances(servers: &[ServerId], order: u32, writer: &mut Writer<impl BitSink>) {
     let mut next = 0;
     for server in servers {
-        writer.write_golomb(u32::from(server.0) - next, get_server_list_order(servers.len() as u32));
+        writer.write_golomb(u32::from(server.0) - next, order);
         next = u32::from(server.0) + 1;
     }
 }
 
 pub fn read_servers(reader: &mut Reader<impl BitSource>) -> DecodeResult<Vec<ServerId>> {
-    let (count, mut next) = (reader.read_golomb(1)?, 0);
+    let count = reader.read_golomb(1)?;
+    read_server_distances(count, get_server_list_order(count), reader)
+}
+
+pub fn read_server_distances(
+    count: u32,
+    order: u32,
+    reader: &mut Reader<impl BitSource>,
+) -> DecodeResult<Vec<ServerId>> {
+    let mut next = 0;
     let read_next = |_| {
-        let server =
-            check_below("server", next + u64::from(reader.read_golomb(get_server_list_order(count))?), 1 << 16)?;
+        let server = check_below("server", next + u64::from(reader.read_golomb(order)?), 1 << 16)?;
         next = u64::from(server) + 1;
         Ok(ServerId(server as u16))
     };

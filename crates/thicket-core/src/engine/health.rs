@@ -255,7 +255,15 @@ impl Engine {
         let links = tree_links.into_iter().filter(|link| heard_links.contains(link)).map(ReportPeer::Link);
         for peer in links.chain(self.list_supplied_nets().into_iter().map(ReportPeer::NetChildren)) {
             if let Some(report) = self.reachability.poll_report(now, peer) {
-                self.send_report(peer, HealthRecord::Unreachable(report));
+                let record = HealthRecord::Unreachable(report);
+                if let ReportPeer::Link(link) = peer
+                    && self.config.federation.has_scoped_logs()
+                    && self.forest.is_leaf_child(TREE, link)
+                {
+                    let airtime_s = record.encode().1.bit_count as f64 / self.config.links[link.0].bps;
+                    self.reachability.pace_leaf_reports(now, peer, airtime_s);
+                }
+                self.send_report(peer, record);
                 // An idle link notices the loss of an advisory record only at its next probe. If it shares its airtime or has a
                 // budget, that can be 30 minutes later. An allowance pays for the acknowledgement only if the link has lost frames.
                 if let ReportPeer::Link(link) = peer

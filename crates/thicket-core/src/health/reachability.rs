@@ -24,6 +24,10 @@ const START_DELAY_S: f64 = 120.0;
 const REPORT_INTERVAL_S: f64 = 30.0;
 /// A long report on a net extends that time to this much for each server in it, which limits the reports to about 5 bps.
 const NET_INTERVAL_PER_SERVER_S: f64 = 1.0;
+/// Toward a leaf, that time grows so that the reports take this share of the link, up to the maximum. A longer list takes fewer bits
+/// for each server. A leaf passes nothing on, so the delay does not add up, and stays within the margin of `freshness`.
+const LEAF_AIRTIME_SHARE: f64 = 0.03;
+const MAX_LEAF_INTERVAL_S: f64 = 120.0;
 /// A peer that has restarted repeats its report within this time.
 const REPETITION_TIMEOUT_S: f64 = START_DELAY_S + REPORT_INTERVAL_S;
 
@@ -169,6 +173,12 @@ impl Reachability {
         self.peers.entry(peer).and_modify(|reports| reports.is_repeat_due |= !reports.sent.is_empty());
     }
 
+    /// Delays the next report to the leaf `peer`, whose link takes `airtime_s` for the last one.
+    pub fn pace_leaf_reports(&mut self, now: Instant, peer: ReportPeer, airtime_s: f64) {
+        let due_at = now.add_seconds((airtime_s / LEAF_AIRTIME_SHARE).min(MAX_LEAF_INTERVAL_S));
+        self.peers.entry(peer).and_modify(|reports| reports.next_report_at = reports.next_report_at.max(due_at));
+    }
+
     /// Returns the report that is due for `peer`, a working neighbour in the tree.
     pub fn poll_report(&mut self, now: Instant, peer: ReportPeer) -> Option<UnreachableReport> {
         for (_, expires_at) in self.previous_reports.values_mut().filter(|(source, _)| *source == peer) {
@@ -244,6 +254,18 @@ mod tests {
         receiver.handle_report(PARENT, poll_report(&mut sender, 60.0, 2..10));
         receiver.handle_report(PARENT, poll_report(&mut sender, 90.0, 3..10));
         assert_eq!(receiver.list_suspects(), Vec::from_iter((3..10).map(ServerId)));
+    }
+
+    #[test]
+    fn long_report_delays_the_next_one_to_a_leaf_by_at_most_2_minutes() {
+        for (airtime_s, expected_s) in [(0.5, 30.0), (1.8, 60.0), (50.0, 120.0)] {
+            let mut reachability = Reachability::new(Instant::default());
+            reachability.handle_report(PARENT, UnreachableReport::All(vec![SERVER]));
+            update_route(&mut reachability, 0.0, Route::Beyond(PARENT));
+            reachability.pace_leaf_reports(Instant::default(), CHILD, airtime_s);
+            assert_eq!(update_route(&mut reachability, expected_s - 1.0, Route::Direct), [None, None]);
+            assert_eq!(update_route(&mut reachability, expected_s + 1.0, Route::Direct), [None, Some(vec![])]);
+        }
     }
 
     #[test]

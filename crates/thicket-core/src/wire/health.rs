@@ -3,13 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::bits::{BitReader, BitWriter, DecodeResult, check_below};
-use super::fields::{read_room, read_server, read_servers, write_room, write_server, write_servers};
+use super::fields::{
+    get_server_list_order, read_room, read_server, read_server_distances, read_servers, write_room, write_server,
+    write_server_distances, write_servers,
+};
 use crate::federation::MAX_TREE_COUNT;
 use crate::message::{Message, Payload, Priority, RoomId, ServerId};
 use crate::status::Lag;
 
 const UNREACHABLE_KIND: u32 = 0;
 const UNREACHABLE_CHANGES_KIND: u32 = 4;
+/// A list of at least this many unreachable servers states the order of its code, since that of `servers` suits only 300 servers.
+const MIN_ORDERED_LIST_LENGTH: u32 = 8;
+const LIST_ORDER_BITS: u32 = 4;
 const LAG_KIND: u32 = 1;
 const LAG_ORDER: u32 = 8;
 const BACKLOG_KIND: u32 = 5;
@@ -212,6 +218,28 @@ pub enum UnreachableReport {
     Changes(Vec<ServerId>),
 }
 
+fn write_unreachable_list(servers: &[ServerId], writer: &mut BitWriter) {
+    let count = servers.len() as u32;
+    let Some(last) = servers.last().filter(|_| count >= MIN_ORDERED_LIST_LENGTH) else {
+        return write_servers(servers, writer);
+    };
+    // The best order is that of about 0.7 times the mean distance.
+    let order = (2 * u32::from(last.0) / (3 * count)).max(1).ilog2();
+    writer.write_golomb(count, 1);
+    writer.write_bits(order, LIST_ORDER_BITS);
+    write_server_distances(servers, order, writer);
+}
+
+fn read_unreachable_list(reader: &mut BitReader) -> DecodeResult<Vec<ServerId>> {
+    let count = reader.read_golomb(1)?;
+    let order = if count >= MIN_ORDERED_LIST_LENGTH {
+        reader.read_bits(LIST_ORDER_BITS)?
+    } else {
+        get_server_list_order(count)
+    };
+    read_server_distances(count, order, reader)
+}
+
 /// Each replaces the session's previous record of its kind.
 #[derive(Clone, Debug, PartialEq)]
 pub enum HealthRecord {
@@ -229,11 +257,11 @@ impl HealthRecord {
         let mut writer = BitWriter::default();
         let kind = match self {
             Self::Unreachable(UnreachableReport::All(servers)) => {
-                write_servers(servers, &mut writer);
+                write_unreachable_list(servers, &mut writer);
                 UNREACHABLE_KIND
             }
             Self::Unreachable(UnreachableReport::Changes(servers)) => {
-                write_servers(servers, &mut writer);
+                write_unreachable_list(servers, &mut writer);
                 UNREACHABLE_CHANGES_KIND
             }
             Self::Lag(lag) => {
@@ -261,8 +289,10 @@ impl HealthRecord {
     pub fn decode(kind: u32, body: &Payload) -> DecodeResult<Option<Self>> {
         let mut reader = BitReader::new(body);
         Ok(match kind {
-            UNREACHABLE_KIND => Some(Self::Unreachable(UnreachableReport::All(read_servers(&mut reader)?))),
-            UNREACHABLE_CHANGES_KIND => Some(Self::Unreachable(UnreachableReport::Changes(read_servers(&mut reader)?))),
+            UNREACHABLE_KIND => Some(Self::Unreachable(UnreachableReport::All(read_unreachable_list(&mut reader)?))),
+            UNREACHABLE_CHANGES_KIND => {
+                Some(Self::Unreachable(UnreachableReport::Changes(read_unreachable_list(&mut reader)?)))
+            }
             LAG_KIND => Some(Self::Lag(Lag {
                 delay_s: reader.read_golomb(LAG_ORDER)?,
                 message_count: reader.read_golomb(LAG_ORDER)?,
@@ -277,6 +307,9 @@ impl HealthRecord {
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::Xoshiro256PlusPlus;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
 
     #[test]
@@ -287,6 +320,20 @@ mod tests {
         assert_eq!(Vec::from_iter(delays.iter().skip(2)), [(1, Destination::All)]);
         let (kind, body) = HealthRecord::Delays(delays.clone()).encode();
         assert_eq!((kind, HealthRecord::decode(kind, &body)), (10, Ok(Some(HealthRecord::Delays(delays)))));
+    }
+
+    #[test]
+    fn list_of_unreachable_servers_takes_under_2_bits_a_server_beyond_the_logarithm_of_its_mean_distance() {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
+        for (server_count, distance) in [(60_000, 2000), (3000, 136), (3000, 45), (3000, 2), (300, 1)] {
+            let servers = Vec::from_iter((0..server_count).filter(|_| rng.random_ratio(1, distance)).map(ServerId));
+            let count = servers.len() as u32;
+            let record = HealthRecord::Unreachable(UnreachableReport::Changes(servers));
+            let (kind, body) = record.encode();
+            let limit_bits = f64::from(count) * ((f64::from(server_count) / f64::from(count)).log2() + 2.0) + 24.0;
+            assert!(body.bit_count as f64 <= limit_bits, "count={count} bit_count={}", body.bit_count);
+            assert_eq!(HealthRecord::decode(kind, &body), Ok(Some(record)));
+        }
     }
 
     #[test]
