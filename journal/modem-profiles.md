@@ -66,6 +66,20 @@ stations, and all must agree on the list. `thicket provision` sees the whole fil
 the least favourable value of each property, drops the 2-byte station header, and keeps an AX.25 header where there was
 one, since the TNC may need it.
 
+## A hung KISS modem
+
+KISS has no acknowledgement, so each interface gets the sign that it has.
+
+| Modem | Sign | Reported after |
+| --- | --- | --- |
+| On a TCP port of this machine | The socket's receive queue | 3 s |
+| On a serial port that stops taking bytes | The kernel's output queue. No test covers it, since a pseudo-terminal always shows 0 | 3 s |
+| Dire Wolf on a net, by any interface | The answer to `TXBUF:`, which version 1.6 gave within 5 ms on TCP and on its pseudo-terminal | 3 s |
+| Any other | No byte received, which a cut also causes. The port is opened again | 10 minutes and 10 frames |
+
+The query goes only to a Dire Wolf profile, since its command is each maker's own. A TNC that has never answered is not waited for, so older versions work as before.
+A real Dire Wolf on its pseudo-terminal, stopped while its station sent only idle plans, was reported after 9 s, and was in use again 1 s after it resumed.
+
 ## One interface, and ARDOP
 
 Links and nets now open and close at run time, so the closed enum of UDP and KISS became the trait `Modem`. Devices with a byte stream share a queue, the reconnection and the

@@ -5,6 +5,7 @@ use std::fmt::Debug;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
@@ -65,6 +66,10 @@ impl Device {
 
     pub fn get_status(&self) -> AdapterStatus {
         self.state.lock_status().clone()
+    }
+
+    pub fn count_disconnections(&self) -> u64 {
+        self.state.disconnection_count.load(Ordering::Relaxed)
     }
 
     pub fn has_received(&self, frame: &ReceivedFrame) -> bool {
@@ -133,6 +138,10 @@ pub(super) struct FrameSink {
 }
 
 impl FrameSink {
+    pub fn clear_error(&self) {
+        self.state.set_error(None);
+    }
+
     pub async fn deliver_frame(&self, port: u8, data: Vec<u8>) {
         // Sending fails only while the server stops.
         drop(self.frames.send(ReceivedFrame { state: self.state.clone(), port, data, call_event: None }).await);
@@ -176,6 +185,7 @@ impl DeviceTask {
     async fn maintain_connection(mut self, protocol: impl Protocol) {
         loop {
             let Err(error) = protocol.run_connection(&mut self.outgoing, &self.incoming).await;
+            self.outgoing.state.disconnection_count.fetch_add(1, Ordering::Relaxed);
             self.outgoing.state.set_error(Some(match error.kind() {
                 io::ErrorKind::UnexpectedEof => io::Error::other("the modem has closed the connection"),
                 _ => error,

@@ -15,6 +15,7 @@ mod udp;
 
 use std::collections::HashMap;
 use std::io;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use anyhow::{Result, bail};
@@ -22,6 +23,7 @@ pub(crate) use device::ReceivedFrame;
 use device::{Device, DeviceTask};
 use dial::DialModem;
 use serde::{Deserialize, Serialize};
+use thicket_config::ModemProfile;
 use thicket_core::Instant;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -40,6 +42,11 @@ pub(crate) trait Modem: Send + Sync {
 
     /// Includes what the modem has reported about the offered datagrams.
     fn get_status(&self) -> AdapterStatus;
+
+    /// Returns how often a KISS modem's connection has failed. Its name may belong to another device after each.
+    fn count_disconnections(&self) -> u64 {
+        0
+    }
 
     /// Returns the datagram in `frame`, if that is for this link or net.
     fn extract_datagram<'a>(&self, _frame: &'a ReceivedFrame) -> Option<&'a [u8]> {
@@ -82,15 +89,18 @@ pub struct AdapterStatus {
     pub failure_count: u64,
 }
 
-struct AdapterState(Mutex<AdapterStatus>);
+struct AdapterState {
+    status: Mutex<AdapterStatus>,
+    disconnection_count: AtomicU64,
+}
 
 impl AdapterState {
     fn new(name: String) -> Self {
-        Self(Mutex::new(AdapterStatus { name, ..AdapterStatus::default() }))
+        Self { status: Mutex::new(AdapterStatus { name, ..AdapterStatus::default() }), disconnection_count: 0.into() }
     }
 
     fn lock_status(&self) -> MutexGuard<'_, AdapterStatus> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.status.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn set_error(&self, error: Option<io::Error>) {
@@ -172,7 +182,7 @@ impl Adapters {
         }
         Ok(match (&link.udp, &link.kiss) {
             (Some(udp), None) => self.open_udp(format!("link {:?} to {:?}", link.name, link.peer), udp),
-            (None, Some(kiss)) => Arc::new(kiss::KissModem::open(self, kiss::Route::new(kiss)?, false)),
+            (None, Some(kiss)) => Arc::new(kiss::KissModem::open(self, kiss::Route::new(kiss)?, Default::default())),
             _ => bail!("link {:?} must have exactly one of udp and kiss", link.name),
         })
     }
@@ -181,8 +191,11 @@ impl Adapters {
         Ok(match (&net.udp, net.resolve_kiss(), net.resolve_ardop()) {
             (Some(udp), None, None) => self.open_udp(format!("net {:?}", net.name), udp),
             (None, Some(kiss), None) => {
-                let has_carrier_sense = net.resolve_properties()?.carrier_sense;
-                Arc::new(kiss::KissModem::open(self, kiss::Route::for_net(&kiss)?, has_carrier_sense))
+                let commands = kiss::Commands {
+                    sets_immediate_access: net.resolve_properties()?.carrier_sense,
+                    has_query: matches!(net.profile, Some(ModemProfile::DireWolf300 | ModemProfile::DireWolf1200)),
+                };
+                Arc::new(kiss::KissModem::open(self, kiss::Route::for_net(&kiss)?, commands))
             }
             (None, None, Some((address, mode))) => Arc::new(ardop::open_modem(self, address, mode)),
             _ => bail!("net {:?} must have exactly one of udp, kiss and ardop", net.name),

@@ -17,8 +17,12 @@ pub(super) struct TestAdapter {
 
 impl TestAdapter {
     pub fn open(config: &ServerConfig) -> Self {
+        Self::open_with(|adapters| adapters.open_modems(config).unwrap())
+    }
+
+    pub fn open_with(open_modems: impl FnOnce(&mut Adapters) -> Vec<Arc<dyn Modem>>) -> Self {
         let (mut adapters, received) = Adapters::new(Arc::new(Clock::new(1.0)));
-        Self { modems: adapters.open_modems(config).unwrap(), received }
+        Self { modems: open_modems(&mut adapters), received }
     }
 
     /// This and the following methods use the first modem.

@@ -8,6 +8,9 @@ const TFESC: u8 = 0xdd;
 const DATA_COMMAND: u8 = 0;
 const PERSISTENCE_COMMAND: u8 = 2;
 const SLOT_TIME_COMMAND: u8 = 3;
+const SET_HARDWARE_COMMAND: u8 = 6;
+/// Dire Wolf answers it with the same command and text, followed by the bytes in its transmit queue.
+const QUERY: &[u8] = b"TXBUF:";
 /// Longer frames are discarded, so that a stream without delimiters cannot exhaust memory.
 const MAX_FRAME_BYTES: usize = 65_536;
 
@@ -25,6 +28,10 @@ pub(super) fn encode_frame(frame: &DataFrame) -> Vec<u8> {
 /// Returns the commands that make `port` transmit as soon as the channel is clear.
 pub(super) fn encode_immediate_access(port: u8) -> Vec<u8> {
     [encode_command(port, PERSISTENCE_COMMAND, &[u8::MAX]), encode_command(port, SLOT_TIME_COMMAND, &[0])].concat()
+}
+
+pub(super) fn encode_query() -> Vec<u8> {
+    encode_command(0, SET_HARDWARE_COMMAND, QUERY)
 }
 
 fn encode_command(port: u8, command: u8, data: &[u8]) -> Vec<u8> {
@@ -45,6 +52,8 @@ fn encode_command(port: u8, command: u8, data: &[u8]) -> Vec<u8> {
 pub(super) struct FrameDecoder {
     buffer: Vec<u8>,
     is_escaped: bool,
+    /// The answers to [`encode_query`].
+    pub answer_count: u64,
 }
 
 impl FrameDecoder {
@@ -66,6 +75,7 @@ impl FrameDecoder {
     fn finish_frame(&mut self) -> Option<DataFrame> {
         let buffer = std::mem::take(&mut self.buffer);
         let (type_byte, data) = buffer.split_first()?;
+        self.answer_count += u64::from(*type_byte == SET_HARDWARE_COMMAND && data.starts_with(QUERY) && data != QUERY);
         let is_valid = type_byte & 0x0f == DATA_COMMAND && buffer.len() <= MAX_FRAME_BYTES;
         is_valid.then(|| DataFrame { port: type_byte >> 4, data: data.to_vec() })
     }

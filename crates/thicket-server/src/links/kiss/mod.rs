@@ -1,5 +1,6 @@
 //! Links and nets through a KISS TNC, over TCP or a serial port.
 
+mod connection;
 mod framing;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
@@ -8,25 +9,23 @@ mod route;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
-use std::convert::Infallible;
-use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
-use framing::{FrameDecoder, encode_frame, encode_immediate_access};
-use monitoring::ReadMonitor;
+use connection::{SILENCE_TIMEOUT, Tnc};
+use framing::{encode_frame, encode_immediate_access, encode_query};
 pub(crate) use route::Route;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::time::{Instant, timeout};
-use tokio_util::either::Either;
 
-use super::device::{Device, FrameQueue, FrameSink, IO_TIMEOUT, OutgoingFrame, Protocol};
-use super::stream::{Endpoint, Stream};
+use super::device::{Device, OutgoingFrame};
 use super::{AdapterStatus, Adapters, Modem, ReceivedFrame};
 
-/// A serial TNC forgets its settings in a power cut that the host does not notice, so they are repeated this often.
-const SETTINGS_INTERVAL: Duration = Duration::from_secs(60);
+/// The commands that a TNC may be sent. Mercury would transmit them as data, and the query's command changes the mode of other TNCs.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Commands {
+    /// For a net with carrier sense.
+    pub sets_immediate_access: bool,
+    /// For Dire Wolf.
+    pub has_query: bool,
+}
 
 pub(super) struct KissModem {
     device: Arc<Device>,
@@ -35,10 +34,11 @@ pub(super) struct KissModem {
 }
 
 impl KissModem {
-    /// Only the modem of a net with carrier sense `needs_immediate_access`. Mercury, which has none, would transmit the commands as data.
-    pub fn open(adapters: &mut Adapters, route: Route, needs_immediate_access: bool) -> Self {
-        let device = adapters.open_device(format!("kiss {}", route.endpoint), Tnc(route.endpoint.clone()));
-        let settings = if needs_immediate_access { encode_immediate_access(route.port) } else { Vec::new() };
+    pub fn open(adapters: &mut Adapters, route: Route, commands: Commands) -> Self {
+        let tnc = Tnc { endpoint: route.endpoint.clone(), silence_timeout: SILENCE_TIMEOUT };
+        let device = adapters.open_device(format!("kiss {}", route.endpoint), tnc);
+        let access = commands.sets_immediate_access.then(|| encode_immediate_access(route.port));
+        let settings = access.into_iter().chain(commands.has_query.then(encode_query)).flatten().collect();
         Self { device, route, settings }
     }
 }
@@ -53,56 +53,11 @@ impl Modem for KissModem {
         self.device.get_status()
     }
 
+    fn count_disconnections(&self) -> u64 {
+        self.device.count_disconnections()
+    }
+
     fn extract_datagram<'a>(&self, frame: &'a ReceivedFrame) -> Option<&'a [u8]> {
         self.route.extract_datagram(frame.port, &frame.data).filter(|_| self.device.has_received(frame))
-    }
-}
-
-#[derive(Debug)]
-struct Tnc(Endpoint);
-
-impl Protocol for Tnc {
-    async fn run_connection(&self, outgoing: &mut FrameQueue, incoming: &FrameSink) -> io::Result<Infallible> {
-        let exchange_frames = |stream: Stream| async move {
-            let read_monitor = if let Either::Left(stream) = &stream { ReadMonitor::new(stream)? } else { None };
-            let (reader, writer) = tokio::io::split(stream);
-            outgoing.resume_sending();
-            tokio::select! {
-                result = receive_frames(reader, incoming) => result,
-                result = send_frames(writer, outgoing, read_monitor) => result,
-            }
-        };
-        self.0.run_with_stream(exchange_frames).await
-    }
-}
-
-async fn send_frames(
-    mut writer: impl AsyncWrite + Unpin,
-    frames: &mut FrameQueue,
-    mut read_monitor: Option<ReadMonitor>,
-) -> io::Result<Infallible> {
-    let mut settings_times = HashMap::<_, Instant>::new();
-    loop {
-        let OutgoingFrame { mut data, settings } = frames.wait_for_frame().await;
-        if let Some(monitor) = &mut read_monitor
-            && !monitor.admit_frame(data.len(), frames).await
-        {
-            continue;
-        }
-        if settings_times.get(&settings).is_none_or(|time| time.elapsed() >= SETTINGS_INTERVAL) {
-            data.splice(..0, settings.iter().copied());
-            settings_times.insert(settings, Instant::now());
-        }
-        timeout(IO_TIMEOUT, writer.write_all(&data)).await??;
-    }
-}
-
-async fn receive_frames(reader: impl AsyncRead + Unpin, sink: &FrameSink) -> io::Result<Infallible> {
-    let mut reader = BufReader::new(reader);
-    let mut decoder = FrameDecoder::default();
-    loop {
-        if let Some(frame) = decoder.decode_byte(reader.read_u8().await?) {
-            sink.deliver_frame(frame.port, frame.data).await;
-        }
     }
 }

@@ -2,17 +2,21 @@
 
 use std::path::Path;
 use std::process::Stdio;
+use std::time::Duration;
 
-use tokio::io::AsyncBufReadExt;
+use thicket_config::ModemProfile;
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_serial::SerialPort;
 use tokio_serial::SerialStream;
+use tokio_util::either::Either;
 
 use super::framing::DataFrame;
 use super::*;
 use crate::config::{KissConfig, LinkConfig, NetConfig, ServerConfig};
 use crate::links::device::RECONNECT_INTERVAL;
+use crate::links::stream::Endpoint;
 use crate::links::testing::*;
 
 impl TestAdapter {
@@ -129,6 +133,63 @@ async fn stalled_tnc_is_reported_and_gets_few_outdated_frames() {
     );
 }
 
+async fn assert_next_bytes(tnc: &mut (impl AsyncRead + Unpin), expected: &[u8]) {
+    let mut actual = vec![0; expected.len()];
+    timeout(TEST_TIMEOUT, tnc.read_exact(&mut actual)).await.unwrap().unwrap();
+    assert_eq!(actual.escape_ascii().to_string(), expected.escape_ascii().to_string());
+}
+
+#[tokio::test]
+async fn stalled_dire_wolf_on_pseudo_terminal_is_reported_and_gets_few_outdated_frames() {
+    const QUERY: &[u8] = b"\xc0\x06TXBUF:\xc0";
+    const ANSWER: &[u8] = b"\xc0\x06TXBUF:0\xc0";
+    let directory = tempfile::tempdir().unwrap();
+    let mut tnc = create_serial_device(&directory.path().join("tty"));
+    let kiss = Some(KissConfig { serial: Some(directory.path().join("tty")), ..KissConfig::default() });
+    let net = NetConfig { kiss, profile: Some(ModemProfile::DireWolf1200), ..NetConfig::default() };
+    let mut adapter = TestAdapter::open(&ServerConfig { nets: vec![net], ..ServerConfig::new("hq") });
+    adapter.wait_for_connection_state(true).await;
+    adapter.send_datagram(b"a");
+    assert_next_bytes(&mut tnc, &[&encode_immediate_access(0), QUERY, b"\xc0\0a\xc0"].concat()).await;
+    tnc.write_all(&[ANSWER, b"\xc0\0b\xc0"].concat()).await.unwrap();
+    assert_eq!(adapter.receive_datagram().await, (0, b"b".to_vec()));
+
+    (0..50).for_each(|_| adapter.send_datagram(&[1; 200]));
+    adapter.wait_for_connection_state(false).await;
+    tnc.write_all(ANSWER).await.unwrap();
+    adapter.wait_for_connection_state(true).await;
+    adapter.send_datagram(b"new");
+    let (mut reader, mut received) = (BufReader::new(tnc), Vec::new());
+    timeout(TEST_TIMEOUT, reader.read_until(b'w', &mut received)).await.unwrap().unwrap();
+    let outdated_count = received.iter().filter(|&&byte| byte == 1).count() / 200;
+    assert!(outdated_count <= 6, "the TNC has read {outdated_count} outdated frames");
+    assert_next_bytes(&mut reader, &[b"\xc0", QUERY].concat()).await;
+}
+
+#[tokio::test]
+async fn silent_tnc_is_opened_again_and_reported_until_it_receives_a_frame() {
+    let (listener, config) = bind_listener().await;
+    let mut adapter = TestAdapter::open_with(|adapters| {
+        let route = Route::new(&config).unwrap();
+        let tnc = Tnc { endpoint: route.endpoint.clone(), silence_timeout: Duration::ZERO };
+        vec![Arc::new(KissModem { device: adapters.open_device("kiss".to_owned(), tnc), route, settings: Vec::new() })]
+    });
+    let mut tnc = accept_connection(&listener).await;
+    adapter.wait_for_connection_state(true).await;
+    for _ in 0..10 {
+        assert_eq!(adapter.get_status().error, None);
+        adapter.send_datagram(b"a");
+        assert_next_bytes(&mut tnc, b"\xc0\0a\xc0").await;
+    }
+    let mut tnc = accept_connection(&listener).await;
+    adapter.send_datagram(b"b");
+    assert_next_bytes(&mut tnc, b"\xc0\0b\xc0").await;
+    assert!(adapter.get_status().error.unwrap().contains("hangs or no other station is in range"));
+    tnc.write_all(b"\xc0\0c\xc0").await.unwrap();
+    assert_eq!((adapter.receive_datagram().await, adapter.get_status().error), ((0, b"c".to_vec()), None));
+}
+
+/// Only Dire Wolf answers a query.
 #[tokio::test]
 #[should_panic(expected = "outdated frames")]
 async fn known_issue_stalled_tnc_on_pseudo_terminal_gets_outdated_frames_at_once() {
