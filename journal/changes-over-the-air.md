@@ -37,7 +37,9 @@ costs the stranded camp 15 minutes each time, until the correction comes. An add
 of a removed link takes effect with that removal's trial.
 
 A trial cannot tell that a budget is too small. A model that tested this typed 30,000 bytes a month for 30,000,000: the trial passed, traffic spent the budget, and the correction's own checks then
-waited for it. An update that only raises a budget therefore needs no trial, so the end that gets it first can send it on. The other end still has to pay for a handshake.
+waited for it. An update that only raises a budget therefore needs no trial, so the end that gets it first can send it on. The other end still had to pay for a handshake,
+and on real processes the link was still down 50 minutes later. Letting it use the allowance's margin would have cost the cover for lost disks, and an update need not fit one datagram. So the first end now sends a notice, on which the second at most doubles its budget.
+The same run then ends with the correction at both ends.
 
 An update is TOML, of about 200 bytes with its signature for a net of three. A binary form would save about 100 bytes on a rare message, and need a new format for each new setting.
 It is addressed to its camps. Relays and the holders of its second copies store it too.
@@ -52,6 +54,10 @@ With a daily budget of 50,000 bytes it at first never came up: that is under 40 
 
 A net on a metered link's device exceeds that link's budget. The first version silenced both devices once each other's datagrams arrived. If the end without the fault noticed first,
 it fell silent, and the faulty end never did. Now only nets are suspended, and a link's handshakes, which its budget covers, keep showing the fault to both ends.
+
+That needed another camp in range, and equal address headers. The rule is now the reverse: a device may be the metered modem until a datagram shows that it, or that modem, is what its name says. Until then it gets 3% of that budget, from the allowance's margin.
+Total silence would deadlock two camps that start while their metered link is cut, and a bucket that starts empty would delay their net by hours, so its burst is stored instead.
+The cost remains for such camps if all their first frames are lost: one frame in 15 minutes under 230 kB a day. USB serial numbers would avoid that, but pseudo-terminals and cheap adapters have none.
 
 ## Results
 

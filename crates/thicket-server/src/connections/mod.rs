@@ -4,6 +4,7 @@
 //! because it might cut a camp off from its own correction.
 
 mod apply;
+pub(crate) mod budget_notice;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
 mod local;
@@ -21,7 +22,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use unlisted::LinkRequest;
 
-use crate::config::ServerConfig;
+use crate::config::{BudgetConfig, ServerConfig};
 use crate::files::{read_toml, write_toml};
 use crate::roster::{Connection, ConnectionUpdate};
 
@@ -35,6 +36,8 @@ pub(crate) struct AcceptedChanges {
     pub updates: BTreeMap<String, ConnectionUpdate>,
     /// By the camp that has sent it.
     pub link_requests: BTreeMap<String, LinkRequest>,
+    /// The links that have not worked since an update raised their budget, each with the budget before that.
+    pub raised_budgets: BTreeMap<String, BudgetConfig>,
 }
 
 pub(crate) struct ConnectionSources {

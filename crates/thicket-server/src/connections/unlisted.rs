@@ -13,7 +13,7 @@ use crate::config::{
 
 /// A request is as long as the handshake datagram that it replaces, so the link's budget has paid for it.
 pub(crate) const REQUEST_BYTES: usize = MIN_MTU_BYTES;
-const TAG_BYTES: usize = 16;
+pub(super) const TAG_BYTES: usize = 16;
 /// It lets a hub skip other datagrams without a key exchange.
 const MAGIC: [u8; 6] = *b"\xd5link\x01";
 /// Nobody has measured the path.
@@ -64,7 +64,7 @@ impl UnlistedLink {
     }
 }
 
-fn compute_tag(body: &[u8], private_key: &Key, public_key: &Key) -> Option<u128> {
+pub(super) fn compute_tag(body: &[u8], private_key: &Key, public_key: &Key) -> Option<u128> {
     let key = blake3::derive_key("thicket 2027-01 link request", &compute_shared_secret(private_key, public_key)?);
     Some(u128::from_be_bytes(*blake3::keyed_hash(&key, body).as_bytes().first_chunk()?))
 }

@@ -85,7 +85,16 @@ impl Driver {
             let problem = problems.iter().find(|(other, _)| **other == label || !known_problems.contains_key(*other));
             match problem {
                 Some((_, problem)) => drop(pending.problems.insert(label, problem.clone())),
-                None => drop(sources.accepted.updates.insert(label, update.clone())),
+                None => {
+                    // A change of a link that needs no trial is a larger budget.
+                    if let Connection::Link { link, .. } = &update.entry
+                        && let Some(old) = accepted_config.links.iter().find(|old| old.name == link.name)
+                        && let Some(old_budget) = old.budget.filter(|_| old.budget != link.budget)
+                    {
+                        sources.accepted.raised_budgets.entry(link.name.clone()).or_insert(old_budget);
+                    }
+                    sources.accepted.updates.insert(label, update.clone());
+                }
             }
             problem.is_some()
         });
@@ -127,7 +136,8 @@ impl Driver {
         let now = self.clock.get_now();
         self.classify_updates(now, roster);
         self.pending_updates.review_at = now;
-        let config = self.build_trial_config();
+        let mut config = self.build_trial_config();
+        self.raised_budgets.apply_provisional_budgets(&mut config);
         let previous_config = self.files.config.clone();
         if config != *previous_config {
             let names = Vec::from_iter(
@@ -136,6 +146,7 @@ impl Driver {
             tracing::info!(?names, "the links or nets have changed");
             self.modems = self.adapters.open_modems(&config)?;
             self.files.config = Arc::new(config);
+            self.serial_devices.identified.clear();
             self.load_peer_addresses();
         }
         let mut resolved = ResolvedConfig::new(&self.files, roster)?;

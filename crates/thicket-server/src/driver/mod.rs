@@ -8,9 +8,11 @@ mod group_commit;
 mod handle;
 mod inputs;
 mod modems;
+mod raised_budgets;
 mod recovery;
 mod rooms;
 mod roster;
+mod serial_devices;
 mod silence;
 mod status;
 mod udp;
@@ -63,7 +65,8 @@ pub(crate) struct Driver {
     dialed_modems: Vec<calls::DialedModem>,
     pending_updates: connections::PendingUpdates,
     unlisted_links: unlisted_links::UnlistedLinks,
-    exchanged_devices: modems::ExchangedDevices,
+    serial_devices: serial_devices::SerialDevices,
+    raised_budgets: raised_budgets::RaisedBudgets,
     /// The end of the radios' pause.
     paused_until: Instant,
     clock: Arc<Clock>,
@@ -121,7 +124,8 @@ impl Driver {
             dialed_modems: Vec::new(),
             pending_updates: Default::default(),
             unlisted_links,
-            exchanged_devices: Default::default(),
+            serial_devices: Default::default(),
+            raised_budgets: Default::default(),
             paused_until: Instant::default(),
             rooms: rooms::PublishedRooms::load(&mut node, &resolved.core)?,
             node,
@@ -156,6 +160,7 @@ impl Driver {
     fn run_until_stopped(mut self, mut inputs: InputReceiver) -> Result<()> {
         self.load_peer_addresses();
         self.load_pause();
+        self.load_refill_time();
         self.update_dialers();
         let mut timeout = Duration::ZERO;
         loop {

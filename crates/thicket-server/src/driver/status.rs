@@ -7,7 +7,7 @@ use thicket_store::files::count_unfetched_files;
 use thicket_store::retention::get_used_bytes;
 
 use super::{CallError, Driver, NodeHandle};
-use crate::config::RetentionConfig;
+use crate::config::{LinkConfig, RetentionConfig};
 use crate::status::StatusReport;
 
 impl NodeHandle {
@@ -29,7 +29,8 @@ impl Driver {
         let mut warnings = self.files.find_roster_conflicts(&roster).into_messages();
         warnings.extend(self.files.certificate_periods.check_time((self.clock.get_unix_time_ms() / 1000) as i64));
         warnings.extend(self.list_resolution_errors());
-        warnings.extend(self.list_device_warnings());
+        warnings.extend(self.list_device_warnings(now));
+        warnings.extend(self.list_budget_warnings());
         warnings.extend(self.list_update_warnings(&roster));
         warnings.extend(self.list_recovery_warnings());
         warnings.extend(database_bytes.and_then(|bytes| check_size_limit(config.retention, bytes)));
@@ -41,6 +42,7 @@ impl Driver {
             format!("{count} received messages differed from the stored one with the same ID, most recently {id}")
         }));
         let node = self.node.get_status(now);
+        let links = self.resolved.link_indexes.iter().map(|&index| &config.links[index]);
         let report = StatusReport {
             alerts: Vec::new(),
             name: config.name.clone(),
@@ -49,7 +51,7 @@ impl Driver {
             warnings,
             server_names: roster.servers.iter().map(|server| server.name.clone()).collect(),
             retired_servers: retired_servers.map(|server| server.name.clone()).collect(),
-            links: self.resolved.link_indexes.iter().map(|&index| config.links[index].clone()).collect(),
+            links: links.map(|link| LinkConfig { mtu_bytes: Some(link.get_mtu_bytes()), ..link.clone() }).collect(),
             net_names: self.resolved.net_indexes.iter().map(|&index| config.nets[index].name.clone()).collect(),
             calls: (0..self.resolved.link_indexes.len()).map(|link| self.find_call_status(LinkId(link))).collect(),
             is_mobile: config.mobile,

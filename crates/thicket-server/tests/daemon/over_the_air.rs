@@ -2,10 +2,11 @@
 
 use std::net::SocketAddr;
 
-use thicket_core::LinkState;
+use thicket_core::{Draft, LinkState, MessageKind, Priority, RoomId};
 use thicket_server::Server;
 use thicket_server::config::RemoteAddress;
 use thicket_server::connections::{Device, LinkRequest};
+use thicket_server::keys::generate_secret;
 use thicket_server::loaded_config::{LoadedFiles, add_unlisted_link, remove_unlisted_link, set_device};
 use thicket_server::provision::{ServerExport, rebuild_directory};
 
@@ -160,6 +161,63 @@ async fn mistaken_addresses_are_undone_and_correct_ones_stay() {
         wait_for_links(server, &["hq-relay"]).await;
     }
     assert_delivery(&relay, &hq, "after").await;
+}
+
+#[tokio::test]
+async fn correction_of_a_budget_that_is_far_too_small_arrives_after_both_ends_have_spent_it() {
+    let camps = Camps::new();
+    let build_file = |bytes: u64| {
+        camps.format_file(&[("hq", "relay", &format!("budget = {{ bytes = {bytes}, window_s = 2678400 }},"))])
+    };
+    let deployment = Deployment::new(&camps.format_file(&CHAIN[..1]));
+    let [hq, relay] = start_servers(&deployment, ["hq", "relay"]).await;
+    deployment.provision_text(&build_file(30_000)).unwrap();
+    apply_updates(&deployment, &hq).await;
+    let wait_for_budget = async |server, bytes| {
+        wait_until("the budget", async || {
+            get_report(server).await.links[0].budget.is_some_and(|budget| budget.bytes == bytes)
+        })
+        .await;
+        wait_for_links(server, &["hq-relay"]).await;
+    };
+    wait_for_budget(&hq, 30_000).await;
+    wait_for_budget(&relay, 30_000).await;
+    let payload =
+        hq.get_context().codec.encode_text(&hex::encode([(); 4].map(|()| generate_secret()).concat())).unwrap();
+    let (room, kind) = (RoomId::from_configured_index(0), MessageKind::Text);
+    let draft = Draft { room, kind, priority: Priority::Urgent, user: "amina".into(), payload };
+    wait_until("the spent budgets", async || {
+        let mut is_spent = true;
+        for server in [&hq, &relay] {
+            let draft = draft.clone();
+            // A full queue refuses it.
+            server.get_context().node.call(|node, now| node.send_message(now, draft)).await.unwrap().ok();
+            is_spent &= get_report(server).await.node.links[0].remaining_budget_bytes.unwrap() < 900;
+        }
+        is_spent
+    })
+    .await;
+    deployment.provision_text(&build_file(30_000_000)).unwrap();
+    apply_updates(&deployment, &hq).await;
+    wait_for_budget(&relay, 30_000_000).await;
+    assert!(!get_report(&relay).await.warnings.concat().contains("raises its budget"));
+}
+
+#[tokio::test]
+#[should_panic(expected = "cut off")]
+async fn known_issue_server_with_a_lost_disk_and_outdated_files_lacks_its_only_link() {
+    let camps = Camps::new();
+    let deployment = Deployment::new(&camps.format_file(&CHAIN));
+    let [hq, relay, field] = start_servers(&deployment, ["hq", "relay", "field"]).await;
+    deployment.provision_text(&camps.format_file(&[CHAIN[0], ("hq", "field", "")])).unwrap();
+    apply_updates(&deployment, &hq).await;
+    wait_for_links(&field, &["hq-field"]).await;
+    wait_for_links(&relay, &["hq-relay"]).await;
+    field.stop().await.unwrap();
+    std::fs::remove_dir_all(deployment.install_files("field").data_directory).unwrap();
+    let field = deployment.start_installed_server("field").await;
+    wait_for_hours(&field, 0.03).await;
+    assert!(get_report(&field).await.node.is_connected, "the server is cut off");
 }
 
 #[tokio::test]

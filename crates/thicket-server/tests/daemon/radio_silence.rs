@@ -112,3 +112,52 @@ async fn net_whose_serial_device_is_exchanged_with_that_of_a_link_is_suspended()
         .await;
     assert_eq!(*satellite_bytes.borrow(), byte_count);
 }
+
+/// The arguments are the devices of `hq` and of `ridge`. The link has 12,000 bytes a day.
+fn provision_metered_link_and_net([link_path, net_path]: [&str; 2], peer_paths: [&str; 2]) -> Deployment {
+    Deployment::for_nets(&format!(
+        "{CAMPS}[[links]]
+         a = 'hq'
+         b = 'ridge'
+         bps = 2000
+         latency_ms = 1000
+         budget = {{ bytes = 12000, window_s = 86400 }}
+         a_kiss.serial = '{link_path}'
+         b_kiss.serial = '{}'
+         [[nets]]
+         name = 'valley'
+         stations = ['hq', 'ridge']
+         profile = 'direwolf-1200'
+         radios.hq.kiss = {{ serial = '{net_path}', callsign = 'HQ' }}
+         radios.ridge.kiss = {{ serial = '{}', callsign = 'RIDGE' }}",
+        peer_paths[0], peer_paths[1]
+    ))
+}
+
+#[tokio::test]
+async fn net_on_the_device_of_a_metered_link_sends_one_small_burst_across_restarts() {
+    let ((radio_paths, _), (satellite_paths, satellite_bytes)) = (connect_serial_ports(), connect_serial_ports());
+    let mut deployment =
+        provision_metered_link_and_net([&radio_paths[0], &satellite_paths[0]], [&satellite_paths[1], &radio_paths[1]]);
+    deployment.time_scale = 200.0;
+    for _ in 0..2 {
+        let hq = deployment.start_server("hq").await;
+        wait_until("further frames", async || get_report(&hq).await.node.nets[0].counters.sent_frames > 15).await;
+        assert_contains(get_report(&hq).await.warnings.concat(), &["may be the metered modem of link \"hq-ridge\""]);
+        hq.stop().await.unwrap();
+    }
+    let byte_count = *satellite_bytes.borrow();
+    assert!((1..300).contains(&byte_count), "byte_count={byte_count}");
+}
+
+#[tokio::test]
+async fn net_works_beside_a_metered_link_that_is_cut() {
+    let [radio_paths, first_paths, second_paths] = [(); 3].map(|()| connect_serial_ports().0);
+    let deployment =
+        provision_metered_link_and_net([&first_paths[0], &radio_paths[0]], [&second_paths[0], &radio_paths[1]]);
+    let hq = deployment.start_server("hq").await;
+    send_text(&hq, "first").await.unwrap();
+    wait_until("the limit", async || get_report(&hq).await.warnings.concat().contains("may be the metered modem"))
+        .await;
+    wait_for_texts(&deployment.start_server("ridge").await, &["first"]).await;
+}
