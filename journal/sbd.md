@@ -22,6 +22,22 @@ and shows up in the bill; `traffic_and_restarts_of_other_camps_are_not_billed` t
 | As the only third server, the camp was sent the second copies of other rooms: 98 transfers in 12 hours (real processes) | Such messages stay unsent instead |
 | A fetching transfer could carry the pending acknowledgement | Rejected: it saves about 8 items a day if such a transfer is billed as a check, and costs about 28 if not |
 
+## Restarts and the reserve
+
+Four restarts took the whole reserve of a spent budget of 10 kB, since handshakes and their records are exempt from pacing. The invariant is now that **the bytes of one session start and one urgent
+frame are spent only for an urgent message.** The restarted end cannot tell what an undecryptable frame carries, so the other end withholds all but urgent frames too.
+
+| Option | Verdict |
+|---|---|
+| Keep the session across a restart | Not built. The engine's subscriptions are not stored, and they are most of the cost |
+| A cheap notice of the restart, whose answer is deferred | Not built. A crash loop would still spend 100 bytes a start |
+| Reserve 800 bytes a start, below 88% | 7 of 30 runs failed: with three servers and a backlog, a start costs up to 1,100 |
+| **Reserve 1,100, and let urgent messages go on to 90%** | Built |
+
+After 12 restarts of the camp, the hub or both, an urgent message from each of three servers arrived in 27 of 27 runs on seeds 501 to 503, after 179 to 361 s. Before, it arrived in 0 of 27 (seeds 1 to 3).
+The price is paid only by budgets under 20 kB: normal messages stop at 65% of the smallest one instead of 76%.
+After a single restart on a spent budget, an urgent message waits for the session: about 200 s instead of 10 to 45.
+
 ## What is billed
 
 RockBLOCK bills a mailbox check as one credit. Whether a transfer that fetches a message is also billed as a check depends on the provider, and
@@ -40,5 +56,5 @@ used, since the four elements that are needed take 120 lines.
 - In the `week` preset of 30 servers, with a fault every 10 minutes, an idle day cost about 170 frames: searches for holders, notices of lost disks and
   changes of root. Ranks have been withheld since; the rest is open.
 - A transfer has the modem's buffer for one message, so catching up moves about 270 bytes in 20 s, all billed. Use a bundle after a long absence.
-- A restart costs about 700 billed bytes, and may take them from the reserve for urgent messages.
+- A restart costs 700 to 1,100 billed bytes. A hub whose last start is reserved gets no urgent message of a room that it lacks itself, and does not dial for a room that the camp joined at run time.
 - A frame that is lost without a report, later in a session, is noticed after 75 minutes if it has a message, and otherwise with the next frame.

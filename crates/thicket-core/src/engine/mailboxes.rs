@@ -5,7 +5,7 @@ use std::mem::discriminant;
 
 use super::{Engine, Transmit};
 use crate::link::MailboxContent;
-use crate::message::LinkId;
+use crate::message::{LinkId, Message, MessageKind, Priority};
 use crate::storage::Store;
 use crate::time::Instant;
 use crate::wire::control::Record;
@@ -69,13 +69,29 @@ impl Engine {
                 has_batched_content: content.has_batched_content
                     || self.held_reports.get(&link).is_some_and(HeldReports::has_withdrawal),
                 needs_acknowledgement: content.needs_acknowledgement && is_waiting,
+                is_relay: self.config.links.len() + self.config.nets.len() > 1,
                 ..content
             };
+            self.links[link].mailbox.needs_session |= self.admission.backlog.has_urgent_messages();
             let was_reachable = self.links[link].is_reachable();
             self.links.review_mailbox(now, link, content, self.config.server > self.config.links[link.0].peer);
             if self.links[link].is_reachable() != was_reachable {
                 self.report_silence(now, link);
             }
+        }
+    }
+
+    /// Without a session, no request queues an urgent `message` for a link, so the link has to learn of it here.
+    pub(super) fn request_mailbox_sessions(&mut self, message: &Message) {
+        if message.priority != Priority::Urgent && message.kind != MessageKind::PATH_CHECK {
+            return;
+        }
+        let founders =
+            message.room.get_configured_index().and_then(|index| self.config.federation.get_rooms().get(index));
+        let recipients = Some(&message.addressing.recipients).filter(|recipients| !recipients.is_empty()).or(founders);
+        for link in Vec::from_iter(self.links.list_mailboxes()) {
+            self.links[link].mailbox.needs_session |=
+                recipients.is_none_or(|recipients| recipients.contains(&self.config.links[link.0].peer));
         }
     }
 

@@ -217,6 +217,7 @@ impl Engine {
             self.survey.record_message(now, message.id.log.origin, self.minute.saturating_sub(message.sent_minute));
         }
         self.record_copy(now, store, log, message);
+        self.request_mailbox_sessions(message);
         self.show_or_hold(now, store, log, message);
         let tree = self.call_replicator(now, store, |replicator, view| {
             replicator.forward_message(view, log, message, is_live);

@@ -151,6 +151,7 @@ impl Link {
             self.record_mailbox_charge(now, datagram.len());
         }
         let reception = self.authenticate_datagram(now, datagram, rng);
+        self.mailbox.needs_session |= self.session.is_none();
         self.heard_at = self.heard_at.max(reception.as_ref().map(|_| now));
         // A copy of a datagram took no airtime.
         if count_copies(&self.counters) == copy_count {

@@ -65,6 +65,8 @@ pub struct MailboxContent {
     pub fills_frame: bool,
     /// The node is catching up until the peer has acknowledged its requests.
     pub needs_acknowledgement: bool,
+    /// The node has other neighbours. Without a session, it may not get their urgent messages for the peer.
+    pub is_relay: bool,
 }
 
 /// When each kind of frame is due, before the device and the allowance are considered.
@@ -109,11 +111,17 @@ pub struct MailboxState {
     needs_request: bool,
     /// Whether the frame that is built next requests an answer.
     pub(super) is_request_due: bool,
+    /// Whether that frame has an urgent message, and whether one of `awaited_frames` has.
+    is_urgent_due: bool,
+    awaits_urgent_frame: bool,
+    /// An urgent message may be waiting for a session, at either end. It is reset while there is one.
+    pub needs_session: bool,
 }
 
 impl MailboxState {
     pub(super) fn start_session(&mut self) {
         (self.received_at, self.has_confirmed_records, self.needs_request) = (None, false, false);
+        self.awaits_urgent_frame = false;
         self.awaited_frames.clear();
     }
 
@@ -121,6 +129,7 @@ impl MailboxState {
     pub(super) fn record_reception(&mut self, now: Instant, has_data: bool, outcomes: &[(u64, bool)]) {
         self.received_at = self.received_at.or(has_data.then_some(now));
         self.awaited_frames.retain(|&(number, ..)| outcomes.last().is_none_or(|&(resolved, _)| number > resolved));
+        self.awaits_urgent_frame &= !self.awaited_frames.is_empty();
     }
 
     /// Call it for each record of the peer.
@@ -201,6 +210,7 @@ impl Link {
         state.awaited_frames.extend((has_data || is_request).then(|| (number, now.add_seconds(timeout_s), is_request)));
         (state.received_at, state.waiting_since, state.is_exchange_open) = (None, [None; 3], false);
         state.needs_request &= !is_request;
+        state.awaits_urgent_frame |= state.is_urgent_due && has_data;
         state.has_confirmed_records &= has_records || !is_request;
         state.exchange_until = if is_full { now.add_seconds(EXCHANGE_TIMEOUT_S) } else { now };
     }
@@ -227,6 +237,16 @@ impl Link {
         overdue_at.min(self.heard_at.unwrap_or_default().add_seconds(check_in_s))
     }
 
+    /// Returns until when the allowance is kept for urgent messages. A frame of a session that the peer has lost makes it start a new
+    /// one, so the end that has a session also waits.
+    fn get_reserve_time(&self, content: MailboxContent) -> Instant {
+        let is_urgent = self.mailbox.awaits_urgent_frame || self.mailbox.needs_session || self.is_session_starting();
+        let allowance = self.pacer.allowance.as_ref().filter(|_| !is_urgent);
+        allowance
+            .map(|allowance| allowance.find_reserve_time(content.is_relay && self.session.is_none()))
+            .unwrap_or_default()
+    }
+
     fn update_due_times(&mut self, now: Instant, content: MailboxContent, check_in_s: f64) -> DueTimes {
         let (request_at, batch_s) = (self.get_request_time(content, check_in_s), self.get_batch_delay_s());
         let session = match &self.session {
@@ -242,7 +262,7 @@ impl Link {
         let deadline = records.chain(remainder).max().filter(|_| can_send && session.control.can_send());
         let (deadline, state) = (deadline.unwrap_or(Deadline::Never), &mut self.mailbox);
         state.has_confirmed_records |= deadline == Deadline::Confirmed;
-        state.is_request_due = request_at <= now || !can_send;
+        (state.is_request_due, state.is_urgent_due) = (request_at <= now || !can_send, content.has_urgent_message);
         state.is_exchange_open = content.has_answer && (state.is_exchange_open || now < state.exchange_until);
         let is_waiting = [
             deadline >= Deadline::Deferred,
@@ -283,12 +303,14 @@ impl Links {
         let (allowed, state) = (self.get_allowance_times(link), &mut self[link]);
         let check_in_s = state.path.get_config().on_demand.map_or(0.0, |config| config.idle_timeout.as_secs_f64())
             * if is_late_end { LATE_CHECK_IN_FACTOR } else { 1.0 };
+        state.mailbox.needs_session &= state.session.is_none();
         let is_reachable = now < state.mailbox.get_silence_time();
         state.set_reachable(now, is_reachable);
         let due = state.update_due_times(now, content, check_in_s);
         // Each end is charged for the other's frames, so one end's paced requests would keep the other from answering them.
-        let paced_at = due.upkeep_at.min(due.normal_at.max(allowed.normal_at)).max(allowed.upkeep_at);
-        let dial_at = if state.is_dialing() { allowed.dial_at } else { Instant::default() };
+        let reserve_at = state.get_reserve_time(content);
+        let paced_at = due.upkeep_at.min(due.normal_at.max(allowed.normal_at)).max(allowed.upkeep_at).max(reserve_at);
+        let dial_at = if state.is_dialing() { allowed.dial_at.max(reserve_at) } else { Instant::default() };
         let other_at = paced_at.min(due.prompt_at.max(dial_at)).min(due.answer_at);
         let MailboxState { queued_count, offered_at, .. } = state.mailbox;
         // A device that has lost its queue would never report it as empty.

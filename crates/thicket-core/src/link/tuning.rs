@@ -196,6 +196,8 @@ pub const UPKEEP_BUDGET_SHARE: f64 = 0.83;
 pub const UPKEEP_BURST_SHARE: f64 = 0.02;
 /// Beyond that share, expedited records may take this much in each window.
 pub const EXPEDITED_BUDGET_SHARE: f64 = 0.01;
+/// What the start of a session is billed on a mailbox link, in both directions together.
+pub const MAILBOX_START_BYTES: f64 = 1100.0;
 /// Timeouts for a peer that does so are longer by this many frames at its mean rate, or the trees would take it for dead.
 pub const PACED_PEER_INTERVALS: f64 = 8.0;
 /// Paced messages get at least this multiple of the budget's mean rate.

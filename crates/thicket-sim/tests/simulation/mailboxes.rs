@@ -198,6 +198,19 @@ fn camp_gets_no_copies_of_other_rooms_although_it_is_the_only_third_server() {
     assert_eq!(simulator.get_status(0).unwrap().unsent_count, Some(12));
 }
 
+#[test]
+#[should_panic(expected = "item_count")]
+fn known_issue_idle_camp_is_billed_for_lost_disks_of_other_camps() {
+    let mut field = Field::with_chain();
+    for index in 0..12 {
+        field.scenario.add_node_fault(READY_S + 2.0 * HOUR_S * index as f64, Some(600.0), index % 3, NodeFault::Wipe);
+    }
+    let mut simulator = start_simulator(&field.scenario);
+    run_until_second(&mut simulator, READY_S);
+    let item_count = field.measure_bill(&mut simulator, READY_S + DAY_S).count_items();
+    assert!(item_count <= 4.0, "item_count={item_count}");
+}
+
 fn lists_camp_as_unreachable(simulator: &Simulator, field: &Field) -> bool {
     simulator.get_status(0).unwrap().unreachable_servers.contains(&ServerId(field.camp as u16))
 }
@@ -291,6 +304,38 @@ fn budget_limits_the_bill_of_both_directions_and_keeps_a_reserve_for_urgent_mess
     assert!((7000..=10_000).contains(&bill.bytes), "{bill:?}");
     let shown_s = events.find_held_time_s(field.camp, "evacuate").or(events.find_shown_time_s(field.camp, "evacuate"));
     assert_at_most(shown_s, 5.0 * DAY_S + 300.0);
+}
+
+/// Normal texts spend the smallest budget, and `restarted_nodes` then restart in turn, 20 minutes apart.
+fn assert_urgent_delivery_after_restarts(restarted_nodes: &[usize], origin: usize, seed: u64) {
+    let mut field = Field::attach_camp(build_chain(2, 1200), 1);
+    field.scenario.links[field.link].budget = Some(Budget { bytes: 10_000, window_s: DAY_S });
+    for (index, body) in generate_corpus(150).iter().enumerate() {
+        field.add_text(HOUR_S + 60.0 * index as f64, index % 3, Priority::Normal, body);
+    }
+    let mut time_s = READY_S;
+    for &node in restarted_nodes {
+        field.scenario.add_node_fault(time_s, Some(30.0), node, NodeFault::Kill);
+        time_s += 1200.0;
+    }
+    field.add_text(time_s, origin, Priority::Urgent, "evacuate");
+    let mut simulator = Simulator::new(&field.scenario, SimulatorOptions { seed, ..build_options() }).unwrap();
+    let events = EventLog::attach_to(&mut simulator);
+    let bill = field.measure_bill(&mut simulator, time_s + 1200.0);
+    let recipient = if origin == field.camp { 0 } else { field.camp };
+    let shown_s = events.find_held_time_s(recipient, "evacuate").or(events.find_shown_time_s(recipient, "evacuate"));
+    println!(
+        "{restarted_nodes:?} origin={origin} seed={seed} {bill:?} delay_s={:?}",
+        shown_s.map(|shown_s| shown_s - time_s)
+    );
+    assert!(shown_s.is_some() && (6000..=10_000).contains(&bill.bytes));
+}
+
+#[test]
+fn restarts_do_not_spend_the_reserve_for_urgent_messages() {
+    for (seed, restarted_nodes) in (0..).zip([&[2; 12][..], &[1; 12], &[1, 2].repeat(6)]) {
+        (0..3).for_each(|origin| assert_urgent_delivery_after_restarts(restarted_nodes, origin, seed + origin as u64));
+    }
 }
 
 #[test]

@@ -130,6 +130,10 @@ pub struct Allowance {
     budget_bytes: f64,
     window_s: f64,
     max_frame_bytes: f64,
+    /// Above this share, one more session start would leave too little for a further one with an urgent message. It is 1 unless the
+    /// link is a mailbox.
+    last_start_share: f64,
+    urgent_share: f64,
     /// How far an announced bound is ahead of the spending.
     lead_bytes: f64,
     ledger: Ledger,
@@ -179,6 +183,8 @@ impl Allowance {
             budget_bytes: budget.bytes as f64,
             window_s: budget.window.as_secs_f64() / RATE_MARGIN,
             max_frame_bytes: max_frame_bytes as f64,
+            last_start_share: 1.0,
+            urgent_share: URGENT_BUDGET_SHARE,
             lead_bytes: (MIN_LEAD_FRAMES * min_frame_bytes as f64)
                 .clamp(ANNOUNCED_LEAD_SHARE * budget.bytes as f64, MAX_LEAD_SHARE * budget.bytes as f64),
             ledger: Ledger::default(),
@@ -203,6 +209,26 @@ impl Allowance {
             normal_allowed_s: 0.0,
             times: AllowanceTimes::default(),
         }
+    }
+
+    /// Keeps `start_bytes`, the cost of starting a session, for an urgent message. See [`Self::find_reserve_time`].
+    pub fn with_start_reserve(self, start_bytes: f64) -> Self {
+        // A mailbox link needs no acknowledgement to keep its session, so none of the budget is kept for those.
+        let urgent_share = FRAME_BUDGET_SHARE - STOP_CREDIT_BUDGET_SHARE;
+        Self { last_start_share: urgent_share - 2.0 * start_bytes / self.budget_bytes, urgent_share, ..self }
+    }
+
+    /// Returns until when only an urgent message may cause an exchange. If `is_last_start`, returns until when a session start
+    /// could take the last bytes that such a message needs.
+    pub fn find_reserve_time(&self, is_last_start: bool) -> Instant {
+        let share = if is_last_start { self.last_start_share } else { self.last_start_share.min(UPKEEP_BUDGET_SHARE) };
+        let excess_bytes = self.get_window_bytes() + self.max_frame_bytes - share * self.budget_bytes;
+        if self.asks_for_credit() { Instant::default() } else { self.find_free_time(self.updated_at, excess_bytes) }
+    }
+
+    /// Returns whether a neighbour may have a long stop to credit.
+    fn asks_for_credit(&self) -> bool {
+        self.may_have_stopped && self.confirmed_at == Instant::NEVER
     }
 
     /// Announces less often if an announcement to each of `link_count` neighbours would spend much of the lead.
@@ -416,11 +442,12 @@ impl Allowance {
             self.ledger.announced = Spending { total_units: count_units(total_bytes + lead_bytes), window_units };
             (self.ledger.announced_s, self.is_saved) = (self.ledger.clock_s, false);
         }
-        let is_paced = window_bytes >= UNPACED_BUDGET_SHARE * self.budget_bytes;
+        let is_paced = window_bytes >= UNPACED_BUDGET_SHARE * self.budget_bytes
+            || window_bytes + 2.0 * self.max_frame_bytes >= self.last_start_share * self.budget_bytes;
         let get_lasting_bps =
             |share| if is_paced { self.compute_lasting_bps(window_bytes, share) } else { f64::INFINITY };
-        (self.paced_bps, self.upkeep_bps) =
-            (get_lasting_bps(NORMAL_BUDGET_SHARE), get_lasting_bps(UPKEEP_BUDGET_SHARE));
+        let normal_share = NORMAL_BUDGET_SHARE.min(self.last_start_share);
+        (self.paced_bps, self.upkeep_bps) = (get_lasting_bps(normal_share), get_lasting_bps(UPKEEP_BUDGET_SHARE));
         self.upkeep_debt_bytes = if is_paced { self.upkeep_debt_bytes } else { 0.0 };
         if self.times.normal_at <= now {
             self.normal_allowed_s = self.ledger.clock_s;
@@ -432,21 +459,21 @@ impl Allowance {
         let complete_at = self.confirmed_at.min(self.started_at.add_seconds(self.window_s));
         let get_margin_time = |share: f64| self.margin.get_refill_time(share * self.window_s).min(complete_at);
         let spent_at = find_time(FRAME_BUDGET_SHARE - STOP_CREDIT_BUDGET_SHARE);
-        let asks_for_credit = self.may_have_stopped && self.confirmed_at == Instant::NEVER;
         let upkeep_at =
             if excess_bits > 0.0 { now.add_seconds(excess_bits / self.upkeep_bps) } else { Instant::default() };
-        let normal_at = find_time(NORMAL_BUDGET_SHARE).max(self.pacing.get_refill_time(0.0));
+        let normal_at = find_time(normal_share).max(self.pacing.get_refill_time(0.0));
         // `UPKEEP_BUDGET_SHARE` exceeds `NORMAL_BUDGET_SHARE`, so the records that a backlog causes can block it indefinitely.
         let is_starved = self.ledger.clock_s - self.normal_allowed_s > self.window_s;
         let session_start_at = upkeep_at.min(find_time(UPKEEP_BUDGET_SHARE));
         self.times = AllowanceTimes {
-            frame_at: if asks_for_credit { find_time(FRAME_BUDGET_SHARE) } else { spent_at }.max(get_margin_time(1.0)),
+            frame_at: if self.asks_for_credit() { find_time(FRAME_BUDGET_SHARE) } else { spent_at }
+                .max(get_margin_time(1.0)),
             upkeep_at,
             dial_at: get_margin_time(UNCONFIRMED_DIAL_SHARE),
             redial_at: self.next_dial_at.min(complete_at).max(spent_at),
             session_start_at,
             expedited_at: session_start_at.min(self.expedited.get_refill_time(self.window_s)),
-            urgent_at: find_time(URGENT_BUDGET_SHARE),
+            urgent_at: find_time(self.urgent_share),
             normal_at,
             piggyback_at: if is_starved { normal_at.min(upkeep_at) } else { normal_at },
         };

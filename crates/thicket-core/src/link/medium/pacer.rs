@@ -90,8 +90,8 @@ impl Pacer {
         min_frame_bytes: usize,
         max_frame_bytes: usize,
     ) -> Self {
-        let allowance =
-            budget.map(|budget| Box::new(Allowance::with_any_budget(now, budget, min_frame_bytes, max_frame_bytes)));
+        let allowance = budget.map(|budget| Allowance::with_any_budget(now, budget, min_frame_bytes, max_frame_bytes));
+        let allowance = allowance.map(|allowance| Box::new(allowance.with_start_reserve(MAILBOX_START_BYTES)));
         Self { allowance, ..Self::new(now, bps, None, min_frame_bytes, max_frame_bytes) }
     }
 
