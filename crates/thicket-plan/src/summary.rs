@@ -122,10 +122,9 @@ impl Plan<'_> {
 
     fn build_urgent_only_section(&self) -> Option<Section> {
         let cuts = self.reports[0].bounds.congested_cuts.iter().filter(|cut| !cut.urgent_only_rooms.is_empty());
-        let rows = Vec::from_iter(cuts.map(|cut| {
-            let load = format!("{:.0} of {:.0} bps", cut.demand_bps, cut.capacity_bps);
-            [cut.nodes.join(", "), load, cut.urgent_only_rooms.join(", ")]
-        }));
+        let rows = Vec::from_iter(
+            cuts.map(|cut| [cut.nodes.join(", "), cut.format_rates(), cut.urgent_only_rooms.join(", ")]),
+        );
         let note = "These camps' rooms need over 80% of their links. If the camps follow only the urgent messages of these \
                     rooms, the rest needs at most half. List them in each room's urgent_only_camps, and plan again.";
         let header = ["camps", "load now", "rooms to switch"];

@@ -14,12 +14,14 @@ use crate::spreadsheet::{MAX_TITLE_ROWS, Sheet, describe_line};
 
 const IGNORED_COLUMNS: [&str; 4] = ["note", "notes", "comment", "comments"];
 /// These are never numbers, even if a cell looks like one.
-const TEXT_FIELDS: [&str; 11] = [
+const TEXT_FIELDS: [&str; 13] = [
     "name",
     "a",
     "b",
     "modem",
     "hours",
+    "quiet_hours",
+    "imei",
     "public_key",
     "callsign",
     "peer_callsign",
@@ -28,7 +30,9 @@ const TEXT_FIELDS: [&str; 11] = [
     "peer_address",
 ];
 /// In these fields, three digits after a point or comma are not a fraction.
-const INTEGER_SUFFIXES: [&str; 6] = ["bps", "_ms", "bytes", "staff", "window_s", "interval_s"];
+const INTEGER_SUFFIXES: [&str; 8] = ["bps", "baud", "_ms", "bytes", "staff", "window_s", "interval_s", "check_in_s"];
+/// These are lists, each with what separates its items. A modem's command can contain commas, semicolons and spaces.
+const LIST_FIELDS: [(&str, &[char]); 2] = [("sources", &['\n', ',', ';', ' ']), ("setup", &['\n'])];
 const FRACTIONAL_SUFFIXES: [&str; 6] = ["latitude", "longitude", "jitter", "loss", "bit_error_rate", "duration_s"];
 /// These are below 1,000, so they have no separator of thousands.
 const SMALL_SUFFIXES: [&str; 5] = ["latitude", "longitude", "jitter", "loss", "bit_error_rate"];
@@ -81,6 +85,8 @@ fn build_table(sheet: &Sheet, record: &StringRecord) -> Result<Table> {
 fn parse_cell(field: &str, cell: &str, delimiter: u8) -> Result<Value> {
     if TEXT_FIELDS.contains(&field) {
         return Ok(cell.into());
+    } else if let Some(&(_, separators)) = LIST_FIELDS.iter().find(|(name, _)| *name == field) {
+        return Ok(Vec::from_iter(cell.split(separators).map(str::trim).filter(|item| !item.is_empty())).into());
     }
     let is_integer = INTEGER_SUFFIXES.iter().any(|suffix| field.ends_with(suffix));
     Ok(match cell.to_lowercase().as_str() {
@@ -154,6 +160,15 @@ mod tests {
         ] {
             assert_eq!(parse_links(text).unwrap(), std::slice::from_ref(&expected), "{text}");
         }
+    }
+
+    #[test]
+    fn settings_of_modems_keep_their_digits_and_can_be_lists() {
+        let text = "a;b;direct_ip.imei;direct_ip.sources;a_dial.setup;a_dial.baud\r\n\
+                    x;y;012345678901234;192.0.2.1, 192.0.2.2;\"AT&I=1001\r\nAT+X=1,2\";19.200";
+        let expected = "a = 'x'\nb = 'y'\ndirect_ip = { imei = '012345678901234', sources = ['192.0.2.1', '192.0.2.2'] }\n\
+                        a_dial = { setup = ['AT&I=1001', 'AT+X=1,2'], baud = 19200 }";
+        assert_eq!(parse_links(text).unwrap(), [expected.parse::<Table>().unwrap()]);
     }
 
     #[test]

@@ -251,7 +251,7 @@ fn render_planning(report: &Report) -> Markup {
                     tr {
                         td { (format_names(&cut.nodes)) }
                         td.number.violated[cut.demand_bps > cut.capacity_bps] {
-                            (format!("{:.0} of {:.0} bps", cut.demand_bps, cut.capacity_bps))
+                            (cut.format_rates())
                         }
                     }
                 }

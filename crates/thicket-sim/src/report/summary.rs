@@ -69,9 +69,17 @@ impl fmt::Display for Report<'_> {
     }
 }
 
+impl CutLoad {
+    /// A monthly budget can leave less than 1 bps.
+    pub fn format_rates(&self) -> String {
+        let precision = if self.capacity_bps < 10.0 { 2 } else { 0 };
+        format!("{:.precision$} of {:.precision$} bps", self.demand_bps, self.capacity_bps)
+    }
+}
+
 impl fmt::Display for CutLoad {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "{} ({:.0} of {:.0} bps)", format_names(&self.nodes), self.demand_bps, self.capacity_bps)
+        write!(formatter, "{} ({})", format_names(&self.nodes), self.format_rates())
     }
 }
 
@@ -91,7 +99,8 @@ impl fmt::Display for Bounds {
             "latency floor with loss: p99 {with_parity} with ideal parity, {with_resends} with ideal resends"
         )?;
         if let (Some(rate), Some(cut)) = (self.max_messages_per_s, &self.tightest_cut) {
-            writeln!(formatter, "capacity bound: {rate:.1} messages/s, limited by {cut}")?;
+            let precision = if rate < 0.1 { 4 } else { 1 };
+            writeln!(formatter, "capacity bound: {rate:.precision$} messages/s, limited by {cut}")?;
         }
         match self.catch_up_s {
             Some(0.0) => {}
