@@ -65,6 +65,16 @@ in place of my guess (12, 6 and 9 s), and I did not separate the two.
 
 The AT doubles showed one more: with 15 s allowed for an abort, the next attempt began while the driver was still hanging up, was taken for a held one, and was aborted in turn. The dialer now waits for up to 180 s.
 
+## Later findings
+
+- **Two stations that dial each other are both deaf.** In a rehearsal, their urgent messages took 290 s. Both timeouts were drawn from 30 to 60 s, so the second often gave up before it had repeated its request,
+  and the two collided again with doubled timeouts. The end with the lower ID now has the shorter one. With simultaneous urgent messages at two stations (simulator, 120 trials on seeds 501 to 503), p50, p90 and p99 fell from 80, 185 and 338 s to 51, 61 and 80 s.
+  With four stations they fell only from 162, 242 and 293 s to 143, 228 and 279 s.
+- **The fuzzer's mode `--calls` found a livelock** (seed 3; the other 149 of seeds 0 to 149 passed). The urgent message of a cut-off server counted as a due frame, and not only as a reason to dial. Without a session, that filled the modem's buffer with
+  initiations, and the peer answered only ones that the sender had already forgotten. The link stayed down for over 5 hours. The mode is not part of `--all-modes`, since it has had no long campaign. Its status checks allow for the 4 hours between attempts.
+- **`unsent_count` was not 0 ten minutes after runs on the AT doubles.** Nothing is stuck. A query and its report cross up to four links, and on each they are advisory and wait 5 to 10 minutes for another call.
+  Real processes reached 0 after 4 and 15 minutes, and the simulator after 16 to 31 (seeds 1 to 9). Dialling for them at once would add up to four calls to each message, so the delay stays and is in the manual.
+
 ## What stands in the way
 
 - **A busy star is limited by its calls, not by its rate.** A visit takes about 45 s, of which the messages take 2. A message between two stations needs two visits, and waits half a round for each. A net is quicker for a common room.
@@ -72,4 +82,4 @@ The AT doubles showed one more: with 15 s allowed for an abort, the next attempt
 - The trees take the links of one modem for independent. They notice an overloaded radio only by its queues.
 - The model lets no request disturb a call, has no hidden stations, and has one rate. The planner ranks no upgrade that removes calls.
 - An AT modem reports no buffer, so the dialer assumes `bps`. If the modem is far slower, its flow control holds the rest back, and the end of the call discards that.
-- `thicket sim fuzz` draws no dialled links. `star_converges_after_restarts_disk_losses_pauses_and_fades` passed on 200 seeds.
+- With four stations, simultaneous urgent messages still take minutes, since the stations' requests collide and Mercury holds the losers back.

@@ -371,7 +371,8 @@ impl Dialer {
         let (is_normal, _, index, is_poll) = candidates.into_iter().min()?;
         self.is_polling = is_poll;
         let peer = &mut self.peers[index];
-        let deadline = now.add_seconds(peer.start_attempt(now, !is_normal, self.rng.random()));
+        let extension = ATTEMPT_EXTENSIONS[usize::from(self.server > peer.config.peer)].clone();
+        let deadline = now.add_seconds(peer.start_attempt(now, !is_normal, self.rng.random_range(extension)));
         self.state =
             State::Dialing { peer: peer.config.peer, deadline, keying_deadline: now.add_seconds(KEYING_TIMEOUT_S) };
         Some(CallCommand::Dial(peer.config.link))

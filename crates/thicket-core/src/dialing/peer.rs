@@ -61,12 +61,12 @@ impl Peer {
         ]
     }
 
-    /// Returns the timeout of the attempt. It grows, because a modem tries its slowest modes last. `random` is between 0 and 1.
-    pub fn start_attempt(&mut self, now: Instant, is_urgent: bool, random: f64) -> f64 {
+    /// Returns the timeout of the attempt. It grows, because a modem tries its slowest modes last. See [`ATTEMPT_EXTENSIONS`].
+    pub fn start_attempt(&mut self, now: Instant, is_urgent: bool, extension: f64) -> f64 {
         self.urgent_attempt_at = is_urgent.then_some(now).or(self.urgent_attempt_at);
         (self.status.dial_count, self.is_failing, self.is_deferred) = (self.status.dial_count + 1, true, false);
         let timeout_s = FIRST_DIAL_TIMEOUT_S * f64::from(self.status.failure_count.saturating_add(1));
-        timeout_s.min(MAX_DIAL_TIMEOUT_S) * (1.0 + random)
+        timeout_s.min(MAX_DIAL_TIMEOUT_S) * (1.0 + extension)
     }
 
     pub fn get_poll_time(&self, limit: Instant) -> Instant {

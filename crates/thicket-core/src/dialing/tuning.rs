@@ -9,7 +9,9 @@ pub const NORMAL_SLOTS_S: Range<f64> = 5.0..15.0;
 pub const URGENT_BUSY_TIMEOUT_S: f64 = 300.0;
 pub const NORMAL_BUSY_TIMEOUT_S: f64 = 900.0;
 
-/// An attempt lasts for one to two timeouts, so that one of two stations that dial each other gives up and answers.
+/// An attempt lasts this share longer than its timeout at the end with the lower ID, and at the other. Of two stations that dial each
+/// other, the first then gives up in time to answer a further request.
+pub const ATTEMPT_EXTENSIONS: [Range<f64>; 2] = [0.0..0.2, 0.8..1.0];
 pub const FIRST_DIAL_TIMEOUT_S: f64 = 30.0;
 pub const MAX_DIAL_TIMEOUT_S: f64 = 90.0;
 /// A modem that has not keyed the radio after this time is waiting for the peer's call with another station. Meanwhile it would

@@ -13,6 +13,8 @@ pub enum FuzzMode {
     Nets,
     /// Like [`Self::Faults`], with steady traffic on a mesh of links that fade.
     Fades,
+    /// Like [`Self::Faults`], among a few nodes whose modems dial.
+    Calls,
 }
 
 impl FuzzMode {

@@ -1,6 +1,7 @@
 //! Randomized fault testing. A seed determines a topology, a workload and faults; the run must keep every promise,
 //! converge after the faults, and return to idle traffic.
 
+mod calls;
 mod campaign;
 mod case_id;
 mod conditions;
@@ -97,6 +98,7 @@ impl FuzzCase {
         };
         let topology = match mode {
             FuzzMode::Nets => topology::draw_net_topology(rng),
+            FuzzMode::Calls => calls::draw_dialled_topology(rng),
             FuzzMode::Fades => fades::draw_fading_topology(rng),
             _ => {
                 let (nodes, links) = topology::draw_topology(rng, node_counts);
@@ -166,7 +168,7 @@ impl FuzzCase {
                 files::run_file_transfers(&mut simulator, self.options.seed)?;
             }
             match self.id.mode {
-                FuzzMode::Faults | FuzzMode::Rooms | FuzzMode::Nets | FuzzMode::Fades => {
+                FuzzMode::Faults | FuzzMode::Rooms | FuzzMode::Nets | FuzzMode::Fades | FuzzMode::Calls => {
                     run_to_convergence(simulator).map(drop)
                 }
                 FuzzMode::Healthy => convergence::run_to_delivery(simulator).map(drop),

@@ -10,6 +10,9 @@ use crate::checker::ViolationKind;
 use crate::scenario::{convert_seconds_to_us, convert_us_to_seconds};
 
 const SAMPLE_INTERVAL_S: f64 = 30.0;
+/// A dialled link is tried at least once in the first time, and a report waits up to the second for a call on each such link.
+const DIAL_INTERVAL_S: f64 = 4.0 * 3600.0;
+const DIALLED_REPORT_DELAY_S: f64 = 600.0;
 
 /// What a status denies. A node learns of each only after a while.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -85,11 +88,16 @@ impl Simulator<'_> {
             omissions.extend(is_denied.then_some((node, Omission::EarlierMessage(id))));
             omissions.extend(self.list_message_omissions(&sample, id, node).map(|omission| (node, omission)));
         }
+        let dial_delay_s = match self.scenario.links.iter().filter(|link| link.dial.is_some()).count() {
+            0 => 0.0,
+            link_count => DIAL_INTERVAL_S + link_count as f64 * DIALLED_REPORT_DELAY_S,
+        };
         let previous_times_s = std::mem::take(&mut self.status_checker.start_times_s);
         for key @ (node, omission) in omissions {
             let start_s = previous_times_s.get(&key).copied().unwrap_or(now_s);
             self.status_checker.start_times_s.insert(key, start_s);
-            if now_s - start_s >= omission.get_timeout_s() {
+            let timeout_s = omission.get_timeout_s();
+            if now_s - start_s >= timeout_s + if timeout_s > 0.0 { dial_delay_s } else { 0.0 } {
                 self.report_false_status(node, format!("omits {omission:?} since t_s={start_s}"));
             }
         }

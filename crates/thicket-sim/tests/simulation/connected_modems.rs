@@ -183,3 +183,50 @@ fn star_converges_after_restarts_disk_losses_pauses_and_fades() {
         assert_convergence(start_with_seed(&scenario, seed));
     }
 }
+
+/// The records of durability are advisory, so each hop of a query and of its report waits 5 to 10 minutes for another call.
+#[test]
+fn unsent_count_returns_to_zero_within_an_hour_of_the_last_message() {
+    for seed in 1..=9 {
+        let mut scenario = build_star(2, Dial::default());
+        scenario.add_load(SETTLED_S..SETTLED_S + 600.0, 30.0, 0..3);
+        let (mut simulator, mut time_s) = (start_with_seed(&scenario, seed), 0.0);
+        while time_s == 0.0 || (0..3).any(|node| simulator.get_status(node).unwrap().unsent_count != Some(0)) {
+            time_s += 30.0;
+            assert_at_most(time_s, 3600.0);
+            run_until_second(&mut simulator, SETTLED_S + 600.0 + time_s);
+        }
+        println!("seed={seed} time_s={time_s}");
+    }
+}
+
+#[test]
+fn two_stations_that_dial_each_other_connect_in_their_first_attempts() {
+    let mut scenario = build_star(1, Dial::default());
+    (0..2).for_each(|node| scenario.add_room_message(SETTLED_S, node, ALL_NODES_ROOM, Priority::Urgent, "order"));
+    for seed in 1..=12 {
+        let mut simulator = start_with_seed(&scenario, seed);
+        let deadline_us = convert_seconds_to_us(SETTLED_S + 100.0);
+        assert!(simulator.run_until(deadline_us, Simulator::is_complete).unwrap(), "seed={seed}");
+    }
+}
+
+#[test]
+fn restarted_station_with_an_urgent_message_reconnects_after_a_long_cut() {
+    for seed in 1..=3 {
+        let (mut scenario, healed_s) = (build_star(1, Dial::default()), SETTLED_S + 1800.0);
+        scenario.links[0].bps = 2000;
+        scenario.add_cut(SETTLED_S, healed_s - SETTLED_S, 0);
+        scenario.add_node_fault(SETTLED_S + 10.0, Some(10.0), 1, NodeFault::Kill);
+        scenario.add_room_message(healed_s + 10.0, 1, ALL_NODES_ROOM, Priority::Urgent, "order");
+        let mut simulator = start_with_seed(&scenario, seed);
+        let events = EventLog::attach_to(&mut simulator);
+        run_until_second(&mut simulator, healed_s + 300.0);
+        assert!(events.find_shown_time_s(0, "order").is_some(), "seed={seed}");
+    }
+}
+
+#[test]
+fn fuzz_cases_with_dialled_links_pass() {
+    assert_seeds_pass(0..4, thicket_sim::fuzz::FuzzMode::Calls);
+}

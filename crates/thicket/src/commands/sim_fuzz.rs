@@ -34,8 +34,11 @@ pub struct FuzzArguments {
     /// Give each scenario steady traffic on a mesh of links that fade, so that messages are announced and pulled
     #[arg(long, conflicts_with_all = ["healthy", "rooms", "nets"])]
     fades: bool,
+    /// Put each scenario on a few nodes whose modems dial
+    #[arg(long, conflicts_with_all = ["healthy", "rooms", "nets", "fades"])]
+    calls: bool,
     /// Run each seed in all modes
-    #[arg(long, conflicts_with_all = ["healthy", "rooms", "nets", "fades", "output_directory"])]
+    #[arg(long, conflicts_with_all = ["healthy", "rooms", "nets", "fades", "calls", "output_directory"])]
     all_modes: bool,
     /// The number of threads [default: the number of cores]
     #[arg(long = "jobs", value_name = "N")]
@@ -65,6 +68,7 @@ impl FuzzArguments {
             (_, true, _) => FuzzMode::Rooms,
             (.., true) => FuzzMode::Nets,
             _ if self.fades => FuzzMode::Fades,
+            _ if self.calls => FuzzMode::Calls,
             _ => FuzzMode::Faults,
         }
     }
@@ -139,5 +143,6 @@ fn get_mode_option(mode: FuzzMode) -> &'static str {
         FuzzMode::Rooms => " --rooms",
         FuzzMode::Nets => " --nets",
         FuzzMode::Fades => " --fades",
+        FuzzMode::Calls => " --calls",
     }
 }
