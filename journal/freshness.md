@@ -81,6 +81,7 @@ probe (the all-servers age in `rarely_heard_branch_ages_only_the_time_for_all_se
 
 **Still open:** about one case in 500 omits a cut for an hour, or lists a returned server for half an hour (70067, 73, 2000699, 2000894, `--nets` 2000810). In each traced one, the hub's allowance is spent, its
 slow modem has dozens of links, a net's budget pays for a few frames, or a link loses most frames. The news then cannot arrive in that time. The oracle was left as it is.
+Seed 2001259 exceeds the healthy-path bound by 0.4 s, 15 minutes after its link was slow. That is the known issue of a rate that recovers only with traffic.
 
 ## What failed
 
