@@ -90,15 +90,17 @@ impl Case {
     }
 }
 
+fn make_half_duplex(scenario: &mut Scenario) {
+    for link in &mut scenario.links {
+        (link.half_duplex, link.preamble_ms, link.latency_ms, link.loss) =
+            (Some(HalfDuplex { turnaround_ms: 900 }), 500, 300, 0.03);
+    }
+}
+
 fn list_cases() -> Vec<Case> {
     let add_modem = |scenario: &mut Scenario| {
         scenario.nodes[0].modems.push(Modem { name: "satellite".to_owned(), bps: 300, budget: None });
         scenario.links[0].modem = Some("satellite".to_owned());
-    };
-    let make_radio = |scenario: &mut Scenario| {
-        let link = &mut scenario.links[0];
-        (link.half_duplex, link.preamble_ms, link.latency_ms, link.loss) =
-            (Some(HalfDuplex { turnaround_ms: 900 }), 500, 300, 0.03);
     };
     let add_budget = |scenario: &mut Scenario| scenario.links[0].budget = Some(Budget { bytes: 1500, window_s: 60.0 });
     vec![
@@ -106,7 +108,7 @@ fn list_cases() -> Vec<Case> {
         Case::from_link("100 bps with 5% loss", 100, 8.0, |scenario| scenario.links[0].loss = 0.05),
         Case::from_link("1,200 bps with 5% loss", 1200, 1.6, |scenario| scenario.links[0].loss = 0.05),
         Case::from_link("shared modem", 300, 3.0, add_modem),
-        Case::from_link("half duplex", 300, 7.0, make_radio),
+        Case::from_link("half duplex", 300, 7.0, make_half_duplex),
         Case::from_link("budget of 200 bps", 1200, 4.0, add_budget),
         Case { name: "net", scenario: build_fed_net(), origin: 2, reader: 4, message_interval_s: 10.0, frame_s: 2.2 },
     ]
@@ -117,6 +119,15 @@ fn text_p99_on_100_bps_rises_by_at_most_one_frame() {
     for case in &list_cases()[..2] {
         assert_at_most(case.measure_rise_s(&[1, 2, 3]), case.frame_s);
     }
+}
+
+#[test]
+#[should_panic(expected = "exceeds the limit")]
+fn known_issue_text_p99_over_several_radios_rises_by_more_than_one_frame() {
+    let mut scenario = build_chain(4, 300);
+    make_half_duplex(&mut scenario);
+    let case = Case { name: "three radios", scenario, origin: 0, reader: 3, message_interval_s: 20.0, frame_s: 7.0 };
+    assert_known_excess(case.measure_rise_s(&[1]), case.frame_s, 35.0);
 }
 
 #[test]
