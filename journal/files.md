@@ -49,7 +49,7 @@ I looked at the reported seeds while choosing these steps; seeds 1 to 3 give 5.3
 - A file has no second copy until somebody fetches it. Bundles do not carry files.
 - The bound on text is for each hop. A message that shares several thin links with a file can wait for a frame at each.
 - With 100 requests on `radio`, one seed of three raised the text's p99 from 277 to 373 s, and on `nets` two raised it by 14 and 20 s. I have not traced either.
-  A waiting chunk counts toward a net's demand even while text waits; leaving it out then is the first thing to try.
+  A chunk has since stopped counting toward a net's demand while text waits; see [net-tails.md](net-tails.md#photos-beside-text).
 - Thousands of files crossed two links of 10 Mbit/s at 1 Mbit/s. The host was oversubscribed and the client waited for each file in turn, so the limit is unknown.
 - A net carries one chunk a cycle, about 95 bps of 1,200, even when it is idle. More would lengthen the cycle of a message that arrives meanwhile.
 - A holder two hops from the path is not found.
