@@ -36,9 +36,20 @@ written in index order. That takes 1.6 s and 2.3 s of CPU. The three changes wer
 The benchmark first counted from the order's row in the timeline. An order that overtakes a long text or a backlog is alerted as a preview, before it has that
 row, which gave negative delays. It now counts from the send, which includes the link.
 
+## Orders from the outage of a lost disk
+
+They count as refill and do not alert. An empty disk cannot tell them from orders that its users had read: the two tests differ only in whether the old disk was running. None of these designs was built.
+
+| Source of the outage's start | What stands in the way |
+|---|---|
+| The last own message that returns, or a fixed age | A camp that mostly reads would be alerted for days of old orders, and refills must never alert |
+| A message from each neighbour with when it last heard the old disk | It follows that neighbour's whole log, so it arrives at the end of the refill, hours late on HF. One neighbour's answer is not enough, since it may have been cut off for a week |
+| The same in a record at the start of a session | Timely, and the one to build. It needs records on links and on nets, a time that outlasts the neighbour's restart, and a second pass over the rows that arrived before the last answer |
+
+The disk also takes the accounts and topics, and a topic is not alerted for what arrived before it. So the last design by itself would reach only `on_urgent`. A user who sets up a new topic is on the page, which shows those orders as unread.
+
 ## Open
 
 - No real phone has been tried. Try a locked Android phone first: the `ntfy://` link from a camera app, a private certificate, and Doze.
-- After a lost disk, orders that were sent during the outage count as refill and do not alert. Neighbours know what they had delivered, and could say so.
 - The trigger `recovery_begun` marks a refill from the table `recovery`. It has to follow when the recovery state moves into the core.
 - A withdrawal does not remove a notification that a phone already has.

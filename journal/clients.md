@@ -22,6 +22,20 @@ A browser allows six HTTP/1.1 connections to a server, and each tab held one. Op
 A first version of the shared-phone fix stopped checking the token once a tab had shown the sign-in form, so that tab missed the next
 user's sign-in. The browser test found it.
 
+## Small phones
+
+The tests ran at 360 px and asserted that nothing was wider than the screen. Screenshots at 320 and 390 px in all four languages showed more, and `test_page_phones.py` now checks each element of each view.
+
+| Defect | Fix |
+|---|---|
+| A style rule had been inserted into another's list of selectors. Room names were 44 px wide, and in Arabic their ends were off the screen | The rule is back in place |
+| With two buttons, a room's summary wrapped to four lines | It has a row of its own |
+| A dialog's error appeared below its visible part, so a refused send looked like no reaction | A new error scrolls into view |
+| Reply, Correct, Withdraw, summaries and checkboxes were 18 to 27 px high | 40 px on touch screens |
+| Android's back gesture closes a dialog, which lost a form's definition or a state's note | Both are stored like answers |
+| Cancel closed a slow upload's dialog, and the photo was still sent | It aborts the request |
+| The page for bundles, which drivers use, was only in English and had the desktop's small controls | It follows `Accept-Language`. Errors that only an operator can correct stay in English |
+
 ## Previews
 
 A notice in memory would be lost at a restart, and replaying all held messages at each connection would repeat them. A preview is

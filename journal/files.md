@@ -38,10 +38,24 @@ The second step starved files, which one link with a message every 20 s did not 
 The median photo took 1,531 and 1,512 s on seeds 501 and 502, which is the rest of the traffic. The last step brought that to 391 and 592 s.
 I looked at the reported seeds while choosing these steps; seeds 1 to 3 give 5.3 s on 100 bps with loss. [performance.md](../docs/performance.md#files) has the other figures.
 
+## Large photos
+
+Real processes, a release build on a loaded host, with generated noisy JPEGs that compress worse than real photos. The memory is the rise of a fresh server's peak. The command line adds nothing measurable.
+
+| JPEG | CPU, small and large | Memory, small and large | Decoding alone with `jpeg-decoder`, scaled to 640 pixels or more |
+|---|---|---|---|
+| 12 megapixels, 3 MB | 0.14 and 0.73 s | 40 and 73 MB | 0.08 s, 8 MB |
+| 50 megapixels, 12 MB | 0.48 and 1.2 s | 169 and 190 MB | 0.22 s, 18 MB |
+| The same, progressive | 1.1 and 1.6 s | 318 and 319 MB | 0.94 s, 160 MB |
+
+The time is under 1% of the photo's airtime at 100 bps. The memory is the gap: the decoder holds all pixels. `jpeg-decoder` scales while it decodes, but is in maintenance mode and uploads are untrusted input, so I measured it only in a
+scratch program and kept `zune-jpeg`. One photo is decoded at a time.
+
 ## Independent testing
 
 - The status said that closing a camp loses nothing while it had the only copy of a file. It now counts the files that no neighbour has fetched.
 - Four stalled uploads held all permits. Small files need none now, and a body may stall for 15 s.
+- Search missed a file's name unless it stood in for the caption, and a Matrix edit of a caption dropped the notice of its file. Both now take the name from the file's own message.
 - A retry after a disk loss is saved again, unlike a text. That is deliberate: refusing it as a duplicate would leave a message whose file is gone.
 
 ## Open

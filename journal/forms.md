@@ -21,6 +21,7 @@ Forms add three message kinds and no protocol mechanism: an answer is an undiscl
 | Where totals are | A derived table, which restores, repairs, expiry and late keys would all have to maintain | One expression index on the messages, and caches in memory that a fingerprint of each period validates |
 | What Matrix clients see | A room event type that no client would show | An ordinary text that announces the form. They cannot answer, and see no reminder |
 | A correction after an approval | Returning to the first state silently, after which a fixed typo would order a second truck | Refused until the camp sets the first state itself |
+| A withdrawal that crosses a state | Removing the record, which hid a dispatched truck from both ends. Voiding the withdrawal, which would hide that the camp needs nothing | The record stays, marked as withdrawn. A former collector's notice of a correction has a flag, or it would read as such a withdrawal |
 | A record's state | Only the latest | Every change with its note, which is the reply part of an ICS-213 |
 
 ## Order without a clock
@@ -31,7 +32,20 @@ picks a counter that their return overtakes.
 
 What remains is concurrent: a restored server's change against one of another camp that it has lost, or two camps that are cut off from each other. No message says which came first.
 A server that is catching up lacks changes that are older than its own, so it wins. Otherwise the later of the form's states wins, and of two versions that of the more isolated server.
-This is a rule and not the true time: a restored server that has finished catching up with a part of the federation loses to a lost state that is later in the list.
+This is a rule and not the true time.
+
+A restored server finishes catching up once it has what the reachable majority has, and its state then lost to a lost one that only a cut-off collector had. The flag now lasts for each server until the restored one has been
+up to date while that server was reachable. My first version took the list of unreachable servers at the end of catching up, and the test showed that the list is still empty then. A first start cannot be told from a lost disk,
+so a new server's states have the flag for its first quarter of an hour too.
+
+Two answers from disks that no lineage record connects have no order that the collector can know.
+
+| Rule | Result |
+|---|---|
+| The later minute | Wrong after one more fault, a slow clock on the replacement |
+| The later arrival | Wrong after one more fault, a delayed old answer |
+| Always missing until a record connects them | Never wrong. Not chosen, since I could not show that the records reach every collector when logs are scoped, and the camp would then stay missing |
+| Missing only while the minute and the arrival disagree | Chosen. Wrong only after both faults. A record is never hidden, so the minute still decides between its corrections |
 
 States for earlier values are ordered apart from the others. A new collector lacks them, and their edges could otherwise change the order of two concurrent states at some servers only.
 A state with one predecessor has about 130 bits more than its key, against about 80 with the revision.
@@ -62,7 +76,7 @@ also spends after a lost disk. An export during that time decodes the rest itsel
 ## Open
 
 - A returning collector lacks the notes of the states that were set meanwhile.
-- Two answers of one camp from different disks are compared by their minute until the lineage records connect their logs.
+- The page's editor gives the server's reason for refusing a definition in English.
 - Each new record or state makes the next page read all records of the form: 0.27 s at 32,000.
 - Answers expire with other messages, after 90 days by default. A camp that becomes a collector gets only later answers; origins could resend their current ones.
 - A collector's name is not checked against the accounts, even at the poster's own camp. A server that is catching up says of an unknown form only that it does not have it.

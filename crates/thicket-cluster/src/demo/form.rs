@@ -27,7 +27,7 @@ pub(super) fn format_instructions(program: &Path, collector: &ManifestNode, camp
         format!("{} form {action} --url {url} --token {token} {FORM_ROOM} {}", quote_path(program), TEMPLATE.0)
     };
     format!(
-        "Once ready, {} collects a daily count under Forms in the room {FORM_ROOM:?}. Answer it, and see the totals:\n  \
+        "{} collects a daily count under Forms in the room {FORM_ROOM:?}. The form reaches the last camp in about 2 minutes. Answer it, and see the totals:\n  \
          {} people=412 injured=3\n  {}\n\n",
         collector.name,
         format_command("answer", camp),
