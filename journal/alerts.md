@@ -24,6 +24,7 @@ These are from its documentation and from the source of its Go client and Androi
 | What alerts | Deriving alerts from the unread messages. A user who joins a room would be alerted for all its old orders | A row for each topic and message, written once on arrival, without text. Access, withdrawals and read marks are checked at each sending |
 | One cursor or two | One, with which an order would wait for a backlog to be decoded in search of mentions | Urgent rows have their own, which needs no text |
 | What a refill is | Age alone, which would silence an origin with a wrong clock for ever. Everything while catching up, which would silence new orders for hours | Both together: it arrived during the recovery, and was sent before that began, or before the server last showed a message if that is known |
+| A restore's refill | That rule. A tester's order from a clock that was ahead sounded the siren again, and one that a cut had delayed would not have alerted | The ranges of each log that the replaced database had shown. Minutes remain for a database that cannot be read |
 | What a restore keeps | Only the topics, which ended the repeats of unread orders | Also their unread urgent alerts, which are not pruned before the refill has brought their messages back |
 | When an order is read | As soon as it is on a screen. An unattended laptop would end the phone's repeats | [Only while the page is in use](bugs/page/page-third-review.md) |
 

@@ -20,6 +20,17 @@ A limited Matrix sync needed two more changes. It put an order in its gap, so it
 only to discard them, and waited behind the backlog's batches once for each room: 3.6 s at worst. The gain of removing that is not measured:
 the only later run was at a load average of 320, where the camp got one core and every client waited up to 8 to 11 s.
 
+An order still waited for up to two such syncs, each of which decodes every room's latest events. A limited sync that takes over 100 ms now yields to a sync of only the urgent previews.
+With 50,000 multilingual texts and all processes on two cores of a host with a load of 55 to 75, in alternate runs of 35 s, the slowest of 51 orders took:
+
+| Client | Before, release build | After, development build |
+|---|---|---|
+| Matrix with a timeline limit | 4.1, 4.7, 5.8 s | 2.1, 1.3, 2.5 s |
+| A stream of a room without a backlog, which is the least possible in that run | 1.4, 2.2, 2.1 s | 2.0, 1.3, 2.4 s |
+| A stream of the backlog, whose code did not change | 1.5, 3.0, 2.3 s | 3.2, 2.3, 3.9 s |
+
+Its test also showed that a limited sync notified again of an order that an earlier sync had previewed.
+
 **Decoding.** One text takes 3.1 to 3.7 ms of CPU on this host with the multilingual corpus. Texts now advance in batches of 32 that share each pass over the
 weights, on all cores. The whole camp then needs 2.4 ms a message, storing and five clients included. Nine tenths of that is the codec, and 40% is the matrix kernel,
 which is now limited by arithmetic and not by memory. The limit on four such cores is therefore about 1,650 a second.

@@ -6,7 +6,7 @@ use rusqlite::{Connection, Result};
 use thicket_core::{MessageId, MessageKind, ServerId, get_followed_rooms_key, parse_log_state_key};
 
 use crate::client::accounts::advance_access_version;
-use crate::client::alerts::{copy_unread_alerts, limit_refill};
+use crate::client::alerts::{copy_shown_ranges, copy_unread_alerts, limit_refill};
 use crate::client::messages::insert_indexed_key;
 use crate::client::rooms::carry_over_rooms;
 use crate::error::is_system_error;
@@ -79,7 +79,9 @@ pub(crate) fn carry_over_state(replaced: &Connection, restored: &Connection, ser
         let knows_lost_logs = knows_lost_logs == Some(true);
         let sql = "UPDATE recovery SET expects_rollback = 1, knows_lost_logs = ?, has_sent_loss_notice = 0";
         restored.execute(sql, [knows_lost_logs])?;
-        try_step(restored, || limit_refill(replaced, restored))?;
+        if try_step(restored, || copy_shown_ranges(replaced, restored))?.is_none() {
+            try_step(restored, || limit_refill(replaced, restored))?;
+        }
         try_step(restored, || copy_unread_alerts(replaced, restored))?;
     } else {
         try_step(restored, || copy_disabled_users(replaced, restored))?;

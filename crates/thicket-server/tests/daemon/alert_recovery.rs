@@ -122,6 +122,35 @@ async fn restore_keeps_the_topic_and_alerts_only_what_the_user_had_not_read() {
 }
 
 #[tokio::test]
+async fn restore_alerts_only_the_orders_that_the_replaced_database_had_not_shown_whatever_their_minutes() {
+    let deployment = Deployment::new(&build_chain(""));
+    let (hq, relay) = (deployment.start_server("hq").await, deployment.start_server("relay").await);
+    let field = start_with_command(&deployment, "field").await;
+    wait_for_refill_end(&field).await;
+    let (amina, jean) = (Client::add_user(&hq, "amina"), Client::add_user(&field, "jean"));
+    let topic = enable_alerts(&jean).await;
+    let (data_directory, backup_path) =
+        (deployment.load_config("field").data_directory, deployment.get_path("backup.db"));
+    create_backup(&data_directory, &backup_path).unwrap();
+    inject_faults(&hq, InjectedFaults { clock_offset_s: 3600.0, ..Default::default() }).await;
+    let read_id = amina.send_urgent_text("read").await;
+    poll_texts_until(&jean, &topic, &["read"]).await;
+    wait_for_command_input(&deployment, "read").await;
+    jean.call_api("PUT /v1/rooms/operations/read", json!({"message_ids": [read_id]})).await;
+    for server in [relay, field] {
+        server.stop().await.unwrap();
+    }
+    inject_faults(&hq, InjectedFaults { clock_offset_s: -7200.0, ..Default::default() }).await;
+    amina.send_urgent_text("delayed").await;
+
+    restore_backup(&backup_path, &data_directory, &deployment.load_identity("field"), UnsentPolicy::Discard).unwrap();
+    let (field, _relay) = (start_with_command(&deployment, "field").await, deployment.start_server("relay").await);
+    let jean = Client::new(&field, &jean.token);
+    assert_eq!(wait_for_command_input(&deployment, "delayed").await, json!(["read", "delayed"]));
+    assert_eq!(poll_texts_until(&jean, &topic, &["delayed"]).await, ["delayed"]);
+}
+
+#[tokio::test]
 #[should_panic(expected = "the order from the outage has no alert")]
 async fn known_issue_order_sent_while_a_disk_was_lost_is_not_alerted() {
     let deployment = Deployment::new(&build_chain(""));

@@ -101,7 +101,9 @@ pub fn list_arrivals(connection: &Connection, start: u64, end: u64, is_urgent: b
                  JOIN relations AS correction ON correction.message = target.id AND correction.kind = 7
                  WHERE withdrawal.message = messages.id AND target.is_urgent))
              AND iif(?3, ifnull(preview_position, position) > ?1, delivery != 3)
-             AND NOT EXISTS (SELECT 1 FROM refill WHERE sent_minute < start_minute AND position <= ifnull(end_position, position))
+             AND NOT EXISTS (SELECT 1 FROM refill WHERE position <= ifnull(end_position, position)
+                 AND (sent_minute < start_minute OR EXISTS (SELECT 1 FROM shown_ranges
+                     WHERE log = messages.log AND start_sequence <= sequence AND sequence < end_sequence)))
          ORDER BY position",
     )?;
     let decode_arrival = |row: &Row<'_>| {
@@ -117,6 +119,25 @@ pub(crate) fn limit_refill(source: &Connection, target: &Connection) -> Result<(
     let sql = "SELECT shown_at_ms / 60000 + 1 FROM timeline ORDER BY position DESC LIMIT 1";
     let end_minute: Option<i64> = source.query_row(sql, [], |row| row.get(0)).optional()?;
     target.execute("UPDATE refill SET start_minute = ?1 WHERE start_minute > ?1", [end_minute]).map(drop)
+}
+
+/// Makes the refill of `target` the messages that `source`, the server's latest state, has shown. Minutes then matter only if
+/// `source` was itself refilling.
+pub(crate) fn copy_shown_ranges(source: &Connection, target: &Connection) -> Result<()> {
+    let mut selection = source.prepare(
+        "SELECT log, iif(delivery = 3, sequence, 0) AS start_sequence, max(sequence) + 1
+         FROM timeline CROSS JOIN messages ON messages.id = timeline.message WHERE delivery != 2 GROUP BY log, start_sequence
+         UNION ALL SELECT * FROM shown_ranges",
+    )?;
+    let mut insertion = target.prepare(
+        "INSERT INTO shown_ranges VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET end_sequence = max(end_sequence, ?3)",
+    )?;
+    for range in selection.query_map([], |row| <(i64, u32, i64)>::try_from(row))? {
+        insertion.execute(range?)?;
+    }
+    let sql = "SELECT ifnull(max(start_minute), 0) FROM refill WHERE end_position ISNULL";
+    let start_minute: i64 = source.query_row(sql, [], |row| row.get(0))?;
+    target.execute("UPDATE refill SET start_minute = ?", [start_minute]).map(drop)
 }
 
 /// Copies the progress and the unread urgent alerts of each topic of `source` to `target`, which is a backup of it with its

@@ -35,6 +35,13 @@ CREATE TABLE refill (
     end_position INTEGER, -- NULL until the server has caught up
     unreached_servers BLOB -- the 16-bit IDs of the servers that it has not caught up with since, or NULL for all
 ) STRICT;
+-- The messages that a database had shown or previewed when a restore replaced it. They belong to a refill whatever their minute.
+CREATE TABLE shown_ranges (
+    log INTEGER NOT NULL,
+    start_sequence INTEGER NOT NULL,
+    end_sequence INTEGER NOT NULL,
+    PRIMARY KEY (log, start_sequence)
+) STRICT, WITHOUT ROWID;
 CREATE TRIGGER recovery_begun AFTER UPDATE OF expects_rollback ON recovery WHEN new.expects_rollback BEGIN
     DELETE FROM refill;
     INSERT INTO refill VALUES (0, unixepoch() / 60, NULL, NULL);
