@@ -53,7 +53,8 @@ scratch program and kept `zune-jpeg`. One photo is decoded at a time.
 
 ## Independent testing
 
-- The status said that closing a camp loses nothing while it had the only copy of a file. It now counts the files that no neighbour has fetched.
+- The status said that closing a camp loses nothing while it had the only copy of a file. It now counts the files that no neighbour has fetched, and those whose last fetcher is unreachable, is retired or has
+  lost its disk. Requiring two holders was rejected, since a camp with one neighbour never learns of a second.
 - Four stalled uploads held all permits. Small files need none now, and a body may stall for 15 s.
 - Search missed a file's name unless it stood in for the caption, and a Matrix edit of a caption dropped the notice of its file. Both now take the name from the file's own message.
 - A retry after a disk loss is saved again, unlike a text. That is deliberate: refusing it as a duplicate would leave a message whose file is gone.

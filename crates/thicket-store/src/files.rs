@@ -1,10 +1,11 @@
 //! The chunks of files. [`Storage`](thicket_core::Storage) describes the functions that it has too.
 
-use rusqlite::{Connection, Result, params};
-use thicket_core::{CHUNK_OVERHEAD_BYTES, FileId, MessageId, StoredChunk};
+use rusqlite::{Connection, Result, Row, params};
+use thicket_core::{CHUNK_OVERHEAD_BYTES, FileId, MessageId, ServerId, StoredChunk};
 
 use crate::rows::encode_log;
 use crate::table_copy::TableCopy;
+use crate::timeline::GAP_ROOM;
 
 const FILE_CONDITION: &str = "log = ? AND sequence = ? AND file_bytes = ? AND hash = ?";
 
@@ -15,17 +16,29 @@ fn encode_file(file: FileId) -> (i64, u32, u32, [u8; 12]) {
 pub(crate) fn put_chunk(connection: &Connection, file: FileId, chunk: &StoredChunk) -> Result<()> {
     let sql = "REPLACE INTO file_chunks VALUES (?, ?, ?, ?, ?, ?, ?, (SELECT coalesce(max(id), 0) FROM messages), ?)";
     let (log, sequence, file_bytes, hash) = encode_file(file);
-    let parameters =
-        params![log, sequence, file_bytes, hash, chunk.offset, chunk.is_cached, chunk.is_only_copy, chunk.bytes];
+    let parameters = params![
+        log,
+        sequence,
+        file_bytes,
+        hash,
+        chunk.offset,
+        chunk.is_cached,
+        chunk.holder.map(|server| server.0),
+        chunk.bytes
+    ];
     connection.prepare_cached(sql)?.execute(parameters).map(drop)
 }
 
 pub(crate) fn read_chunks(connection: &Connection, file: FileId) -> Result<Vec<StoredChunk>> {
-    let sql =
-        format!("SELECT start, bytes, is_cached, is_only_copy FROM file_chunks WHERE {FILE_CONDITION} ORDER BY start");
+    let sql = format!("SELECT start, bytes, is_cached, holder FROM file_chunks WHERE {FILE_CONDITION} ORDER BY start");
     let mut statement = connection.prepare_cached(&sql)?;
     let rows = statement.query_map(encode_file(file), |row| {
-        Ok(StoredChunk { offset: row.get(0)?, bytes: row.get(1)?, is_cached: row.get(2)?, is_only_copy: row.get(3)? })
+        Ok(StoredChunk {
+            offset: row.get(0)?,
+            bytes: row.get(1)?,
+            is_cached: row.get(2)?,
+            holder: row.get::<_, Option<u16>>(3)?.map(ServerId),
+        })
     })?;
     rows.collect()
 }
@@ -56,9 +69,21 @@ pub(crate) fn trim_cache(connection: &Connection, max_bytes: u64) -> Result<()> 
     Ok(())
 }
 
-/// Counts the files of this server's users that no neighbour has fetched.
-pub fn count_unfetched_files(connection: &Connection) -> Result<u32> {
-    connection.prepare_cached("SELECT count(*) FROM file_chunks WHERE is_only_copy")?.query_row([], |row| row.get(0))
+/// Counts the files of this server's users of which no other copy is known: their holder fails `is_available`, or has reported a
+/// lost disk since it fetched them.
+pub fn count_unfetched_files(connection: &Connection, is_available: impl Fn(ServerId) -> bool) -> Result<u32> {
+    let mut statement = connection.prepare_cached(
+        "WITH losses AS MATERIALIZED (
+             SELECT log >> 32 AS server, max(id) AS row_id FROM timeline CROSS JOIN messages ON id = message
+             WHERE timeline.room = ? GROUP BY server)
+         SELECT holder, count(*), count(*) FILTER (WHERE last_message < row_id)
+         FROM file_chunks INDEXED BY own_files LEFT JOIN losses ON server = holder WHERE holder NOT NULL GROUP BY holder",
+    )?;
+    let count_files = |row: &Row<'_>| {
+        let (holder, file_count, lost_count): (_, u32, _) = row.try_into()?;
+        Ok(if is_available(ServerId(holder)) { lost_count } else { file_count })
+    };
+    statement.query_map([GAP_ROOM.0 as i64], count_files)?.sum()
 }
 
 /// Deletes the chunks without a message that are as old as the row `last_old_row` of `messages`. The others expire with theirs.

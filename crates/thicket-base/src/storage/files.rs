@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use super::undo_map::UndoMap;
-use crate::message::{FileId, MessageId};
+use crate::message::{FileId, MessageId, ServerId};
 
 /// What a stored chunk counts toward the size of the cache, besides its bytes.
 pub const CHUNK_OVERHEAD_BYTES: u64 = 64;
@@ -17,8 +17,8 @@ pub struct StoredChunk {
     pub bytes: Vec<u8>,
     /// Whether [`Storage::trim_file_cache`](super::Storage::trim_file_cache) may delete it.
     pub is_cached: bool,
-    /// Whether this is the whole file of a user of this server, and no neighbour has fetched it.
-    pub is_only_copy: bool,
+    /// Set for the whole file of a user of this server: the last neighbour that has fetched it, or else this server.
+    pub holder: Option<ServerId>,
 }
 
 type ChunkKey = (FileId, u32);

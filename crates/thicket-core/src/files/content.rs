@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::message::{FileHash, FileId, FileKey};
+use crate::message::{FileHash, FileId, FileKey, ServerId};
 use crate::range_set::RangeSet;
 use crate::storage::{Store, StoredChunk};
 
@@ -29,8 +29,8 @@ pub struct Content {
     pub stored: RangeSet,
     /// Whether the storage has the whole file outside its cache.
     is_kept: bool,
-    /// See [`StoredChunk::is_only_copy`].
-    is_only_copy: bool,
+    /// See [`StoredChunk::holder`].
+    holder: Option<ServerId>,
 }
 
 /// The last chunk has arrived, and the file does not match its hash.
@@ -40,10 +40,10 @@ impl Content {
     /// Deletes a stored file that does not match its hash.
     pub fn load(store: &mut Store, file: FileId) -> Self {
         let bytes = vec![0; file.byte_count as usize];
-        let mut content = Self { file, bytes, stored: RangeSet::default(), is_kept: false, is_only_copy: false };
+        let mut content = Self { file, bytes, stored: RangeSet::default(), is_kept: false, holder: None };
         for chunk in store.run_operation(|storage| storage.read_file_chunks(file)) {
             content.is_kept |= !chunk.is_cached;
-            content.is_only_copy |= chunk.is_only_copy;
+            content.holder = content.holder.or(chunk.holder);
             content.insert_bytes(chunk.offset, &chunk.bytes);
         }
         content.verify_hash(store).ok();
@@ -52,7 +52,14 @@ impl Content {
 
     /// Stores the file of one of this server's users.
     pub fn save_own(store: &mut Store, file: FileId, bytes: Vec<u8>) {
-        Self { file, bytes, stored: (0..file.byte_count).into(), is_kept: false, is_only_copy: true }.keep_file(store);
+        Self {
+            file,
+            bytes,
+            stored: (0..file.byte_count).into(),
+            is_kept: false,
+            holder: Some(file.message.log.origin),
+        }
+        .keep_file(store);
     }
 
     pub fn count_stored_bytes(&self) -> u32 {
@@ -92,12 +99,8 @@ impl Content {
             self.replace_chunks(store);
         } else {
             for range in new_ranges.iter() {
-                let chunk = StoredChunk {
-                    offset: range.start,
-                    bytes: self.get_bytes(range),
-                    is_cached: true,
-                    is_only_copy: false,
-                };
+                let chunk =
+                    StoredChunk { offset: range.start, bytes: self.get_bytes(range), is_cached: true, holder: None };
                 store.run_operation(|storage| storage.put_file_chunk(self.file, &chunk));
             }
         }
@@ -111,20 +114,16 @@ impl Content {
         }
     }
 
-    /// Records that a neighbour has all of the file.
-    pub fn record_copy(&mut self, store: &mut Store) {
-        if std::mem::take(&mut self.is_only_copy) {
+    /// Records that `neighbor` has all of the file.
+    pub fn record_copy(&mut self, store: &mut Store, neighbor: ServerId) {
+        if let Some(holder) = &mut self.holder {
+            *holder = neighbor;
             self.replace_chunks(store);
         }
     }
 
     fn replace_chunks(&self, store: &mut Store) {
-        let chunk = StoredChunk {
-            offset: 0,
-            bytes: self.bytes.clone(),
-            is_cached: !self.is_kept,
-            is_only_copy: self.is_only_copy,
-        };
+        let chunk = StoredChunk { offset: 0, bytes: self.bytes.clone(), is_cached: !self.is_kept, holder: self.holder };
         store.run_operation(|storage| storage.delete_file(self.file));
         store.run_operation(|storage| storage.put_file_chunk(self.file, &chunk));
     }
@@ -134,7 +133,7 @@ impl Content {
             return Ok(());
         }
         tracing::warn!("the file of message {} does not match its hash, and is discarded", self.file.message);
-        (self.stored, self.is_kept, self.is_only_copy) = (RangeSet::default(), false, false);
+        (self.stored, self.is_kept, self.holder) = (RangeSet::default(), false, None);
         store.run_operation(|storage| storage.delete_file(self.file));
         Err(HashMismatch)
     }

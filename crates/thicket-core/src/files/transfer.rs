@@ -167,8 +167,8 @@ impl Transfer {
     /// Brings the request, the probes and the answers up to date.
     pub fn review_requests(&mut self, now: Instant, store: &mut Store, routes: &Routes, outbox: &mut Outbox) {
         let is_answered = |_: &Neighbor, demand: &mut Demand| demand.unsent.is_empty() && demand.in_flight.is_empty();
-        if self.demands.extract_if(.., is_answered).count() > 0 {
-            self.content.record_copy(store);
+        for hop in self.demands.extract_if(.., is_answered).filter_map(|(neighbor, _)| routes.find_hop(neighbor)) {
+            self.content.record_copy(store, hop.server);
         }
         if self.is_needed() {
             self.availability = self.review_supplier(now, routes, outbox);

@@ -25,7 +25,6 @@ impl Driver {
         let adapters_by_name: BTreeMap<_, _> = adapters.map(|status| (status.name.clone(), status)).collect();
         let retired_servers = roster.servers.iter().filter(|server| server.retired);
         let database_bytes = self.node.get_storage_mut().read(get_used_bytes).ok();
-        let unfetched_file_count = self.node.get_storage_mut().read(count_unfetched_files).ok();
         let mut warnings = self.files.find_roster_conflicts(&roster).into_messages();
         warnings.extend(self.files.certificate_periods.check_time((self.clock.get_unix_time_ms() / 1000) as i64));
         warnings.extend(self.list_resolution_errors());
@@ -43,6 +42,12 @@ impl Driver {
         }));
         let node = self.node.get_status(now);
         let links = self.resolved.link_indexes.iter().map(|&index| &config.links[index]);
+        let is_available = |server| {
+            let is_other = roster.get_server(server).is_some_and(|entry| !entry.retired && entry.name != config.name);
+            is_other && node.is_connected && !node.unreachable_servers.contains(&server)
+        };
+        let unfetched_file_count =
+            self.node.get_storage_mut().read(|connection| count_unfetched_files(connection, is_available)).ok();
         let report = StatusReport {
             alerts: Vec::new(),
             name: config.name.clone(),

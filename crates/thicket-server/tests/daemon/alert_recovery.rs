@@ -7,8 +7,9 @@ use thicket_store::{UnsentPolicy, create_backup, restore_backup};
 
 use crate::alert_client::*;
 use crate::client::*;
-use crate::federation::build_chain;
+use crate::federation::{apply_updates, build_chain};
 use crate::rooms::create_room;
+use crate::roster_changes::add_room;
 use crate::support::*;
 
 const INPUT_FILE: &str = "urgent.jsonl";
@@ -199,6 +200,29 @@ async fn command_gets_each_urgent_message_as_data_and_no_private_text() {
     wait_for_command_input(&deployment, "give 5 mg").await;
     amina.call_api(&format!("{path}/{}/withdrawal", get_string(&correction, "message_id")), json!({})).await;
     wait_for_command_input(&deployment, "give 50 mg").await;
+}
+
+#[tokio::test]
+async fn command_gets_no_order_of_a_room_that_its_camp_has_left() {
+    let build_file = |camps: &str| add_room(&build_chain(""), &format!("name = 'security', camps = [{camps}]"));
+    let deployment = Deployment::new(&build_file("'hq', 'field'"));
+    let (hq, _relay) = (deployment.start_server("hq").await, deployment.start_server("relay").await);
+    let field = start_with_command(&deployment, "field").await;
+    let (amina, jean) = (Client::add_user(&hq, "amina"), Client::add_user(&field, "jean"));
+    let send_order = async |body: &str| {
+        amina.call_api("POST /v1/rooms/security/messages", json!({"body": body, "priority": "urgent"})).await
+    };
+    for client in [&amina, &jean] {
+        client.call_api("POST /v1/rooms/security/join", json!({})).await;
+    }
+    send_order("before").await;
+    wait_for_command_input(&deployment, "before").await;
+    deployment.provision_text(&build_file("'hq'")).unwrap();
+    apply_updates(&deployment, &hq).await;
+    wait_until("the removal", async || jean.fetch_status_code("GET /v1/rooms/security/messages").await != 200).await;
+    send_order("after").await;
+    amina.send_urgent_text("for all").await;
+    assert_eq!(wait_for_command_input(&deployment, "for all").await, json!(["before", "for all"]));
 }
 
 #[tokio::test]

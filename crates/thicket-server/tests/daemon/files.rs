@@ -220,12 +220,26 @@ async fn retention_erases_a_file() {
 #[tokio::test]
 async fn status_advises_against_closing_a_camp_with_the_only_copy_of_a_file() {
     let deployment = Deployment::new(&build_chain(""));
-    let [hq, _relay, field] = start_chain_servers(&deployment).await;
+    let [hq, relay, field] = start_chain_servers(&deployment).await;
     let path = post_file(&Client::add_user(&hq, "amina"), "operations", "", &build_noise()).await;
     let has_status = async |text| get_report(&hq).await.to_string().contains(text);
     wait_until("the advice", async || has_status("closing this camp loses 1 photos or files").await).await;
     fetch_file(&Client::add_user(&field, "jean"), &path).await;
     wait_until("the end of the advice", async || has_status("closing this camp loses none").await).await;
+
+    let is_counted = async |is_connected: bool| {
+        let report = get_report(&hq).await;
+        report.node.is_connected == is_connected
+            && (!is_connected || report.node.unreachable_servers.is_empty())
+            && report.unfetched_file_count == Some(1)
+    };
+    Client::add_user(&relay, "kofi").send_text("operations", "before the loss").await;
+    Client::add_user(&hq, "omar").wait_for_bodies("operations", &["file", "before the loss"]).await;
+    relay.stop().await.unwrap();
+    wait_until("the count without the holder", async || is_counted(false).await).await;
+    std::fs::remove_dir_all(deployment.load_config("relay").data_directory).unwrap();
+    let _relay = deployment.start_server("relay").await;
+    wait_until("the count after the holder's disk loss", async || is_counted(true).await).await;
 }
 
 #[tokio::test]

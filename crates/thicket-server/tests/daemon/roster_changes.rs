@@ -14,7 +14,7 @@ use crate::federation::{apply_updates, build_chain};
 use crate::rooms::{create_room, start_camps, wait_for_membership};
 use crate::support::*;
 
-fn add_room(chain: &str, fields: &str) -> String {
+pub fn add_room(chain: &str, fields: &str) -> String {
     chain.replace("{ name = 'operations' }", &format!("{{ name = 'operations' }}, {{ {fields} }}"))
 }
 

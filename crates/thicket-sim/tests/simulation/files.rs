@@ -284,7 +284,7 @@ fn damaged_copies_are_discarded_and_fetched_again() {
     clients.advance_time(100.0);
     let paused_bytes = clients.count_sent_bytes(3, 2);
     assert_at_most(paused_bytes as f64, 0.6 * PHOTO_BYTES as f64);
-    let chunk = StoredChunk { offset: 0, bytes: vec![!posted.content[0]], is_cached: true, is_only_copy: false };
+    let chunk = StoredChunk { offset: 0, bytes: vec![!posted.content[0]], is_cached: true, holder: None };
     clients.simulator.call_node(2, |node, _| node.get_storage_mut().put_file_chunk(file, &chunk).unwrap()).unwrap();
     clients.fetch_file(5, &posted, 1200.0);
     assert!(clients.count_sent_bytes(3, 2) > 2 * PHOTO_BYTES);

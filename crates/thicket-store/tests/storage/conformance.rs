@@ -101,8 +101,7 @@ fn file_chunks_leave_the_cache_oldest_first_and_go_with_their_messages() {
         let count_chunks = |storage: &mut dyn Storage| files.map(|file| storage.read_file_chunks(file).unwrap().len());
         for (file, is_cached) in files.into_iter().zip([false, true, true, false]) {
             storage.insert_message(&create_message(file.message.sequence)).unwrap();
-            let chunks =
-                [50, 0].map(|offset| StoredChunk { offset, bytes: vec![1; 36], is_cached, is_only_copy: false });
+            let chunks = [50, 0].map(|offset| StoredChunk { offset, bytes: vec![1; 36], is_cached, holder: None });
             chunks.iter().for_each(|chunk| storage.put_file_chunk(file, chunk).unwrap());
             assert!(storage.read_file_chunks(file).unwrap().iter().eq(chunks.iter().rev()));
         }
@@ -130,7 +129,7 @@ fn chunk_without_a_message_expires_with_the_messages_of_its_time() {
     for (sequence, file) in (0..).zip(files) {
         commit_messages(&mut storage, sequence..sequence + 1);
         storage
-            .put_file_chunk(file, &StoredChunk { offset: 0, bytes: vec![1], is_cached: true, is_only_copy: false })
+            .put_file_chunk(file, &StoredChunk { offset: 0, bytes: vec![1], is_cached: true, holder: None })
             .unwrap();
     }
     storage.write(|connection| thicket_store::files::delete_old_chunks(connection, 2)).unwrap();

@@ -72,16 +72,22 @@ impl Alerts {
         Ok(end)
     }
 
-    /// Returns a line of JSON for each of `arrivals` that is not withdrawn. That of a private room's message says nothing else.
+    /// Returns a line of JSON for each of `arrivals` that is in a room of this camp and not withdrawn.
+    /// That of a private room's message says nothing else.
     async fn format_input(&self, arrivals: Vec<alerts::Arrival>) -> Result<String> {
         let query = move |history: &History, connection: &Connection, cache: &mut ViewCache| {
             history.rooms.wait_for_table();
             let (table, mut input) = (history.rooms.get_table().0, String::new());
             for arrival in &arrivals {
+                let room = table.get_room(arrival.room);
+                // A founding camp keeps getting the traffic of a seeded room that it has left.
+                if room.is_some_and(|room| !room.is_received(table.get_server())) {
+                    continue;
+                }
                 let Some(message) = read_alerted_message(history, connection, cache, arrival.room, arrival.id)? else {
                     continue;
                 };
-                let is_private = table.get_room(arrival.room).is_none_or(|room| room.is_private());
+                let is_private = room.is_none_or(|room| room.is_private());
                 let line =
                     if is_private { json!({"private": true}) } else { json!({"private": false, "message": message}) };
                 input += &format!("{line}\n");
