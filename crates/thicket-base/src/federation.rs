@@ -63,10 +63,6 @@ impl PartialEq for Federation {
     }
 }
 
-/// Experiment: each origin has this many unordered logs, and a message takes the one of its room.
-pub static ROOM_CLASS_COUNT: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| std::env::var("ROOM_CLASSES").map_or(1, |value| value.parse().unwrap()));
-
 fn finish_digest(hasher: Sha256) -> u32 {
     hasher.finalize().iter().take(4).fold(0, |digest, &byte| digest << 8 | u32::from(byte))
 }
@@ -250,10 +246,8 @@ impl Federation {
             let mut shares = vec![vec![0.0; self.rooms.len()]; self.tree_count];
             for (room, members) in self.rooms.iter().enumerate() {
                 for &member in members {
-                    (0..self.redundancy).for_each(|replica| {
-                        shares[self.get_tree(member, replica) + self.ranks_by_room[room] % *ROOM_CLASS_COUNT][room] +=
-                            1.0 / members.len() as f32
-                    });
+                    (0..self.redundancy)
+                        .for_each(|replica| shares[self.get_tree(member, replica)][room] += 1.0 / members.len() as f32);
                 }
             }
             shares

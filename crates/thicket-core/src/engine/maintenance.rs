@@ -72,11 +72,6 @@ impl Engine {
                     signal.outbound_level > 0 || signal.list_delayed_servers().any(|(delayed, _)| delayed == server)
                 };
                 let last_stripe = (self.spreading.choose_stripe_count(now, &self.config, is_delayed) - 1) as u8;
-                let last_stripe = if *crate::federation::ROOM_CLASS_COUNT > 1 {
-                    *crate::federation::ROOM_CLASS_COUNT as u8 - 1
-                } else {
-                    last_stripe
-                };
                 let placement = self.logs[self.logs.get_current()].extension.placement;
                 if last_stripe != placement.last_stripe && self.logs.has_header() {
                     self.advance_placement(now, store, Placement { last_stripe, ..placement });

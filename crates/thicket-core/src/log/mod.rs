@@ -138,7 +138,7 @@ impl Log {
     }
 
     pub fn is_stripe(&self) -> bool {
-        self.extension.placement.last_stripe > 0 && *crate::federation::ROOM_CLASS_COUNT == 1
+        self.extension.placement.last_stripe > 0
     }
 
     pub fn is_backfilling(&self) -> bool {

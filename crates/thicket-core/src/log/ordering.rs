@@ -225,7 +225,7 @@ impl Logs {
                     requirements.extend([(self.find_stripe(store, other, 0), end.min(1)), (other, end)]);
                 }
             }
-        } else if self.is_visible(message) && *crate::federation::ROOM_CLASS_COUNT == 1 {
+        } else if self.is_visible(message) {
             requirements = self.list_stripe_ends(store, index, message);
         }
         requirements.into_iter().find(|&(other, end)| self[other].is_followed && self[other].state.shown_end < end)

@@ -359,19 +359,6 @@ impl Logs {
         if self.writer.is_current_outdated {
             self.replace_current_log(store);
         }
-        if *crate::federation::ROOM_CLASS_COUNT > 1 {
-            let room = draft.room.get_configured_index().filter(|_| draft.kind.is_chat());
-            let class = room.map_or(0, |room| self.federation.ranks_by_room[room] % self.writer.current.len());
-            let index = self.writer.current[class];
-            return self.write_message(
-                store,
-                index,
-                self[index].state.known_end.max(1),
-                draft,
-                sent_minute,
-                finish_message,
-            );
-        }
         loop {
             let stripes = self.writer.current.iter().copied();
             let index = stripes.min_by_key(|&index| self[index].state.known_end).expect("a log is current");

@@ -20,17 +20,12 @@ pub fn plan_layout(federation: &Federation, links_by_server: &[Vec<LinkConfig>])
     }
     let traffic = estimate_traffic_shares(federation, links_by_server.len());
     let candidates = list_root_candidates(links_by_server, &traffic, federation.tree_count);
-    let roots = choose_roots(&candidates, &traffic, federation.tree_count / *crate::federation::ROOM_CLASS_COUNT);
+    let roots = choose_roots(&candidates, &traffic, federation.tree_count);
     let is_dedicated = |link: &&LinkConfig| link.modem.is_none() && link.turnaround.is_none();
     let multihomed = links_by_server.iter().filter(|links| links.iter().filter(is_dedicated).count() > 1);
     let is_mostly_dedicated = 2 * multihomed.count() > links_by_server.len();
     let max_ratio = if is_mostly_dedicated { MAX_DEDICATED_TREE_TRAFFIC_RATIO } else { MAX_TREE_TRAFFIC_RATIO };
-    let origin_trees = assign_origins(&roots, &traffic, max_ratio)
-        .into_iter()
-        .map(|tree| (tree * *crate::federation::ROOM_CLASS_COUNT) as u8)
-        .collect();
-    let roots =
-        Vec::from_iter(roots.iter().flat_map(|root| std::iter::repeat_n(root, *crate::federation::ROOM_CLASS_COUNT)));
+    let origin_trees = assign_origins(&roots, &traffic, max_ratio).into_iter().map(|tree| tree as u8).collect();
     (!roots.is_empty()).then(|| Layout { roots: roots.iter().map(|root| root.server as u16).collect(), origin_trees })
 }
 

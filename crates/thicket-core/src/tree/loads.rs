@@ -93,19 +93,12 @@ impl Forest {
     pub(super) fn update_traffic(&mut self, index: usize) {
         let scale = self.traffic.get_tree_factor(index);
         let (tree, traffic) = (&mut self.trees[index], &self.traffic);
-        let origin_count = tree
-            .interest
-            .list_servers()
-            .filter(|&server| {
-                self.federation.get_tree(server, 0) / *crate::federation::ROOM_CLASS_COUNT
-                    == index / *crate::federation::ROOM_CLASS_COUNT
-            })
-            .count();
+        let origin_count =
+            tree.interest.list_servers().filter(|&server| self.federation.get_tree(server, 0) == index).count();
         let outside_share = 1.0 - (tree.interest.count_servers() as f64 / self.server_count.max(2) as f64).min(1.0);
         // On a radio their messages share the airtime of the other direction, so the fastest empty path is not the best for them.
         let has_radio = self.links.values().any(|profile| profile.is_half_duplex);
-        tree.uplink_weight =
-            (origin_count * self.federation.tree_count / *crate::federation::ROOM_CLASS_COUNT) as f64 * outside_share;
+        tree.uplink_weight = (origin_count * self.federation.tree_count) as f64 * outside_share;
         tree.origin_weight = if has_radio { 0.0 } else { tree.uplink_weight };
         tree.bps = traffic.sum_bps(index, tree.rooms.iter()) * scale;
         for child in tree.children.values_mut() {
