@@ -55,21 +55,23 @@ fn camp_shows_pulled_messages_during_a_fade_although_its_neighbour_lacks_those_b
 }
 
 /// Returns the header bits of 40 messages on a leaf's link of 150 bps that has had `fade_count` short fades. Each message follows
-/// three for another room.
+/// three for other rooms, which vary so that their destinations are not predictable.
 fn count_thin_link_header_bits(fade_count: u32) -> f64 {
     let mut scenario = build_network(2000, [(0, 1), (1, 2)]);
     scenario.links[1].bps = 150;
-    let hub_room = scenario.rooms.len();
-    scenario.rooms.push(Room::new("hubs".to_owned(), vec![0, 1]));
+    let first_hub_room = scenario.rooms.len();
+    scenario.rooms.extend((0..13).map(|index| Room::new(format!("hubs{index}"), vec![0, 1])));
     for index in 0..400 {
-        let room = if index % 4 == 0 { ALL_NODES_ROOM } else { hub_room };
+        let room = if index % 4 == 0 { ALL_NODES_ROOM } else { first_hub_room + index as usize % 13 };
         scenario.add_room_message(START_S + 4.0 * f64::from(index), 0, room, Priority::Normal, "report");
     }
-    (0..fade_count).for_each(|index| scenario.add_cut(START_S + 100.0 + 200.0 * f64::from(index), 60.0, 1));
+    (0..fade_count).for_each(|index| scenario.add_cut(START_S + 100.0 + 250.0 * f64::from(index), 55.0, 1));
     let mut simulator = Simulator::new(&scenario, SimulatorOptions { tree_count: 1, ..build_options() }).unwrap();
     let [start_bits, end_bits] = [960.0, 1600.0].map(|offset_s| {
         run_until_second(&mut simulator, START_S + offset_s);
-        simulator.get_status(1).unwrap().links[1].counters.sent_bits.get(BitClass::MessageHeader)
+        let link = &simulator.get_status(1).unwrap().links[1];
+        assert_eq!((1.0..90.0).contains(&link.mean_outage_s), fade_count > 0, "mean_outage_s={}", link.mean_outage_s);
+        link.counters.sent_bits.get(BitClass::MessageHeader)
     });
     (end_bits - start_bits) as f64
 }
