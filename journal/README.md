@@ -15,6 +15,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [fades.md](fades.md) | Silent links in the trees, stalls, and why there is no second supplier |
 | [announcements.md](announcements.md) | Lazy announcements, pulls, destinations and detours around short fades |
 | [fade-tails.md](fade-tails.md) | Why fading links stay slower than their model, standing watches, and what failed on flapping links and deaths |
+| [link-targets.md](link-targets.md) | The attempts and obstacles of each target for fades, deaths and capacity; trees by room; why standing watches are deleted |
 | [spreading.md](spreading.md) | An origin that sends most of the traffic |
 | [completeness.md](completeness.md) | The rules that subscriptions, announcements and durability share |
 | [durability.md](durability.md) | Acknowledged copies instead of estimates, and how a holder proves that its disk is intact |

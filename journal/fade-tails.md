@@ -3,6 +3,8 @@
 Figures are in seconds, from the simulator with 300 servers unless they say *model*. A *short* run sends for 1,200 s. Each cell is one run, and equivalent settings differ by about 4 s at p99
 and 2 s at p95. The commit "Try standing watches, queue watches and other answers to fades" has the counters and the variants, selected by environment variables.
 
+The standing watches, and the destinations on thin links, were [removed again](link-targets.md#fewer-bits-on-thin-links).
+
 ## The slowest 1%, delivery by delivery
 
 Counters logged each arrival, announcement, pull, watch and move, and the link model its fades. Each slow delivery was followed back to its slowest hop. Short run, seed 1, p99 128:

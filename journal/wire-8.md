@@ -2,7 +2,7 @@
 
 Several changes to the protocol are made side by side, and each adds records. Two of them could take one number without a conflict in
 the source, since the constants are in different files. So each area has a range. A number that a change frees is that area's to reuse.
-The type of a record is an Exp-Golomb code, so the numbers should be sorted by measured frequency once, just before the release.
+The type of a record is an Exp-Golomb code, but sorting the numbers by frequency [would save under 0.3%](link-targets.md#what-else-gained-nothing) of the wire bits, so they stay.
 
 | Space | In version 7 | Subscriptions and scope | Announcements and detours | Durability and freshness | Rooms | Nets | Fast links, bundles | Equipment | Forms and files |
 |---|---|---|---|---|---|---|---|---|---|
