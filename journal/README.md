@@ -92,6 +92,8 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [scale.md](scale.md) | Growth to 3,000 servers, and a simulated week |
 | [subscriptions.md](subscriptions.md) | What a move, a rejoin and an absence cost |
 | [scope.md](scope.md) | How a camp avoids following the logs of the whole federation |
+| [scale-results.md](scale-results.md) | What a camp pays among 3,000 and 5,000 servers, and every attempt on each figure |
+| [empty-logs.md](empty-logs.md) | A lost disk after 90 restarts of every camp |
 | [simulator-speed.md](simulator-speed.md) | The CPU time of a simulated hour, and of a server |
 | [wire-8-combined.md](wire-8-combined.md) | The first changes of wire version 8 together, against 0.3.0 |
 | [time-at-full-size.md](time-at-full-size.md) | Where the time goes with 2,500 servers and several faults at once |
