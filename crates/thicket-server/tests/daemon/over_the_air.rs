@@ -89,6 +89,7 @@ async fn link_is_added_and_another_removed_without_new_files_and_both_outlast_a_
     field.stop().await.unwrap();
     let field = deployment.start_installed_server("field").await;
     assert_eq!(get_report(&field).await.links[0].name, "hq-field");
+    assert_eq!(get_report(&field).await.links[0].mtu_bytes, Some(240));
     assert_delivery(&field, &hq, "after").await;
     assert_eq!(read_texts(&hq), ["before", "after"]);
 }

@@ -307,11 +307,11 @@ fn budget_limits_the_bill_of_both_directions_and_keeps_a_reserve_for_urgent_mess
 }
 
 /// Normal texts spend the smallest budget, and `restarted_nodes` then restart in turn, 20 minutes apart.
-fn assert_urgent_delivery_after_restarts(restarted_nodes: &[usize], origin: usize, seed: u64) {
-    let mut field = Field::attach_camp(build_chain(2, 1200), 1);
+fn assert_urgent_delivery_after_restarts(mut field: Field, restarted_nodes: &[usize], origin: usize, seed: u64) {
     field.scenario.links[field.link].budget = Some(Budget { bytes: 10_000, window_s: DAY_S });
+    let members = field.scenario.rooms[field.room].nodes.clone();
     for (index, body) in generate_corpus(150).iter().enumerate() {
-        field.add_text(HOUR_S + 60.0 * index as f64, index % 3, Priority::Normal, body);
+        field.add_text(HOUR_S + 60.0 * index as f64, members[index % members.len()], Priority::Normal, body);
     }
     let mut time_s = READY_S;
     for &node in restarted_nodes {
@@ -328,14 +328,27 @@ fn assert_urgent_delivery_after_restarts(restarted_nodes: &[usize], origin: usiz
         "{restarted_nodes:?} origin={origin} seed={seed} {bill:?} delay_s={:?}",
         shown_s.map(|shown_s| shown_s - time_s)
     );
-    assert!(shown_s.is_some() && (6000..=10_000).contains(&bill.bytes));
+    assert!((6000..=10_000).contains(&bill.bytes), "{bill:?}");
+    assert!(shown_s.is_some(), "the urgent message has not arrived");
 }
 
 #[test]
 fn restarts_do_not_spend_the_reserve_for_urgent_messages() {
     for (seed, restarted_nodes) in (0..).zip([&[2; 12][..], &[1; 12], &[1, 2].repeat(6)]) {
-        (0..3).for_each(|origin| assert_urgent_delivery_after_restarts(restarted_nodes, origin, seed + origin as u64));
+        for origin in 0..3 {
+            let field = Field::attach_camp(build_chain(2, 1200), 1);
+            assert_urgent_delivery_after_restarts(field, restarted_nodes, origin, seed + origin as u64);
+        }
     }
+}
+
+#[test]
+#[should_panic(expected = "has not arrived")]
+fn known_issue_restarted_hub_with_a_spent_budget_lacks_urgent_messages_of_other_rooms() {
+    let mut field = Field::with_chain();
+    field.scenario.rooms[field.room].nodes = vec![0, field.camp];
+    let restarted_nodes = [field.hub; 3];
+    assert_urgent_delivery_after_restarts(field, &restarted_nodes, 0, 1);
 }
 
 #[test]
