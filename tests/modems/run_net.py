@@ -25,7 +25,7 @@ from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
 import numpy as np
-from modems import PROFILES, START_TIMEOUT_S, Rig, format_radio, is_listening, wait_until
+from modems import FIRST_CONTROL_PORT, PROFILES, START_TIMEOUT_S, Rig, format_radio, is_listening, wait_until
 
 THICKET = os.environ.get("THICKET", "thicket")
 DEFAULT_TEXT = Path(__file__).parents[2] / "crates/thicket-codec/tests/data/operational.txt"
@@ -85,12 +85,17 @@ def draw_hidden_pairs(station_count: int, share: float, generator: random.Random
     return generator.sample(candidates, min(len(candidates), round(share * len(pairs))))
 
 
-def format_federation(profile: str, station_count: int, hidden_pairs: list[tuple[int, int]]) -> str:
+def format_federation(
+    profile: str, station_count: int, hidden_pairs: list[tuple[int, int]], faster_profiles: Sequence[str] = ()
+) -> str:
     indexes, names = range(station_count), [f"camp-{index}" for index in range(station_count)]
     lines = [f"[[camps]]\nname = '{names[index]}'\nlisten = '127.0.0.1:{FIRST_HTTP_PORT + index}'" for index in indexes]
     lines += ["[[rooms]]\nname = 'operations'", f"[[nets]]\nname = 'net'\nprofile = '{profile}'\nstations = {names}"]
     lines.append(f"hidden = {[[names[a], names[b]] for a, b in hidden_pairs]}")
     lines += [f"radios.{names[index]}.{format_radio(profile, index)}" for index in indexes]
+    if faster_profiles:
+        lines.append(f"faster_profiles = {list(faster_profiles)}")
+        lines += [f"radios.{names[index]}.kiss.control_port = {FIRST_CONTROL_PORT + 2 * index}" for index in indexes]
     return "\n".join(lines) + "\n"
 
 
@@ -152,6 +157,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("output_directory", type=Path, help="must not exist; receives logs and result.json")
     parser.add_argument("--profile", choices=PROFILES, default="direwolf-1200")
+    parser.add_argument("--faster-profiles", choices=PROFILES, nargs="*", default=[], help="for Mercury")
     parser.add_argument("--stations", type=int, default=6)
     parser.add_argument("--hidden-share", type=float, default=0.2, help="of the pairs of stations")
     parser.add_argument("--start-s", type=float, default=180, help="time for the net to form")
@@ -173,7 +179,7 @@ def run_net(rig: Rig, arguments: argparse.Namespace) -> dict[str, Any]:
     hears = ~np.eye(arguments.stations, dtype=bool)
     for a, b in hidden_pairs:
         hears[a, b] = hears[b, a] = False
-    provision_camps(rig, format_federation(arguments.profile, len(hears), hidden_pairs))
+    provision_camps(rig, format_federation(arguments.profile, len(hears), hidden_pairs, arguments.faster_profiles))
     channel = rig.start_modems(arguments.profile, hears)
     stations, start_s = start_stations(rig, range(arguments.stations), arguments.log_level), time.monotonic()
     time.sleep(arguments.start_s + arguments.idle_s)

@@ -77,6 +77,8 @@ pub struct KissConfig {
     /// has no `peer_callsign`.
     pub callsign: Option<String>,
     pub peer_callsign: Option<String>,
+    /// Mercury's control port on the host of `tcp`, for a net with `faster_profiles`.
+    pub control_port: Option<u16>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -3,15 +3,16 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use thicket_core::{Budget, Station};
+use thicket_core::{Budget, NetMode, NetModes, Station};
 
 use super::rate::deserialize_optional_bps;
 use super::{BudgetConfig, DEFAULT_FRAME_OVERHEAD_BYTES, DEFAULT_MTU_BYTES, Hours, KissConfig, UdpConfig};
 
 pub const AX25_ADDRESS_BYTES: usize = 7;
 pub const AX25_HEADER_BYTES: usize = 2 * AX25_ADDRESS_BYTES + 2;
+const MERCURY_CONTROL_PORT: u16 = 8300;
 
 /// A software modem and its mode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +103,15 @@ impl ModemProfile {
         }
     }
 
+    /// Returns the argument of Mercury's `MODE` command, or `None` for another modem.
+    pub fn get_mercury_mode(self) -> Option<u8> {
+        match self {
+            Self::MercuryDatac1 => Some(0),
+            Self::MercuryDatac3 => Some(1),
+            _ => None,
+        }
+    }
+
     /// Returns the address at which the modem accepts connections by default, on this machine.
     fn get_default_address(self) -> SocketAddr {
         let port = match self {
@@ -124,6 +134,9 @@ pub struct NetConfig {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub later_stations: Vec<String>,
     pub profile: Option<ModemProfile>,
+    /// Further modes of the modem of `profile`, by ascending rate. The net uses them while all its stations receive them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub faster_profiles: Vec<ModemProfile>,
     #[serde(default, deserialize_with = "deserialize_optional_bps")]
     pub bps: Option<u32>,
     pub latency_ms: Option<u32>,
@@ -187,6 +200,38 @@ impl NetConfig {
         Some((self.ardop.map_or(profile.get_default_address(), |ardop| ardop.tcp), profile.get_ardop_mode()?))
     }
 
+    /// Returns the address of Mercury's control port and the argument of `MODE` for each mode, if the net has `faster_profiles`
+    /// and no `udp`. Fails unless all profiles are Mercury's.
+    pub fn resolve_mercury(&self) -> Result<Option<(SocketAddr, Vec<u8>)>> {
+        if self.faster_profiles.is_empty() {
+            return Ok(None);
+        }
+        let profiles = std::iter::once(self.profile).chain(self.faster_profiles.iter().copied().map(Some));
+        let arguments = profiles.map(|profile| profile?.get_mercury_mode()).collect::<Option<_>>();
+        let arguments =
+            arguments.context("faster_profiles is set, so profile and each of its entries must be Mercury's")?;
+        let Some(kiss) = self.resolve_kiss() else { return Ok(None) };
+        let address = kiss.tcp.context("faster_profiles is set, so the modem needs kiss.tcp instead of kiss.serial")?;
+        let port = kiss.control_port.unwrap_or(MERCURY_CONTROL_PORT);
+        ensure!(
+            port != 0 && port != address.port(),
+            "kiss.control_port is {port}, but must differ from 0 and from the port of kiss.tcp"
+        );
+        Ok(Some((SocketAddr::new(address.ip(), port), arguments)))
+    }
+
+    /// A server can change the mode only through Mercury's control port, so a net over `udp` has the base mode alone.
+    fn resolve_modes(&self) -> Result<NetModes> {
+        let resolve_mode = |&profile: &ModemProfile| {
+            let net = Self { profile: Some(profile), kiss: self.kiss.clone(), ..Self::default() };
+            let NetProperties { bps, mtu_bytes, block_bytes, preamble_ms, .. } = net.resolve_properties()?;
+            let preamble = Duration::from_millis(preamble_ms.into());
+            Ok(NetMode { bps: bps.into(), mtu_bytes: mtu_bytes as usize, block_bytes: block_bytes as usize, preamble })
+        };
+        let profiles = if self.resolve_mercury()?.is_some() { &self.faster_profiles[..] } else { &[] };
+        Ok(NetModes { faster: profiles.iter().map(resolve_mode).collect::<Result<_>>()?, has_detection: false })
+    }
+
     /// `stations` are the founding ones. The caller appends the later ones.
     pub fn to_core_config(&self, mut stations: Vec<Station>) -> Result<thicket_core::NetConfig> {
         let properties = self.resolve_properties()?;
@@ -204,6 +249,7 @@ impl NetConfig {
             preamble: Duration::from_millis(properties.preamble_ms.into()),
             has_carrier_sense: properties.carrier_sense,
             budget: self.budget.map(Budget::from),
+            modes: self.resolve_modes()?,
         })
     }
 }

@@ -36,8 +36,8 @@ pub use admission::BusyReason;
 pub use audience::Audience;
 pub use bundle::{BundleError, BundleExport, BundleKeys, BundlePart, BundleReader, ExportSummary, MAX_BUNDLE_BYTES};
 pub use config::{
-    BUILTIN_TEXT_MODEL, Billing, Budget, Config, Key, LinkConfig, MAX_NET_STATIONS, MIN_MTU_BYTES, Mailbox,
-    MailboxReport, ModemConfig, NetConfig, OnDemand, Station, get_min_net_mtu_bytes,
+    BUILTIN_TEXT_MODEL, Billing, Budget, Config, Key, LinkConfig, MAX_NET_STATIONS, MIN_MTU_BYTES, MODE_FIELD_BYTES,
+    Mailbox, MailboxReport, ModemConfig, NetConfig, NetMode, NetModes, OnDemand, Station, get_min_net_mtu_bytes,
 };
 pub use config_error::ConfigError;
 pub use engine::{BundleImport, HeldOrigin, NetTransmit, Transmit};

@@ -302,6 +302,12 @@ impl<S: Storage + 'static> Node<S> {
         self.poll_engine(now, Engine::poll_net_transmit)
     }
 
+    /// Returns the index of the mode to which the modem of `net` has to be set. The driver applies it after each call of
+    /// [`Self::poll_net_transmit`], before it offers the datagram.
+    pub fn get_net_mode(&self, net: NetId) -> usize {
+        self.engine.as_ref().map_or(0, |engine| engine.get_net_mode(net))
+    }
+
     pub(crate) fn poll_engine<T>(
         &mut self,
         now: Instant,

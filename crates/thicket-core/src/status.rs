@@ -40,6 +40,8 @@ pub struct NetStatus {
     pub coordinator: Option<ServerId>,
     /// The station whose stream this one receives.
     pub parent: Option<ServerId>,
+    /// The rate of the modem's current mode.
+    pub mode_bps: f64,
     /// The time in which each station has one turn.
     pub cycle_s: f64,
     /// How long the oldest live message has waited for this station's turn.

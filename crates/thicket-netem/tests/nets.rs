@@ -2,7 +2,7 @@
 
 use thicket_netem::link_model::{Arrival, ChannelAccess, DropReason, LinkModel, Output, Transmission};
 use thicket_netem::scenario::{
-    Budget, Fade, Fault, FaultKind, HalfDuplex, Link, LinkDegradation, Medium, Net, Node, Scenario,
+    Budget, Fade, Fault, FaultKind, HalfDuplex, Link, LinkDegradation, Medium, Mode, Net, Node, Scenario,
 };
 
 const NET: Medium = Medium::Net(0);
@@ -210,4 +210,74 @@ fn invalid_nets_are_rejected_by_name() {
     for (edit, expected) in cases {
         assert!(get_error(edit).contains(expected), "{}", get_error(edit));
     }
+}
+
+/// Mode 1 has twice the rate and the MTU, a preamble of 0.25 s, and loses half of all frames at 10 dB.
+fn build_mode_scenario(mode_detection: bool) -> Scenario {
+    let mut scenario = build_scenario(&MESH);
+    let build_mode = |factor: u32| Mode {
+        name: format!("x{factor}"),
+        bps: 800 * factor,
+        block_bytes: 1,
+        mtu_bytes: 240 * factor,
+        preamble_ms: 500 / factor,
+        snr_db: 10.0 * f64::from(factor - 1),
+        slope_db: 0.5,
+    };
+    (scenario.nets[0].modes, scenario.nets[0].mode_detection) = ([1, 2].map(build_mode).into(), mode_detection);
+    scenario
+}
+
+#[test]
+fn frame_has_airtime_of_its_mode_and_needs_that_mode_at_receiver_without_detection() {
+    for mode_detection in [true, false] {
+        let mut run = Run::new(&build_mode_scenario(mode_detection));
+        run.model.offer_frame(0, NET, 0, vec![0; 100]);
+        [0, 1].into_iter().for_each(|node| run.model.set_mode(0, 0, node, 1));
+        let run = run.run_offers([(0, 0)]);
+        assert_eq!(run.list_airtimes(), [(0, 0, 1500), (0, 1500, 2250)]);
+        let all = [(0, 1, 3500), (0, 1, 4250), (0, 2, 3500), (0, 2, 4250)];
+        assert_eq!(run.list_arrivals(), if mode_detection { &all[..] } else { &all[1..3] });
+    }
+}
+
+#[test]
+fn success_follows_interpolated_snr() {
+    let mut scenario = build_mode_scenario(true);
+    scenario.links[0].snr_db = vec![(0.0, 20.0), (2000.0, 0.0)];
+    scenario.links[2].snr_db = vec![(0.0, 10.0)];
+    let mut run = Run::new(&scenario);
+    run.model.set_mode(0, 0, 0, 1);
+    let arrivals = run.run_offers((0..3000).map(|index| (1000 * index, 0))).list_arrivals();
+    let count_arrivals = |to| arrivals.iter().filter(|arrival| arrival.1 == to).count();
+    assert!((980..1020).contains(&count_arrivals(1)) && (1400..1600).contains(&count_arrivals(2)));
+}
+
+#[test]
+fn line_rate_counts_airtime_and_mtu_is_that_of_mode() {
+    let mut model = Run::new(&build_mode_scenario(true)).model;
+    let mut offer_frame = |time_ms: u64, mode, byte_count| {
+        model.set_mode(time_ms * 1000, 0, 0, mode);
+        let violations = model.offer_frame(time_ms * 1000, NET, 0, vec![0; byte_count]).violations;
+        (violations.exceeds_mtu, violations.exceeds_line_rate)
+    };
+    assert!((0..20).all(|index| offer_frame(2400 * index, 1, 480) == (false, false)));
+    assert_eq!(offer_frame(45_600, 0, 240), (false, false));
+    assert_eq!(offer_frame(45_600, 1, 10), (false, true));
+    assert_eq!(offer_frame(90_000, 0, 241), (true, false));
+}
+
+#[test]
+fn invalid_modes_and_ratios_are_refused() {
+    let assert_refused = |change_scenario: fn(&mut Scenario), expected: &str| {
+        let mut scenario = build_mode_scenario(true);
+        change_scenario(&mut scenario);
+        let error = scenario.validate().unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    };
+    assert_refused(|scenario| drop(scenario.nets[0].modes.remove(0)), "expected the bps, block_bytes, mtu_bytes");
+    assert_refused(|scenario| scenario.nets[0].modes[1].bps = 800, "expected bps above 800");
+    assert_refused(|scenario| scenario.nets[0].modes[1].block_bytes = 0, "from 1 to 65535");
+    assert_refused(|scenario| scenario.nets[0].modes[1].slope_db = 0.0, "slope_db above 0");
+    assert_refused(|scenario| scenario.links[0].snr_db = vec![(5.0, 1.0), (4.0, 1.0)], "snr_db[1] is [4, 1]");
 }

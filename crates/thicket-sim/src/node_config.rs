@@ -12,9 +12,11 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use thicket_config::{DialConfig, LinkConfig, ModemConfig, NetConfig, SBD_DOWNLINK_MTU_BYTES};
 use thicket_core::directory::{Access, Description, RoomSeed, Roster, RosterServer};
-use thicket_core::{Config, ConfigError, Federation, Key, RoomId, ServerId, Station, derive_public_key, plan_layout};
+use thicket_core::{
+    Config, ConfigError, Federation, Key, NetMode, NetModes, RoomId, ServerId, Station, derive_public_key, plan_layout,
+};
 
-use crate::scenario::{Link, Media, Medium, Priority, Room, Scenario};
+use crate::scenario::{Link, Media, Medium, Mode, Net, Priority, Room, Scenario};
 
 /// Returns the configuration of every node. The keys are derived from `seed`, so they are not secret.
 pub fn build_node_configs(
@@ -43,7 +45,11 @@ pub fn build_node_configs(
         let build_station =
             |&node: &usize| Station { server: ServerId(node as u16), public_key: public_keys[node], is_retired: false };
         let stations = media.nets[net].stations.iter().map(build_station).collect();
-        build_net_config(scenario, &media, net).to_core_config(stations).expect("every required field is set")
+        let config = build_net_config(scenario, &media, net).to_core_config(stations);
+        let Net { modes, mode_detection, .. } = &scenario.nets[net];
+        let faster = modes.iter().skip(1).map(build_net_mode).collect();
+        let modes = NetModes { faster, has_detection: *mode_detection };
+        thicket_core::NetConfig { modes, ..config.expect("every required field is set") }
     };
     let build_entry = |&public_key: &Key| RosterServer { public_key, version: 0, is_retired: false };
     let signed_rooms = scenario.list_configured_rooms().enumerate().filter(|(_, room)| room.signed);
@@ -91,6 +97,15 @@ pub fn build_node_configs(
     let federation = Arc::new(Federation::clone(&federation).with_layout(plan_layout(&federation, &links_by_server))?);
     configs.iter_mut().for_each(|config| config.federation = federation.clone());
     Ok(configs)
+}
+
+fn build_net_mode(mode: &Mode) -> NetMode {
+    NetMode {
+        bps: mode.bps.into(),
+        mtu_bytes: mode.mtu_bytes as usize,
+        block_bytes: mode.block_bytes as usize,
+        preamble: Duration::from_millis(mode.preamble_ms.into()),
+    }
 }
 
 /// Returns the roster's entry for `room`. An unsigned room of the founding needs none.

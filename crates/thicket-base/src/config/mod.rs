@@ -1,6 +1,7 @@
 //! What a node is told at its start.
 
 mod mailbox;
+mod net_modes;
 mod roster;
 
 use std::collections::BTreeSet;
@@ -8,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use mailbox::{Billing, Mailbox, MailboxReport};
+pub use net_modes::{MAX_NET_MODES, MODE_FIELD_BYTES, NetMode, NetModes};
 pub use roster::{Access, Description, RoomSeed, Roster, RosterServer, UserId};
 
 use crate::config_error::{ConfigError, check_value};
@@ -141,6 +143,7 @@ pub struct NetConfig {
     pub has_carrier_sense: bool,
     /// Applies to each station.
     pub budget: Option<Budget>,
+    pub modes: NetModes,
 }
 
 impl NetConfig {
@@ -206,10 +209,11 @@ impl Config {
         check_value(servers.len() <= MAX_NET_STATIONS, "stations.count", servers.len(), requirement)?;
         check_value(net.bps >= 1.0, "bps", net.bps, "at least 1")?;
         check_value((0.0..=1.0).contains(&net.jitter), "jitter", net.jitter, "between 0 and 1")?;
-        let min_bytes = get_min_net_mtu_bytes(servers.len());
+        let min_bytes = net.get_min_mtu_bytes();
         let requirement = format_args!("at least {min_bytes} for {} stations", servers.len());
         check_value(net.mtu_bytes >= min_bytes, "mtu_bytes", net.mtu_bytes, requirement)?;
         check_value(net.block_bytes >= 1, "block_bytes", net.block_bytes, "at least 1")?;
+        net.validate_modes()?;
         let frame_bytes = (min_bytes + net.frame_overhead_bytes).next_multiple_of(net.block_bytes);
         net.budget.map_or(Ok(()), |budget| budget.validate(frame_bytes, "frames with the longest header"))
     }

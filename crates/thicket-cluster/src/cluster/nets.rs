@@ -47,7 +47,7 @@ impl NetEvent {
         let (net, node, bytes, time_us) = match *self {
             Self::Unasked { from, .. } => return check_below("from", from, scenario.nodes.len()),
             Self::Offer { net, from, bytes, .. } => (net, from, bytes, 0),
-            Self::Transmit(Transmission { net, from, bytes, offered_us, start_us, end_us }) => {
+            Self::Transmit(Transmission { net, from, bytes, offered_us, start_us, end_us, .. }) => {
                 (net, from, bytes, offered_us.max(start_us).max(end_us))
             }
             Self::Arrive { net, to, .. } => (net, to, 0, 0),
@@ -95,7 +95,7 @@ impl<'a> NetTracer<'a> {
                 self.offers[net].push_front(NetOffer { time_us, from, fingerprint, receivers: Vec::new() });
                 let messages = self.unasked_messages.remove(&(from, fingerprint)).unwrap_or_default();
                 let unasked: Vec<_> = messages.iter().map(String::as_str).collect();
-                let event = FrameEvent::Offer { medium: Medium::Net(net), from, bytes, unasked: &unasked };
+                let event = FrameEvent::Offer { medium: Medium::Net(net), from, bytes, mode: 0, unasked: &unasked };
                 recorder.record_frame(&FrameRecord { time_us, event });
             }
             NetEvent::Transmit(transmission) => recorder.record_frame(&transmission.into()),

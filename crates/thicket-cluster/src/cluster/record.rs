@@ -180,7 +180,7 @@ impl Record {
                 offers.record_offer(link, from, fingerprint, time_us);
                 return recorder.record_frame(&FrameRecord {
                     time_us,
-                    event: FrameEvent::Offer { medium: Medium::Link(link), from, bytes, unasked: &[] },
+                    event: FrameEvent::Offer { medium: Medium::Link(link), from, bytes, mode: 0, unasked: &[] },
                 });
             }
             Event::Arrive { link, to, ref messages, fingerprint, is_accepted, is_late } => {

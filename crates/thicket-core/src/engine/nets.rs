@@ -41,6 +41,10 @@ impl Engine {
         self.nets.update_stations(now, config);
     }
 
+    pub fn get_net_mode(&self, net: NetId) -> usize {
+        self.nets.get_mode(net)
+    }
+
     pub fn is_from_net(&self, net: NetId, datagram: &[u8]) -> bool {
         self.nets.is_from_net(net, datagram)
     }

@@ -1,12 +1,19 @@
 //! The airtimes and intervals that follow from a net's nominal values. All stations with the same budget compute the same ones.
+//!
+//! Airtimes and sizes are those of the current mode. Intervals and timeouts are the same in all modes, so a change of mode expires none.
+
+use std::borrow::Cow;
 
 use super::keys::GRANT_BYTES;
 use super::tuning::*;
-use crate::config::{Budget, NetConfig};
+use crate::config::{Budget, NetConfig, NetMode};
 use crate::wire::net_frame::{MAX_DEMAND_CLASS, SYMBOL_BITS};
 
+#[derive(Clone)]
 pub struct Medium {
     pub config: NetConfig,
+    pub mode_index: u8,
+    pub mode: NetMode,
     pub latency_s: f64,
     /// The largest difference between a frame's delay and `latency_s`.
     pub jitter_s: f64,
@@ -16,6 +23,9 @@ pub struct Medium {
     /// The most symbols in a frame of live data, while a turn has time to spare.
     pub live_frame_symbols: usize,
     base_slot_symbols: usize,
+    /// In the mode in which each is longest: the time of a transmission without data, and of a slot without demand.
+    empty_transmission_s: f64,
+    empty_slot_s: f64,
 }
 
 /// When a parent expects to hear a child.
@@ -29,14 +39,39 @@ pub struct ChildIntervals {
 }
 
 impl Medium {
+    /// Returns the medium of the base mode.
     pub fn new(config: &NetConfig) -> Self {
-        let scale_bytes = |bits: f64, power| (bits * (config.bps / REFERENCE_BPS).powf(power) / 8.0) as usize;
+        let mut medium = Self::from_mode(config, 0);
+        for mode_index in 0..config.count_modes() as u8 {
+            let other = medium.select_mode(mode_index);
+            let (transmission_s, slot_s) = (other.estimate_transmission_s(0), other.get_slot_s(0));
+            medium.empty_transmission_s = medium.empty_transmission_s.max(transmission_s);
+            medium.empty_slot_s = medium.empty_slot_s.max(slot_s);
+        }
+        medium
+    }
+
+    /// Panics unless the net has the mode `mode_index`.
+    pub fn select_mode(&self, mode_index: u8) -> Cow<'_, Self> {
+        let Self { empty_transmission_s, empty_slot_s, .. } = *self;
+        match mode_index == self.mode_index {
+            true => Cow::Borrowed(self),
+            false => {
+                Cow::Owned(Self { empty_transmission_s, empty_slot_s, ..Self::from_mode(&self.config, mode_index) })
+            }
+        }
+    }
+
+    /// The caller sets the values that all modes share.
+    fn from_mode(config: &NetConfig, mode_index: u8) -> Self {
+        let mode = config.get_mode(mode_index.into());
+        let scale_bytes = |bits: f64, power| (bits * (mode.bps / REFERENCE_BPS).powf(power) / 8.0) as usize;
         // A modem with fixed frames takes as long for a part of a block as for all of it.
         let fill_block = |datagram_bytes: usize| {
-            let wire_bytes = (datagram_bytes + config.frame_overhead_bytes).next_multiple_of(config.block_bytes);
-            (wire_bytes - config.frame_overhead_bytes).min(config.mtu_bytes)
+            let wire_bytes = (datagram_bytes + config.frame_overhead_bytes).next_multiple_of(mode.block_bytes);
+            (wire_bytes - config.frame_overhead_bytes).min(mode.mtu_bytes)
         };
-        let min_bytes = crate::config::get_min_net_mtu_bytes(config.stations.len());
+        let min_bytes = config.get_min_mtu_bytes();
         let fit_frame = |bits: f64| fill_block(scale_bytes(bits, FRAME_SIZE_POWER).max(min_bytes));
         let max_datagram_bytes = fit_frame(MAX_FRAME_BITS);
         let [overhead_bytes, reference_bytes] =
@@ -47,9 +82,11 @@ impl Medium {
             fill_block((TYPICAL_HEADER_BYTES + scale_bytes(BASE_SLOT_BITS, SLOT_SIZE_POWER)).max(GRANT_BYTES));
         Self {
             config: config.clone(),
+            mode_index,
+            mode,
             latency_s: config.latency.as_secs_f64(),
             jitter_s: config.latency.as_secs_f64() * config.jitter,
-            preamble_s: config.preamble.as_secs_f64(),
+            preamble_s: mode.preamble.as_secs_f64(),
             max_datagram_bytes,
             live_frame_symbols: if live_bytes < max_datagram_bytes {
                 count_symbols(live_bytes) - 1
@@ -57,6 +94,8 @@ impl Medium {
                 usize::MAX
             },
             base_slot_symbols: count_symbols(base_bytes),
+            empty_transmission_s: 0.0,
+            empty_slot_s: 0.0,
         }
     }
 
@@ -70,22 +109,22 @@ impl Medium {
     }
 
     pub fn get_wire_bytes(&self, datagram_bytes: usize) -> usize {
-        (datagram_bytes + self.config.frame_overhead_bytes).next_multiple_of(self.config.block_bytes)
+        (datagram_bytes + self.config.frame_overhead_bytes).next_multiple_of(self.mode.block_bytes)
     }
 
     /// Excludes the preamble.
     pub fn get_airtime_s(&self, datagram_bytes: usize) -> f64 {
-        self.get_wire_bytes(datagram_bytes) as f64 * 8.0 / self.config.bps
+        self.get_wire_bytes(datagram_bytes) as f64 * 8.0 / self.mode.bps
     }
 
     /// Returns how many whole bytes the modem transmits in `duration_s`, or 0 if that is negative.
     pub fn count_wire_bytes(&self, duration_s: f64) -> usize {
-        (duration_s * self.config.bps / 8.0) as usize
+        (duration_s * self.mode.bps / 8.0) as usize
     }
 
     /// Returns the length of the longest datagram whose wire size is at most `wire_bytes`.
     pub fn fit_datagram_bytes(&self, wire_bytes: usize) -> usize {
-        let whole_blocks = wire_bytes - wire_bytes % self.config.block_bytes;
+        let whole_blocks = wire_bytes - wire_bytes % self.mode.block_bytes;
         whole_blocks.saturating_sub(self.config.frame_overhead_bytes).min(self.max_datagram_bytes)
     }
 
@@ -142,7 +181,7 @@ impl Medium {
     }
 
     fn get_nominal_beacon_interval_s(&self) -> f64 {
-        (self.estimate_transmission_s(0) / BEACON_SHARE).max(10.0)
+        (self.empty_transmission_s / BEACON_SHARE).max(10.0)
     }
 
     /// Returns the shortest interval of frames without data that leaves enough of the budget, or 0 without one.
@@ -195,9 +234,9 @@ impl Medium {
 
     /// Returns the interval between the reports of an idle station.
     pub fn get_heartbeat_interval_s(&self) -> f64 {
-        let round_s = (self.count_stations() - 1) as f64 * self.estimate_transmission_s(0);
+        let round_s = (self.count_stations() - 1) as f64 * self.empty_transmission_s;
         // Long guard times can make a cycle last longer than that.
-        let cycle_s = self.count_stations() as f64 * self.get_slot_s(0);
+        let cycle_s = self.count_stations() as f64 * self.empty_slot_s;
         (round_s / HEARTBEAT_SHARE).max(REPORT_INTERVAL_S).max(2.0 * cycle_s)
     }
 }

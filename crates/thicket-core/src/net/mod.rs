@@ -11,6 +11,7 @@ mod election;
 mod grants;
 mod keys;
 mod medium;
+mod modes;
 mod neighbors;
 mod outbound;
 mod peers;
@@ -258,7 +259,15 @@ impl Nets {
 
     /// Valid after [`Self::poll_transmit`] has returned `None`.
     pub fn get_timeout(&self) -> Instant {
-        self.stations.iter().map(|station| station.poll_at).fold(self.review_at, Instant::min)
+        self.stations
+            .iter()
+            .map(|station| station.poll_at.min(station.mode_change_at))
+            .fold(self.review_at, Instant::min)
+    }
+
+    /// Returns the index of the mode to which the modem of `net` has to be set.
+    pub fn get_mode(&self, net: NetId) -> usize {
+        self.stations[net.0].medium.mode_index.into()
     }
 
     /// Returns the length of the current cycle of `net`, or 0 before the first plan.
@@ -329,6 +338,7 @@ impl Nets {
                     .as_ref()
                     .filter(|session| session.is_joined())
                     .map(|session| get_server(session.parent)),
+                mode_bps: own.medium.mode.bps,
                 cycle_s: own.election.get_cycle_s(),
                 queue_delay_s: streams.map(&get_queue_delay_s).into_iter().fold(0.0, f64::max),
                 stations: others.map(describe_station).collect(),

@@ -2,6 +2,7 @@
 
 use super::list_stations;
 use super::medium::Medium;
+use super::modes::ModeChooser;
 use super::neighbors::Neighbors;
 use super::schedule::{Layout, Schedule, round_up_to_unit};
 use super::slot_order::{choose_order, choose_relayed_order};
@@ -35,6 +36,7 @@ pub struct Planner {
     pub cycle_count: u32,
     /// Set once messages arrive more often than beacons are sent, and cleared when the net becomes idle.
     pub has_traffic: bool,
+    pub modes: ModeChooser,
     /// The seed of the order of the slots, and the bit sets of heard stations for which it was chosen.
     order: u8,
     heard_stations: Vec<u32>,
@@ -104,6 +106,7 @@ impl Planner {
             skipped_stations,
             extra_burst_count,
             extra_burst_s,
+            modes: Default::default(),
         };
         self.has_traffic =
             !is_idle && (self.has_traffic || demand.rate * medium.get_beacon_interval_s() >= MIN_BURST_SYMBOLS);

@@ -217,6 +217,9 @@ impl Router {
     fn record_suspicion(&mut self, now: Instant, stations: &[NetStation]) {
         let Some((parent, _)) = self.route else { return };
         let station = &stations[parent.net.0];
+        if now < station.mode_loss_until {
+            return;
+        }
         let is_suspect =
             |(session, _): &(&ParentSession, _)| session.parent == parent.station && session.is_suspect(now);
         let Some((_, neighbor)) = station.find_prompt_parent().filter(is_suspect) else { return };

@@ -6,9 +6,10 @@
 use super::medium::Medium;
 use super::slot_order::list_slot_owners;
 use crate::wire::net_frame::{PLAN_LEAD_S, Plan, PlanRelay, Successor};
+use crate::wire::net_modes::CycleModes;
 
 /// The unit of the times in a plan.
-const UNITS_PER_S: f64 = 8.0;
+pub const UNITS_PER_S: f64 = 8.0;
 
 pub fn round_up_to_unit(time_s: f64) -> f64 {
     (time_s * UNITS_PER_S).ceil() / UNITS_PER_S
@@ -25,6 +26,7 @@ pub struct Layout {
     /// The number of the further bursts, and the length of each in the plan's unit.
     pub extra_burst_count: u8,
     pub extra_burst_s: f64,
+    pub modes: CycleModes,
 }
 
 #[derive(Clone, Debug)]
@@ -43,6 +45,7 @@ pub struct Schedule {
 
 impl Schedule {
     pub fn new(medium: &Medium, coordinator: usize, start_s: f64, layout: Layout, is_repeating: bool) -> Self {
+        let medium = medium.select_mode(layout.modes.mode);
         let (mut turns, mut end_s) = (Vec::new(), 0.0);
         let mut add_turn = |station, delay_s: f64, duration_s: f64| {
             let start_s = end_s + delay_s;
@@ -68,7 +71,7 @@ impl Schedule {
             );
         }
         skipped.into_iter().for_each(|station| add_turn(station, 0.0, 0.0));
-        let cycle_s = round_up_to_unit(end_s);
+        let cycle_s = round_up_to_unit(end_s) + f64::from(layout.modes.pause_length) / UNITS_PER_S;
         Self { start_s, layout, is_repeating, successor: None, cycle_s, turns, previous: None }
     }
 
@@ -86,6 +89,11 @@ impl Schedule {
 
     pub fn get_end_s(&self) -> f64 {
         self.start_s + self.cycle_s
+    }
+
+    /// Returns the previous cycle if that is known and has not ended at `time_s`, and otherwise this one.
+    pub fn find_cycle(&self, time_s: f64) -> &Self {
+        self.previous.as_deref().filter(|_| time_s < self.start_s).unwrap_or(self)
     }
 
     /// Returns whether `turn` is in a cycle whose plan is known, and not in an assumed repetition.
@@ -119,6 +127,7 @@ impl Schedule {
             skipped_stations: plan.skipped_stations,
             extra_burst_count,
             extra_burst_s: f64::from(extra_burst_length) / UNITS_PER_S,
+            modes: plan.modes,
         };
         Self { successor: plan.successor, ..Self::new(medium, coordinator, start_s, layout, plan.is_repeating) }
     }
@@ -141,6 +150,7 @@ impl Schedule {
             extra_bursts: (self.layout.extra_burst_count > 0)
                 .then_some((self.layout.extra_burst_count, (self.layout.extra_burst_s * UNITS_PER_S) as u32)),
             is_starting: false,
+            modes: self.layout.modes,
         }
     }
 

@@ -6,7 +6,7 @@ use crate::time::Instant;
 pub struct Transmitter {
     preamble_s: f64,
     /// When the modem is expected to finish the frames that it has, and when it can take the next one.
-    busy_until: Instant,
+    pub busy_until: Instant,
     pub ready_at: Instant,
     /// The first poll from `ready_at` on. If the process stalled, the last frame may have reached the modem only then.
     resumed_at: Option<Instant>,

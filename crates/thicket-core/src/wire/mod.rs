@@ -24,6 +24,7 @@ mod modelled_bits;
 pub mod net_frame;
 pub mod net_item;
 pub mod net_lists;
+pub mod net_modes;
 pub mod payload_length;
 mod range_coder;
 pub mod receipt;

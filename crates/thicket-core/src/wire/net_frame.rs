@@ -5,6 +5,7 @@ use std::fmt;
 
 use super::bits::{BitReader, BitWriter, DecodeResult, check_below};
 use super::fields::{read_server, write_server};
+use super::net_modes::{CycleModes, ModeState};
 use crate::message::ServerId;
 
 pub const SYMBOL_BITS: usize = 32;
@@ -99,6 +100,7 @@ pub struct Plan {
     pub hidden_stations: u32,
     /// The stations that have no slot in this cycle.
     pub skipped_stations: u32,
+    pub modes: CycleModes,
 }
 
 /// The station that starts the next term, among equally connected ones.
@@ -220,16 +222,17 @@ pub struct NetFrame {
     pub peer_parity: Option<PeerParity>,
     /// From a station that asks to join: how long its budget may keep it silent, if that exceeds a heartbeat.
     pub budget_interval_s: Option<u32>,
+    pub mode_state: Option<ModeState>,
 }
 
-fn write_option<T>(value: Option<T>, writer: &mut BitWriter, write: impl FnOnce(T, &mut BitWriter)) {
+pub(super) fn write_option<T>(value: Option<T>, writer: &mut BitWriter, write: impl FnOnce(T, &mut BitWriter)) {
     writer.write_flag(value.is_some());
     if let Some(value) = value {
         write(value, writer);
     }
 }
 
-fn read_option<T>(
+pub(super) fn read_option<T>(
     reader: &mut BitReader,
     read: impl FnOnce(&mut BitReader) -> DecodeResult<T>,
 ) -> DecodeResult<Option<T>> {
@@ -321,6 +324,7 @@ impl Plan {
             order: read_option(reader, |reader| reader.read_bits(8))?.unwrap_or(0) as u8,
             hidden_stations: read_option(reader, |reader| reader.read_bits(station_count))?.unwrap_or(0),
             skipped_stations: read_option(reader, |reader| reader.read_bits(station_count))?.unwrap_or(0),
+            modes: CycleModes::default(),
         })
     }
 }
@@ -463,6 +467,29 @@ impl Segment {
 }
 
 impl NetFrame {
+    /// Returns a frame without optional fields.
+    pub fn new(sender: usize, time: u16, path: Path) -> Self {
+        Self {
+            sender,
+            time,
+            path,
+            is_feeding: false,
+            has_budget: false,
+            plan: None,
+            report: None,
+            session: None,
+            replies: Vec::new(),
+            catch_up_notices: Vec::new(),
+            segment: None,
+            catch_up_segment: None,
+            catch_up_acknowledgement: None,
+            forwarded: None,
+            peer_parity: None,
+            budget_interval_s: None,
+            mode_state: None,
+        }
+    }
+
     pub fn encode(&self, station_count: usize) -> BitWriter {
         let (mut writer, station_count) = (BitWriter::default(), station_count as u32);
         writer.write_bounded(self.sender as u32, station_count);
@@ -505,6 +532,7 @@ impl NetFrame {
         } else if self.session.is_some() {
             write_option(self.budget_interval_s, &mut writer, |interval_s, writer| writer.write_golomb(interval_s, 8));
         }
+        self.encode_modes(&mut writer);
         writer
     }
 
@@ -537,6 +565,7 @@ impl NetFrame {
             forwarded: None,
             peer_parity: None,
             budget_interval_s: None,
+            mode_state: None,
         };
         match frame.session {
             Some((_, SessionState::Joined(_))) => {
@@ -547,6 +576,7 @@ impl NetFrame {
             Some(_) => frame.budget_interval_s = read_option(reader, |reader| reader.read_golomb(8))?,
             None => {}
         }
+        frame.decode_modes(reader)?;
         Ok(frame)
     }
 }

@@ -385,7 +385,8 @@ impl LinkModel {
     fn deliver_call_frame(&mut self, frequency: usize, interval_us: Range<u64>) {
         let Some(call) = &mut self.calls.frequencies[frequency].call else { return };
         let (link, holder, time_us) = (call.link, call.holder, interval_us.end);
-        let Some(OfferedFrame { frame_id, from, offered_us, mut datagram }) = call.queues[holder].pop_front() else {
+        let Some(OfferedFrame { frame_id, from, offered_us, mut datagram, .. }) = call.queues[holder].pop_front()
+        else {
             return;
         };
         call.stalled_since_us = time_us;

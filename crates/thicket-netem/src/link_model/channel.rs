@@ -182,6 +182,10 @@ impl Channel {
         !self.rng.random_bool(success_probability) || self.find_fade_start(now_us, transmission).is_some()
     }
 
+    pub(super) fn draw_success(&mut self, probability: f64) -> bool {
+        self.rng.random_bool(probability)
+    }
+
     pub(super) fn find_fade_start(&mut self, now_us: u64, interval: &Range<u64>) -> Option<u64> {
         self.fade_process.as_mut()?.find_fade_start(now_us, interval)
     }

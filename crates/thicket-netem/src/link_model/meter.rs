@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crate::scenario::{Budget, Link, Media, Medium, Node, Scenario, convert_seconds_to_us};
+use crate::scenario::{Budget, FrameFormat, Link, Media, Medium, Mode, Node, Scenario, convert_seconds_to_us};
 
 /// A rate in bps times a duration in microseconds gives millionths of a bit.
 const MICROBITS_PER_BYTE: u64 = 8_000_000;
@@ -19,6 +19,8 @@ pub struct Offer {
     pub medium: Medium,
     pub from: usize,
     pub bytes: usize,
+    /// An index in the modes of a net, or 0 without modes.
+    pub mode: usize,
 }
 
 /// The limits that one offer exceeded, on the link or on the sender's shared modem.
@@ -40,7 +42,7 @@ impl OfferViolations {
 /// Meters one link direction, shared modem or station of a net.
 #[derive(Clone, Default)]
 struct Meter {
-    /// Two frames of the largest wire size.
+    /// Two frames of the longest airtime. This and the backlog count airtime, as what the nominal rate carries in it.
     burst_bytes: u64,
     /// The level of a leaky bucket that drains at the line rate.
     backlog_microbits: u64,
@@ -54,14 +56,15 @@ impl Meter {
     fn record_offer(
         &mut self,
         now_us: u64,
-        wire_bytes: u64,
+        (wire_bytes, mode_bps): (u64, u32),
         bps: u32,
         budget: Option<Budget>,
         violations: &mut OfferViolations,
     ) {
         let drained_microbits = now_us.saturating_sub(self.last_offer_us).saturating_mul(u64::from(bps));
+        let added_microbits = u128::from(wire_bytes * MICROBITS_PER_BYTE) * u128::from(bps) / u128::from(mode_bps);
         self.backlog_microbits =
-            self.backlog_microbits.saturating_sub(drained_microbits).saturating_add(wire_bytes * MICROBITS_PER_BYTE);
+            self.backlog_microbits.saturating_sub(drained_microbits).saturating_add(added_microbits as u64);
         self.last_offer_us = self.last_offer_us.max(now_us);
         let tolerance_microbits = (ROUNDING_TOLERANCE_US * u64::from(bps)).max(MICROBITS_PER_BYTE);
         violations.exceeds_line_rate |=
@@ -98,6 +101,7 @@ pub struct OfferMeters {
     by_link: Vec<[Meter; 2]>,
     by_modem: Vec<Vec<Meter>>,
     by_net: Vec<Vec<Meter>>,
+    modes_by_net: Vec<Vec<Mode>>,
     /// An offer that exceeds a budget is dropped, so it is not charged to any budget.
     pub(super) enforces_budgets: bool,
 }
@@ -108,6 +112,7 @@ impl OfferMeters {
             by_link: vec![Default::default(); scenario.links.len()],
             by_modem: scenario.nodes.iter().map(|node| vec![Meter::default(); node.modems.len()]).collect(),
             by_net: media.nets.iter().map(|members| vec![Meter::default(); members.stations.len()]).collect(),
+            modes_by_net: scenario.nets.iter().map(|net| net.modes.clone()).collect(),
             enforces_budgets: false,
         };
         for (link_index, link) in scenario.links.iter().enumerate() {
@@ -123,9 +128,26 @@ impl OfferMeters {
         }
     }
 
+    fn get_modes(&self, medium: Medium) -> &[Mode] {
+        match medium {
+            Medium::Link(_) => &[],
+            Medium::Net(net) => &self.modes_by_net[net],
+        }
+    }
+
+    /// `link` has the settings of the medium of `offer`.
+    pub fn get_format(&self, link: &Link, offer: Offer) -> FrameFormat {
+        link.get_format(self.get_modes(offer.medium).get(offer.mode))
+    }
+
     /// Permits a burst of two of the largest frames of `link`, on its `medium` and on its modems.
     pub(super) fn update_burst(&mut self, nodes: &[Node], medium: Medium, link: &Link) {
-        let burst_bytes = 2 * link.get_wire_bytes(link.mtu_bytes as usize);
+        let get_burst_bytes = |mode| {
+            let format = link.get_format(mode);
+            (2 * format.get_wire_bytes(format.mtu_bytes as usize) * u64::from(link.bps)).div_ceil(format.bps.into())
+        };
+        let burst_bytes =
+            self.get_modes(medium).iter().map(Some).map(get_burst_bytes).fold(get_burst_bytes(None), u64::max);
         self.get_meters(medium).iter_mut().for_each(|meter| meter.burst_bytes = burst_bytes);
         for node in link.get_ends() {
             if let Some(modem_index) = nodes[node].find_modem(link) {
@@ -165,18 +187,25 @@ impl OfferMeters {
     }
 
     pub fn record_offer(&mut self, nodes: &[Node], links: &[Link], media: &Media, offer: Offer) -> OfferViolations {
-        let Offer { time_us, medium, from, bytes } = offer;
+        let Offer { time_us, medium, from, bytes, .. } = offer;
         let link = &links[media.get_settings_link(medium)];
-        let mut violations = OfferViolations { exceeds_mtu: bytes > link.mtu_bytes as usize, ..Default::default() };
-        let wire_bytes = link.get_wire_bytes(bytes);
+        let format = self.get_format(link, offer);
+        let mut violations = OfferViolations { exceeds_mtu: bytes > format.mtu_bytes as usize, ..Default::default() };
+        let wire_bytes = format.get_wire_bytes(bytes);
         let transmitter = media.find_transmitter(links, medium, from).expect("the sender is attached to the medium");
-        self.get_meters(medium)[transmitter].record_offer(time_us, wire_bytes, link.bps, link.budget, &mut violations);
+        self.get_meters(medium)[transmitter].record_offer(
+            time_us,
+            (wire_bytes, format.bps),
+            link.bps,
+            link.budget,
+            &mut violations,
+        );
         // A connected modem reports its buffer, and that paces the sender.
         violations.exceeds_line_rate &= link.dial.is_none();
         let modem_index = nodes[from].find_modem(link);
         if let Some(modem_index) = modem_index {
             let (modem, meter) = (&nodes[from].modems[modem_index], &mut self.by_modem[from][modem_index]);
-            meter.record_offer(time_us, wire_bytes, modem.bps, modem.budget, &mut violations);
+            meter.record_offer(time_us, (wire_bytes, modem.bps), modem.bps, modem.budget, &mut violations);
         }
         if self.enforces_budgets && violations.exceeds_budget {
             self.get_meters(medium)[transmitter].refund_last_offer();

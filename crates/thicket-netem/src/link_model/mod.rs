@@ -123,6 +123,7 @@ struct OfferedFrame {
     frame_id: u64,
     from: usize,
     offered_us: u64,
+    mode: usize,
     datagram: Vec<u8>,
 }
 
@@ -210,8 +211,9 @@ impl LinkModel {
     ///
     /// An offer above the line rate or a budget is reported and still transmitted, unless the buffer overflows.
     pub fn offer_frame(&mut self, now_us: u64, medium: Medium, from: usize, datagram: Vec<u8>) -> OfferOutcome {
-        let wire_bytes = self.get_settings(medium).get_wire_bytes(datagram.len());
-        let offer = Offer { time_us: now_us, medium, from, bytes: datagram.len() };
+        let mode = self.get_mode(medium, from);
+        let offer = Offer { time_us: now_us, medium, from, bytes: datagram.len(), mode };
+        let wire_bytes = self.meters.get_format(self.get_settings(medium), offer).get_wire_bytes(offer.bytes);
         let violations = self.meters.record_offer(&self.nodes, &self.links, &self.media, offer);
         self.offered_wire_bytes_by_node[from] += wire_bytes;
         let traffic_wire_bytes = if self.traffic_period_us.contains(&now_us) { wire_bytes } else { 0 };
@@ -227,7 +229,7 @@ impl LinkModel {
 
         let frame_id = self.next_frame_id;
         self.next_frame_id += 1;
-        let frame = OfferedFrame { frame_id, from, offered_us: now_us, datagram };
+        let frame = OfferedFrame { frame_id, from, offered_us: now_us, mode, datagram };
         let drop_reason = match medium {
             _ if violations.exceeds_mtu => Some(DropReason::ExceedsMtu),
             _ if violations.exceeds_budget && self.meters.enforces_budgets => Some(DropReason::ExceedsBudget),
@@ -405,7 +407,7 @@ impl LinkModel {
     }
 
     fn propagate_frame(&mut self, link_index: usize, frame: OfferedFrame, transmission: Range<u64>) {
-        let OfferedFrame { frame_id, from, offered_us, mut datagram } = frame;
+        let OfferedFrame { frame_id, from, offered_us, mut datagram, .. } = frame;
         let (link, channel) = (&self.links[link_index], &mut self.channels[link_index]);
         let propagation_us = channel.draw_delay_us(link);
         let arrival = Arrival {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     DropReason, LinkCounters, LinkModel, NetEvent, OfferedFrame, compute_overlap_us, compute_serialization_us,
 };
-use crate::scenario::{Link, Medium, Net, NetMembers, PERSISTENCE_RANGE, SLOT_RANGE_MS};
+use crate::scenario::{Link, Medium, Mode, Net, NetMembers, PERSISTENCE_RANGE, SLOT_RANGE_MS};
 
 /// The settings of a modem that its node may change, as with KISS commands 2 and 3.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -31,6 +31,9 @@ pub struct Transmission {
     pub from: usize,
     /// The datagram length.
     pub bytes: usize,
+    /// An index in [`Net::modes`], or 0 without modes.
+    #[serde(default)]
+    pub mode: usize,
     pub offered_us: u64,
     /// The start of the preamble, or of the first bit if there is none.
     pub start_us: u64,
@@ -66,6 +69,9 @@ struct FrameOnAir {
 struct Station {
     node: usize,
     access: ChannelAccess,
+    /// The mode that the node has selected, and since when.
+    mode: usize,
+    mode_since_us: u64,
     /// The link to each station that this one hears.
     links: Vec<Option<usize>>,
     buffer: VecDeque<OfferedFrame>,
@@ -94,6 +100,8 @@ impl Station {
 pub(super) struct NetChannel {
     default_access: ChannelAccess,
     carrier_detect_us: u64,
+    modes: Vec<Mode>,
+    has_mode_detection: bool,
     stations: Vec<Station>,
     busy_until_us: u64,
     pub(super) counters: NetCounters,
@@ -106,6 +114,8 @@ impl NetChannel {
         let build_station = |&node: &usize| Station {
             node,
             access: default_access,
+            mode: 0,
+            mode_since_us: 0,
             links: vec![None; station_count],
             buffer: VecDeque::new(),
             buffered_bytes: 0,
@@ -124,6 +134,8 @@ impl NetChannel {
         Self {
             default_access,
             carrier_detect_us: u64::from(net.carrier_detect_ms) * 1000,
+            modes: net.modes.clone(),
+            has_mode_detection: net.mode_detection,
             stations,
             busy_until_us: 0,
             counters: NetCounters {
@@ -152,6 +164,23 @@ impl LinkModel {
         }
     }
 
+    /// Sets the modem of `node` to `mode`, an index in [`Net::modes`]. The frames in its buffer keep their modes.
+    pub fn set_mode(&mut self, now_us: u64, net: usize, node: usize, mode: usize) {
+        let index = self.get_transmitter(Medium::Net(net), node);
+        let station = &mut self.nets[net].stations[index];
+        if station.mode != mode {
+            (station.mode, station.mode_since_us) = (mode, now_us);
+        }
+    }
+
+    /// Returns the mode of the next offer of `node`, which is 0 on a link.
+    pub fn get_mode(&self, medium: Medium, node: usize) -> usize {
+        match medium {
+            Medium::Link(_) => 0,
+            Medium::Net(net) => self.nets[net].stations[self.get_transmitter(medium, node)].mode,
+        }
+    }
+
     pub fn get_net_counters(&self, net: usize) -> &NetCounters {
         &self.nets[net].counters
     }
@@ -160,8 +189,8 @@ impl LinkModel {
     pub(super) fn enqueue_net_frame(&mut self, net: usize, frame: OfferedFrame) -> Result<(), DropReason> {
         let (index, now_us) = (self.get_transmitter(Medium::Net(net), frame.from), frame.offered_us);
         let settings = &self.links[self.media.get_settings_link(Medium::Net(net))];
-        let (station, wire_bytes) =
-            (&mut self.nets[net].stations[index], settings.get_wire_bytes(frame.datagram.len()));
+        let wire_bytes = settings.get_format(self.nets[net].modes.get(frame.mode)).get_wire_bytes(frame.datagram.len());
+        let station = &mut self.nets[net].stations[index];
         let is_idle = station.on_air.is_none() && station.buffer.is_empty();
         if !is_idle && station.buffered_bytes + wire_bytes > u64::from(settings.buffer_bytes) {
             return Err(DropReason::BufferOverflow);
@@ -217,13 +246,17 @@ impl LinkModel {
             let is_audible = |&(other, node): &(usize, usize)| {
                 other == receiver || links[other].is_some_and(|link| !self.is_cut(link, node))
             };
+            let Station { mode, mode_since_us, .. } = self.nets[net].stations[receiver];
             if interferers.iter().any(is_audible) && !self.is_cut(link, frame.from) {
                 self.get_counters_mut(Medium::Link(link), frame.from).collided_frames += 1;
+            } else if !self.nets[net].has_mode_detection && (mode != frame.mode || mode_since_us > interval_us.start) {
+                self.get_counters_mut(Medium::Link(link), frame.from).lost_frames += 1;
             } else {
                 self.propagate_frame(link, frame.clone(), interval_us.clone());
             }
         }
-        self.start_frame(now_us, net, index, false)
+        let changes_mode = self.nets[net].stations[index].buffer.front().is_some_and(|next| next.mode != frame.mode);
+        self.start_frame(now_us, net, index, changes_mode)
     }
 
     fn schedule_attempt(&mut self, time_us: u64, net: usize, station: usize, is_deferring: bool) {
@@ -254,9 +287,11 @@ impl LinkModel {
         let channel = &mut self.nets[net];
         let station = &mut channel.stations[index];
         let frame = station.buffer.pop_front()?;
-        let wire_bytes = settings.get_wire_bytes(frame.datagram.len());
-        let preamble_us = if has_preamble { u64::from(settings.preamble_ms) * 1000 } else { 0 };
-        let end_us = now_us + preamble_us + compute_serialization_us(wire_bytes, settings.bps);
+        let mode = channel.modes.get(frame.mode);
+        let format = settings.get_format(mode);
+        let wire_bytes = format.get_wire_bytes(frame.datagram.len());
+        let preamble_us = if has_preamble { u64::from(format.preamble_ms) * 1000 } else { 0 };
+        let end_us = now_us + preamble_us + compute_serialization_us(wire_bytes, format.bps);
         station.buffered_bytes -= wire_bytes;
         station.carrier_us.end = end_us;
         channel.counters.stations[index].add_airtime(&(now_us..end_us), &self.traffic_period_us);
@@ -268,15 +303,18 @@ impl LinkModel {
         let mut receivers = Vec::new();
         for (receiver, link) in station.links.iter().enumerate().filter_map(|(other, link)| Some((other, (*link)?))) {
             let (settings, link_channel) = (&self.links[link], &mut self.channels[link]);
-            if link_channel.draw_loss(now_us, settings, wire_bytes, &(now_us..end_us)) {
+            let snr_success = mode.zip(settings.get_snr_db(now_us)).map(|(mode, snr_db)| mode.compute_success(snr_db));
+            if link_channel.draw_loss(now_us, settings, wire_bytes, &(now_us..end_us))
+                || snr_success.is_some_and(|probability| !link_channel.draw_success(probability))
+            {
                 link_channel.directions[settings.get_direction(frame.from)].counters.lost_frames += 1;
             } else {
                 receivers.push(receiver);
             }
         }
-        let OfferedFrame { from, offered_us, .. } = frame;
+        let OfferedFrame { from, offered_us, mode, .. } = frame;
         let transmission =
-            Transmission { net, from, bytes: frame.datagram.len(), offered_us, start_us: now_us, end_us };
+            Transmission { net, from, bytes: frame.datagram.len(), mode, offered_us, start_us: now_us, end_us };
         station.on_air = Some(FrameOnAir { frame, interval_us: now_us..end_us, receivers });
         self.schedule_event(end_us, NetEvent::FrameEnd { net, station: index });
         Some(transmission)

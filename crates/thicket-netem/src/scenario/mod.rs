@@ -5,6 +5,7 @@
 
 mod fault;
 mod file;
+mod modes;
 mod names;
 mod net;
 mod topology;
@@ -16,6 +17,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 pub use fault::{Fault, FaultKind, LinkDegradation, NodeFault, NodeSelector};
+pub use modes::{FrameFormat, Mode};
 pub use names::{NameIndex, ScenarioNames};
 pub use net::{Media, Medium, Net, NetMembers, PERSISTENCE_RANGE, SLOT_RANGE_MS};
 pub use topology::{Budget, Dial, Fade, HalfDuplex, Link, Modem, Node, Position, Room, RoomUser};

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Link, Scenario};
+use super::{Link, Mode, Scenario};
 
 /// The range of KISS command 2.
 pub const PERSISTENCE_RANGE: RangeInclusive<f64> = 1.0 / 256.0..=1.0;
@@ -37,6 +37,12 @@ pub struct Net {
     /// The time from the start of a carrier until other modems hear it.
     #[serde(default = "get_default_carrier_detect_ms")]
     pub carrier_detect_ms: u32,
+    /// By ascending rate. The first has the values of the net's links.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub modes: Vec<Mode>,
+    /// Whether a modem receives every mode, or only the one that it is set to.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub mode_detection: bool,
 }
 
 impl Net {
@@ -46,6 +52,8 @@ impl Net {
             slot_ms: get_default_slot_ms(),
             persistence: get_default_persistence(),
             carrier_detect_ms: get_default_carrier_detect_ms(),
+            modes: Vec::new(),
+            mode_detection: false,
         }
     }
 

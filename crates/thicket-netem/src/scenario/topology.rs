@@ -145,6 +145,9 @@ pub struct Link<NodeId = usize> {
     /// The name of the net on which the two ends hear each other.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub net: Option<String>,
+    /// The signal-to-noise ratio on a net with modes, as pairs of a time in seconds and a value. Nodes are not told it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub snr_db: Vec<(f64, f64)>,
     /// Makes it a link over Iridium SBD, whose modem is at `b`. `loss` is then the probability that a transfer or a ring alert fails.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mailbox: Option<MailboxConfig>,
@@ -181,6 +184,7 @@ impl<NodeId> Link<NodeId> {
             half_duplex: None,
             modem: None,
             net: None,
+            snr_db: Vec::new(),
             mailbox: None,
             dial: None,
             a_keep_alive_s: None,
@@ -222,6 +226,7 @@ impl<NodeId> Link<NodeId> {
             half_duplex: self.half_duplex,
             modem: self.modem.clone(),
             net: self.net.clone(),
+            snr_db: self.snr_db.clone(),
             mailbox: self.mailbox,
             dial: self.dial.clone(),
             a_keep_alive_s: self.a_keep_alive_s,
@@ -231,7 +236,7 @@ impl<NodeId> Link<NodeId> {
 
     /// Returns `datagram_bytes` plus the frame overhead, rounded up to whole blocks.
     pub fn get_wire_bytes(&self, datagram_bytes: usize) -> u64 {
-        (datagram_bytes as u64 + u64::from(self.frame_overhead_bytes)).next_multiple_of(u64::from(self.block_bytes))
+        self.get_format(None).get_wire_bytes(datagram_bytes)
     }
 }
 

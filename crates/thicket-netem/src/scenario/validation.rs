@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use rustc_hash::FxHashSet;
 
+use super::modes::{check_modes, check_snr};
 use super::{
     Action, ActionKind, Budget, Fault, FaultKind, Link, LinkDegradation, MAX_BODY_BYTES, Media, Net, NetMembers, Node,
     NodeFault, NodeSelector, PERSISTENCE_RANGE, SLOT_RANGE_MS, Scenario,
@@ -66,6 +67,7 @@ impl Scenario {
     }
 
     fn check_net_name(&self, link: &Link) -> Result<(), String> {
+        check_snr(link, self.find_net(link).map(|net| &self.nets[net]))?;
         match &link.net {
             Some(name) if self.find_net(link).is_none() => {
                 Err(format!("net is {name:?}, which is not in the scenario's nets"))
@@ -79,6 +81,7 @@ impl Scenario {
         check_range("slot_ms", net.slot_ms, SLOT_RANGE_MS)?;
         let first_index =
             members.links.first().ok_or_else(|| format!("name is {:?}, which no link has as its net", net.name))?;
+        check_modes(net, &self.links[*first_index])?;
         let mut seen_pairs = FxHashSet::default();
         members.links.iter().map(|&index| &self.links[index]).try_for_each(|link| {
             if !seen_pairs.insert((link.a.min(link.b), link.a.max(link.b))) {

@@ -68,10 +68,18 @@ impl Driver {
                 let messages = transmit.messages.iter().map(ToString::to_string).collect();
                 trace.write_event(TraceEvent::Unasked { messages, fingerprint: get_fingerprint(&transmit.datagram) });
             }
+            self.set_net_modes();
             self.offer_datagram(
                 self.files.config.links.len() + self.resolved.net_indexes[transmit.net.0],
                 &transmit.datagram,
             );
+        }
+        self.set_net_modes();
+    }
+
+    fn set_net_modes(&self) {
+        for (net, index) in self.resolved.net_indexes.iter().enumerate() {
+            self.modems[self.files.config.links.len() + index].set_mode(self.node.get_net_mode(NetId(net)));
         }
     }
 

@@ -6,6 +6,7 @@ mod device;
 pub(crate) mod dial;
 mod direct_ip;
 pub(crate) mod kiss;
+mod mercury;
 mod replies;
 pub(crate) mod sbd;
 pub(crate) mod stream;
@@ -39,6 +40,9 @@ const MAX_RECEIVED_FRAMES: usize = 64;
 pub(crate) trait Modem: Send + Sync {
     /// Never blocks: a datagram that the modem cannot take soon is lost, and counted in the status.
     fn offer_datagram(&self, now: Instant, datagram: &[u8]);
+
+    /// `mode` is an index in the modes of a net. Never blocks, and does nothing unless the mode changes.
+    fn set_mode(&self, _mode: usize) {}
 
     /// Includes what the modem has reported about the offered datagrams.
     fn get_status(&self) -> AdapterStatus;
@@ -134,6 +138,7 @@ pub(crate) struct Adapters {
     devices: OpenResources<Device>,
     direct_ip_listeners: OpenResources<direct_ip::Listener>,
     dial_modems: OpenResources<DialModem>,
+    mode_controls: OpenResources<mercury::ModeControl>,
 }
 
 impl Adapters {
@@ -153,6 +158,7 @@ impl Adapters {
                 devices,
                 direct_ip_listeners,
                 dial_modems: OpenResources(HashMap::new()),
+                mode_controls: OpenResources(HashMap::new()),
             },
             receiver,
         )
@@ -195,7 +201,13 @@ impl Adapters {
                     sets_immediate_access: net.resolve_properties()?.carrier_sense,
                     has_query: matches!(net.profile, Some(ModemProfile::DireWolf300 | ModemProfile::DireWolf1200)),
                 };
-                Arc::new(kiss::KissModem::open(self, kiss::Route::for_net(&kiss)?, commands))
+                let modem = kiss::KissModem::open(self, kiss::Route::for_net(&kiss)?, commands);
+                match net.resolve_mercury()? {
+                    Some((address, arguments)) => {
+                        Arc::new(mercury::MercuryModem::open(self, modem, address, arguments))
+                    }
+                    None => Arc::new(modem),
+                }
             }
             (None, None, Some((address, mode))) => Arc::new(ardop::open_modem(self, address, mode)),
             _ => bail!("net {:?} must have exactly one of udp, kiss and ardop", net.name),

@@ -30,6 +30,10 @@ impl TestAdapter {
         self.modems[0].offer_datagram(Instant::default(), datagram);
     }
 
+    pub fn set_mode(&self, mode: usize) {
+        self.modems[0].set_mode(mode);
+    }
+
     pub fn get_status(&self) -> AdapterStatus {
         self.modems[0].get_status()
     }

@@ -123,6 +123,7 @@ impl Metrics<'_> {
         };
         let heard_counts = list_samples(|net| net.list_heard_stations().count() as f64);
         self.add_gauges("net_heard_stations", "Stations heard within four cycles", heard_counts);
+        self.add_gauges("net_mode_bps", "Rate of the modem's current mode", list_samples(|net| net.mode_bps));
         self.add_gauges(
             "net_queue_delay_seconds",
             "Age of the oldest live message",

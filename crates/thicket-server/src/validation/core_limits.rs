@@ -24,7 +24,10 @@ pub(super) fn validate_net(net: &NetConfig) -> Result<()> {
     let stations =
         indexes.map(|index| Station { server: ServerId(index), public_key: [0; 32], is_retired: false }).collect();
     let config = Config { nets: vec![net.to_core_config(stations)?], ..build_empty_config()? };
-    Ok(config.validate().map_err(|error| ConfigError { field: error.field.replace("nets[0].", ""), ..error })?)
+    Ok(config.validate().map_err(|error| ConfigError {
+        field: error.field.replace("nets[0].", "").replace("modes.", "faster_profiles."),
+        ..error
+    })?)
 }
 
 fn build_empty_config() -> Result<Config, ConfigError> {

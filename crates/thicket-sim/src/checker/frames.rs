@@ -121,12 +121,12 @@ impl FrameChecker {
             self.forget_unrecorded_offers(context, index);
         }
         match event {
-            FrameEvent::Offer { medium, from, bytes, unasked } => {
-                let offer = Offer { time_us, medium, from, bytes };
+            FrameEvent::Offer { medium, from, bytes, mode, unasked } => {
+                let offer = Offer { time_us, medium, from, bytes, mode };
                 self.record_offer(context, offer);
                 if let Medium::Net(net) = medium {
                     let settings = &context.scenario.links[self.media.get_settings_link(medium)];
-                    self.nets.wire_bytes += settings.get_wire_bytes(bytes);
+                    self.nets.wire_bytes += self.meters.get_format(settings, offer).get_wire_bytes(bytes);
                     unasked.iter().for_each(|id| self.nets.record_unasked(context, time_us, net, from, id));
                 }
             }
@@ -174,7 +174,7 @@ impl FrameChecker {
     }
 
     fn record_offer(&mut self, context: &mut Context, offer: Offer) {
-        let (Offer { time_us, medium, from, bytes }, scenario) = (offer, context.scenario);
+        let (Offer { time_us, medium, from, bytes, .. }, scenario) = (offer, context.scenario);
         for &index in self.media.get_links(&medium) {
             if let Some(direction) = self.media.find_transmitter(&scenario.links, Medium::Link(index), from) {
                 self.outstanding_frames[index][direction] += 1;
@@ -188,7 +188,8 @@ impl FrameChecker {
                 offers_us.push_back((time_us, start_us.saturating_add(convert_seconds_to_us(airtime_s))));
             }
         }
-        self.wire_bytes += scenario.links[self.media.get_settings_link(medium)].get_wire_bytes(bytes);
+        let settings = &scenario.links[self.media.get_settings_link(medium)];
+        self.wire_bytes += self.meters.get_format(settings, offer).get_wire_bytes(bytes);
         let violations = self.meters.record_offer(&scenario.nodes, &scenario.links, &self.media, offer);
         for (is_violated, kind) in [
             (violations.exceeds_mtu, ViolationKind::MtuExceeded),

@@ -15,10 +15,12 @@ pub enum FuzzMode {
     Fades,
     /// Like [`Self::Faults`], among a few nodes whose modems dial.
     Calls,
+    /// The scenario of [`Self::Nets`], with several modem modes and signal-to-noise ratios that jump.
+    NetModes,
 }
 
 impl FuzzMode {
-    pub const ALL: [Self; 5] = [Self::Faults, Self::Healthy, Self::Rooms, Self::Nets, Self::Fades];
+    pub const ALL: [Self; 6] = [Self::Faults, Self::Healthy, Self::Rooms, Self::Nets, Self::Fades, Self::NetModes];
 }
 
 /// A new feature of the generator changes the case of a seed, so a regression test names its version too. Each variant
@@ -61,7 +63,7 @@ impl CaseId {
     pub(super) fn has_files(self) -> bool {
         self.version >= GeneratorVersion::Files
             && self.seed % 4 == 1
-            && matches!(self.mode, FuzzMode::Faults | FuzzMode::Nets | FuzzMode::Fades)
+            && matches!(self.mode, FuzzMode::Faults | FuzzMode::Nets | FuzzMode::NetModes | FuzzMode::Fades)
     }
 
     pub(super) fn has_status_checks(self) -> bool {
@@ -87,7 +89,8 @@ impl CaseId {
     }
 
     fn has_roster_features(self) -> bool {
-        self.version >= GeneratorVersion::RosterChanges && matches!(self.mode, FuzzMode::Faults | FuzzMode::Nets)
+        self.version >= GeneratorVersion::RosterChanges
+            && matches!(self.mode, FuzzMode::Faults | FuzzMode::Nets | FuzzMode::NetModes)
     }
 
     pub(super) fn has_short_history(self) -> bool {

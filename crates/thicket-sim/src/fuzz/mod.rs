@@ -11,6 +11,7 @@ mod fades;
 mod faults;
 mod files;
 mod history_checks;
+mod modes;
 mod random;
 mod relation_checks;
 mod relations;
@@ -97,7 +98,7 @@ impl FuzzCase {
             _ => 2..=MAX_NODE_COUNT,
         };
         let topology = match mode {
-            FuzzMode::Nets => topology::draw_net_topology(rng),
+            FuzzMode::Nets | FuzzMode::NetModes => topology::draw_net_topology(rng),
             FuzzMode::Calls => calls::draw_dialled_topology(rng),
             FuzzMode::Fades => fades::draw_fading_topology(rng),
             _ => {
@@ -136,6 +137,9 @@ impl FuzzCase {
         if id.has_roster_changes() {
             roster::add_death(rng, &mut scenario);
         }
+        if mode == FuzzMode::NetModes {
+            modes::add_modes(rng, &mut scenario, period_s);
+        }
         Self {
             id,
             scenario,
@@ -168,9 +172,12 @@ impl FuzzCase {
                 files::run_file_transfers(&mut simulator, self.options.seed)?;
             }
             match self.id.mode {
-                FuzzMode::Faults | FuzzMode::Rooms | FuzzMode::Nets | FuzzMode::Fades | FuzzMode::Calls => {
-                    run_to_convergence(simulator).map(drop)
-                }
+                FuzzMode::Faults
+                | FuzzMode::Rooms
+                | FuzzMode::Nets
+                | FuzzMode::NetModes
+                | FuzzMode::Fades
+                | FuzzMode::Calls => run_to_convergence(simulator).map(drop),
                 FuzzMode::Healthy => convergence::run_to_delivery(simulator).map(drop),
             }
         };

@@ -1,6 +1,7 @@
 //! Seeded scenario presets. The same options give the same scenario.
 
 mod faults;
+mod modes;
 mod rooms;
 mod text;
 mod topology;
@@ -56,6 +57,10 @@ pub enum Preset {
     NetsRejoin,
     /// Nets, with five times the peak rate for a third of the run
     NetsOverload,
+    /// Nets with the modes of MIL-STD-188-110, by day: 7.5 dB above the ratio that their rates require
+    NetsModes,
+    /// The same at night, when the weakest link of each net has about that ratio
+    NetsModesNight,
     /// A third each of the districts on HF links, nets and metered terminals, and an alert room of all servers
     Mixed,
     /// Mixed; a quarter of the camps are off for 20 minutes, hubs die, disks are lost and a tenth lose power
@@ -109,6 +114,16 @@ impl Preset {
 
     fn has_nets(self) -> bool {
         matches!(self, Self::Nets | Self::NetsRelayDeath | Self::NetsRejoin | Self::NetsOverload)
+            || self.get_gain_db().is_some()
+    }
+
+    /// Returns the signal-to-noise ratio above that of the night, if the nets have modes.
+    fn get_gain_db(self) -> Option<f64> {
+        match self {
+            Self::NetsModes => Some(modes::DAY_GAIN_DB),
+            Self::NetsModesNight => Some(0.0),
+            _ => None,
+        }
     }
 
     fn is_mixed(self) -> bool {
@@ -215,6 +230,7 @@ fn populate_scenario(
         let hubs = Vec::from_iter(districts.iter().take(ALERT_SENDER_COUNT).map(|district| district.get_hubs()[0]));
         traffic.add_alert_room(&mut scenario, &hubs, &options.corpus, rng);
     }
+    preset.get_gain_db().into_iter().for_each(|gain_db| modes::add_modes(&mut scenario, gain_db, rng));
     scenario.validate()?;
     Ok(scenario)
 }

@@ -70,10 +70,10 @@ pub struct FrameRecord<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FrameEvent<'a> {
     /// `bytes` is the datagram length. On a net, `unasked` holds the ID of each message whose transmission starts in
-    /// this frame without answering a request, if the driver knows them.
-    Offer { medium: Medium, from: usize, bytes: usize, unasked: &'a [&'a str] },
+    /// this frame without answering a request, if the driver knows them. `mode` is an index in the net's modes, or 0 without any.
+    Offer { medium: Medium, from: usize, bytes: usize, mode: usize, unasked: &'a [&'a str] },
     /// A frame starts its airtime on a net, with its preamble if it has one.
-    Transmit { net: usize, from: usize, bytes: usize, offered_us: u64, end_us: u64 },
+    Transmit { net: usize, from: usize, bytes: usize, mode: usize, offered_us: u64, end_us: u64 },
     /// `messages` holds the ID of every message decoded from the frame, including those that `to` already has.
     /// `offered_us` is the time of the frame's offer, if the driver knows it. A frame `is_late` if `to` had
     /// declared it lost. `to` then decodes nothing, and `messages` are those that the driver knows it to carry.
@@ -81,8 +81,8 @@ pub enum FrameEvent<'a> {
 }
 
 impl From<Transmission> for FrameRecord<'_> {
-    fn from(Transmission { net, from, bytes, offered_us, start_us, end_us }: Transmission) -> Self {
-        Self { time_us: start_us, event: FrameEvent::Transmit { net, from, bytes, offered_us, end_us } }
+    fn from(Transmission { net, from, bytes, mode, offered_us, start_us, end_us }: Transmission) -> Self {
+        Self { time_us: start_us, event: FrameEvent::Transmit { net, from, bytes, mode, offered_us, end_us } }
     }
 }
 

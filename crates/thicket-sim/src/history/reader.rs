@@ -41,6 +41,8 @@ struct FrameJson<'a> {
     event: Text<'a>,
     link: Option<Text<'a>>,
     net: Option<Text<'a>>,
+    #[serde(borrow)]
+    mode: Option<Text<'a>>,
     from: Option<Text<'a>>,
     to: Option<Text<'a>>,
     bytes: Option<u32>,
@@ -161,6 +163,12 @@ impl<'a> FrameReader<'a> {
         let get_link = || resolve_field(&names.links, &json.link, "link");
         let get_net = || resolve_field(&names.nets, &json.net, "net");
         let get_bytes = || require_field(json.bytes, "bytes").map(|bytes| bytes as usize);
+        let get_mode = || {
+            let Some(Text(name)) = &json.mode else { return Ok(0) };
+            let net = &scenario.nets[get_net()?];
+            let index = net.modes.iter().position(|mode| mode.name == *name);
+            index.ok_or_else(|| format!("mode is {name:?}, which is not a mode of net {:?}", net.name))
+        };
         let resolve_end = |medium: Medium, name: &Option<Text>, field: &str| {
             let node = resolve_field(&names.nodes, name, field)?;
             let role = if matches!(medium, Medium::Link(_)) { "an end of link" } else { "a station of net" };
@@ -175,12 +183,13 @@ impl<'a> FrameReader<'a> {
             "offer" => {
                 let medium = if json.net.is_some() { Medium::Net(get_net()?) } else { media.get_medium(get_link()?) };
                 let from = resolve_end(medium, &json.from, "from")?;
-                FrameEvent::Offer { medium, from, bytes: get_bytes()?, unasked: &unasked }
+                FrameEvent::Offer { medium, from, bytes: get_bytes()?, mode: get_mode()?, unasked: &unasked }
             }
             "transmit" => FrameEvent::Transmit {
                 net: get_net()?,
                 from: resolve_end(Medium::Net(get_net()?), &json.from, "from")?,
                 bytes: get_bytes()?,
+                mode: get_mode()?,
                 offered_us: convert_time(require_field(json.offered_ms, "offered_ms")?)?,
                 end_us: convert_time(require_field(json.end_ms, "end_ms")?)?,
             },

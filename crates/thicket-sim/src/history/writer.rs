@@ -17,6 +17,8 @@ pub struct RecordWriter<Output: Write = BufWriter<File>> {
     node_names: Vec<String>,
     link_names: Vec<String>,
     net_names: Vec<String>,
+    /// By net.
+    mode_names: Vec<Vec<String>>,
     room_names: Vec<String>,
 }
 
@@ -36,6 +38,9 @@ impl<Output: Write> RecordWriter<Output> {
             node_names: scenario.nodes.iter().map(|node| encode_name(&node.name)).collect(),
             link_names: scenario.links.iter().map(|link| encode_name(&link.name)).collect(),
             net_names: scenario.nets.iter().map(|net| encode_name(&net.name)).collect(),
+            mode_names: (scenario.nets.iter())
+                .map(|net| net.modes.iter().map(|mode| encode_name(&mode.name)).collect())
+                .collect(),
             room_names: scenario.rooms.iter().map(|room| encode_name(&room.name)).collect(),
         }
     }
@@ -90,12 +95,16 @@ impl<Output: Write> RecordWriter<Output> {
 
     pub fn write_frame(&mut self, record: &FrameRecord) -> io::Result<()> {
         let line = &mut self.line;
+        let add_net = |line: &mut Line, net: usize, mode: usize| {
+            line.add_json("net", &self.net_names[net]);
+            self.mode_names[net].get(mode).into_iter().for_each(|name| line.add_json("mode", name));
+        };
         match record.event {
-            FrameEvent::Offer { medium, from, bytes, unasked } => {
+            FrameEvent::Offer { medium, from, bytes, mode, unasked } => {
                 line.start_record(record.time_us, "offer");
                 match medium {
                     Medium::Link(link) => line.add_json("link", &self.link_names[link]),
-                    Medium::Net(net) => line.add_json("net", &self.net_names[net]),
+                    Medium::Net(net) => add_net(line, net, mode),
                 }
                 line.add_json("from", &self.node_names[from]);
                 line.add_integer("bytes", bytes);
@@ -103,9 +112,9 @@ impl<Output: Write> RecordWriter<Output> {
                     line.add_value("unasked", unasked)?;
                 }
             }
-            FrameEvent::Transmit { net, from, bytes, offered_us, end_us } => {
+            FrameEvent::Transmit { net, from, bytes, mode, offered_us, end_us } => {
                 line.start_record(record.time_us, "transmit");
-                line.add_json("net", &self.net_names[net]);
+                add_net(line, net, mode);
                 line.add_json("from", &self.node_names[from]);
                 line.add_integer("bytes", bytes);
                 line.add_integer("offered_ms", offered_us / 1000);

@@ -165,6 +165,7 @@ impl Simulator<'_> {
             HostOutput::NetFrame(net, transmit) => {
                 self.offer_to_modem(net, node, transmit.datagram, transmit.messages, None)
             }
+            HostOutput::NetMode { net, mode } => self.links.set_mode(self.now_us, net, node, mode),
             HostOutput::ModemRequest { frequency, request } => {
                 self.links.request_modem(self.now_us, frequency, node, request)
             }

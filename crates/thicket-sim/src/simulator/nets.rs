@@ -82,7 +82,8 @@ impl Simulator<'_> {
         messages: Vec<MessageId>,
         peer: Option<usize>,
     ) {
-        self.add_observation(Observation::NetOffer { net, from, bytes: datagram.len(), messages, peer });
+        let mode = self.links.get_mode(Medium::Net(net), from);
+        self.add_observation(Observation::NetOffer { net, from, bytes: datagram.len(), mode, messages, peer });
         self.links.offer_frame(self.now_us, Medium::Net(net), from, datagram);
     }
 }

@@ -95,7 +95,10 @@ impl Run {
     }
 
     pub fn add_offer(self, time_s: u64, from: usize, bytes: usize) -> Self {
-        self.add_event(time_s, Event::Frame(FrameEvent::Offer { medium: Medium::Link(0), from, bytes, unasked: &[] }))
+        self.add_event(
+            time_s,
+            Event::Frame(FrameEvent::Offer { medium: Medium::Link(0), from, bytes, mode: 0, unasked: &[] }),
+        )
     }
 
     /// Adds the offer and the arrival of a frame with `line`.

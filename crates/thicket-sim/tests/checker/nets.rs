@@ -18,7 +18,7 @@ fn build_scenario() -> Scenario {
 }
 
 fn build_offer(from: usize, unasked: &'static [&'static str]) -> FrameEvent<'static> {
-    FrameEvent::Offer { medium: Medium::Net(0), from, bytes: 200, unasked }
+    FrameEvent::Offer { medium: Medium::Net(0), from, bytes: 200, mode: 0, unasked }
 }
 
 fn build_arrival(to: usize) -> FrameEvent<'static> {
@@ -52,7 +52,8 @@ fn station_transmits_a_message_unasked_once_in_each_start() {
 
 #[test]
 fn one_offer_explains_one_arrival_at_each_station_and_repairs_may_be_overheard() {
-    let transmit = FrameEvent::Transmit { net: 0, from: 0, bytes: 200, offered_us: 10_000_000, end_us: 12_000_000 };
+    let transmit =
+        FrameEvent::Transmit { net: 0, from: 0, bytes: 200, mode: 0, offered_us: 10_000_000, end_us: 12_000_000 };
     let mut events = vec![(10, build_offer(0, &["m"])), (10, transmit), (13, build_arrival(1)), (13, build_arrival(2))];
     events.extend([(20, build_offer(0, &[])), (23, build_arrival(1))]);
     assert_eq!(list_violations(&events), []);

@@ -4,6 +4,7 @@ mod access;
 pub mod fixtures;
 mod gaps;
 mod mobile;
+mod modes;
 mod operations;
 mod overload;
 mod replication;

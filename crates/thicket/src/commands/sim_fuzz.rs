@@ -31,6 +31,9 @@ pub struct FuzzArguments {
     /// Put each scenario on radio nets, with hidden stations
     #[arg(long, conflicts_with_all = ["healthy", "rooms"])]
     nets: bool,
+    /// Give those nets several modem modes, and signal-to-noise ratios that jump
+    #[arg(long, requires = "nets")]
+    modes: bool,
     /// Give each scenario steady traffic on a mesh of links that fade, so that messages are announced and pulled
     #[arg(long, conflicts_with_all = ["healthy", "rooms", "nets"])]
     fades: bool,
@@ -66,6 +69,7 @@ impl FuzzArguments {
         match (self.healthy, self.rooms, self.nets) {
             (true, ..) => FuzzMode::Healthy,
             (_, true, _) => FuzzMode::Rooms,
+            (.., true) if self.modes => FuzzMode::NetModes,
             (.., true) => FuzzMode::Nets,
             _ if self.fades => FuzzMode::Fades,
             _ if self.calls => FuzzMode::Calls,
@@ -142,6 +146,7 @@ fn get_mode_option(mode: FuzzMode) -> &'static str {
         FuzzMode::Healthy => " --healthy",
         FuzzMode::Rooms => " --rooms",
         FuzzMode::Nets => " --nets",
+        FuzzMode::NetModes => " --nets --modes",
         FuzzMode::Fades => " --fades",
         FuzzMode::Calls => " --calls",
     }

@@ -95,6 +95,12 @@ impl Pacer {
         Self { allowance, ..Self::new(now, bps, None, min_frame_bytes, max_frame_bytes) }
     }
 
+    /// Replaces the line rate and the frame sizes of [`Self::new`]. The airtime of earlier offers still counts.
+    pub fn set_line_rate(&mut self, now: Instant, bps: f64, min_frame_bytes: usize, max_frame_bytes: usize) {
+        let line = Self::new(now, bps, None, min_frame_bytes, max_frame_bytes).limits.remove(0);
+        self.limits[0] = ByteLimit { bucket: self.limits[0].bucket, ..line };
+    }
+
     /// Returns the rate at which the allowance lasts exactly for its window, or infinity without one.
     pub fn get_mean_bps(&self) -> f64 {
         self.allowance.as_ref().map_or(f64::INFINITY, |allowance| allowance.get_mean_bps())

@@ -31,6 +31,8 @@ impl NetStation {
     fn is_early_plan_due(&self, now: Instant, schedule: &Schedule) -> bool {
         let time_s = self.election.clock.get_time_s(now);
         schedule.find_last_burst().is_some_and(|burst| (burst.start_s..burst.end_s).contains(&time_s))
+            && schedule.layout.modes.pause_length == 0
+            && schedule.layout.modes.next_mode == schedule.layout.modes.mode
             && schedule.get_end_s() - time_s < PLAN_LEAD_S - self.medium.get_transit_s()
             && self.planner.is_settled(now, &self.medium, &self.neighbors)
     }
@@ -65,7 +67,7 @@ impl NetStation {
         let Some(outbound) = self.children.outbound.as_ref().filter(|_| self.medium.config.budget.is_none()) else {
             return 0.0;
         };
-        if source.get_backlog(outbound.id).catch_up_bits as f64 > MAX_CATCH_UP_S * self.medium.config.bps {
+        if source.get_backlog(outbound.id).catch_up_bits as f64 > MAX_CATCH_UP_S * self.medium.mode.bps {
             return 1.0;
         }
         self.children.catch_up.count_members() as f64 / self.children.list_children().count() as f64
@@ -119,7 +121,9 @@ impl NetStation {
             rate,
         };
         let start_s = round_up_to_unit(start_s - 1e-3);
-        let mut schedule = self.planner.plan_cycle(now, &self.medium, &self.neighbors, start_s, previous, demand);
+        let schedule = self.planner.plan_cycle(now, &self.medium, &self.neighbors, start_s, previous, demand);
+        let mut schedule = self.plan_modes(now, schedule);
+        let previous = self.election.schedule.as_ref();
         schedule.successor = self.election.choose_successor(now, &self.medium, &self.neighbors, schedule.cycle_s);
         let was_repeating = previous.is_some_and(|previous| previous.is_repeating);
         let has_changed = previous

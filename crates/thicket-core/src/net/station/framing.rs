@@ -61,6 +61,7 @@ impl NetStation {
                 .map(|_| self.medium.get_budget_interval_s())
                 .filter(|&interval_s| interval_s > self.medium.get_heartbeat_interval_s())
                 .map(|interval_s| interval_s.ceil() as u32),
+            mode_state: self.build_mode_state(),
         };
         // Frames that are too short for a reply, or that are mostly header, would spend a small budget as fast as it refills.
         let awaits_budget = self.children.has_new_replies() && limits.available_bytes < self.medium.max_datagram_bytes;
@@ -258,6 +259,7 @@ impl NetStation {
         }
         self.parent.iter().for_each(|session| session.fill_peer_parity(&mut frame));
         self.record_frame(now, &frame);
+        self.planner.modes.record_sent_frame();
         let mut plaintext = frame.encode(station_count).into_payload().bytes;
         plaintext.resize(plaintext.len().max(byte_count - TAG_BYTES), 0);
         Some(self.keys.encrypt_frame(term, &plaintext))

@@ -1,5 +1,6 @@
 //! This server's station on one net.
 
+mod adapting;
 mod connectivity;
 mod coordinating;
 mod framing;
@@ -22,6 +23,7 @@ use super::election::Election;
 use super::grants::Grants;
 use super::keys::KeyRing;
 use super::medium::Medium;
+use super::modes::ModeVoter;
 use super::neighbors::{Neighbor, Neighbors};
 use super::outbound::Outbound;
 use super::planner::Planner;
@@ -29,7 +31,7 @@ use super::schedule::{Layout, Turn};
 use super::sessions::{ChildSessions, ParentSession};
 use super::transmitter::Transmitter;
 use super::tuning::MAX_SAVING_HEARTBEATS;
-use crate::config::{Budget, Config, Station, get_min_net_mtu_bytes};
+use crate::config::{Budget, Config, Station};
 use crate::link::Pacer;
 use crate::message::NetId;
 use crate::status::NetCounters;
@@ -45,6 +47,7 @@ pub struct NetStation {
     pub neighbors: Neighbors,
     pub election: Election,
     planner: Planner,
+    voter: ModeVoter,
     pub parent: Option<ParentSession>,
     pub children: ChildSessions,
     pacer: Pacer,
@@ -68,6 +71,10 @@ pub struct NetStation {
     /// The bit set of the stations whose last datagram was from an earlier release.
     pub incompatible_stations: u32,
     pub poll_at: Instant,
+    /// When the mode has to change, or the next frame of a probe is due.
+    pub mode_change_at: Instant,
+    /// Until then, an unanswered turn may be due to a faster mode. The coordinator leaves that, so it is no reason for another parent.
+    pub mode_loss_until: Instant,
     pub counters: NetCounters,
 }
 
@@ -85,6 +92,7 @@ impl NetStation {
             neighbors: Neighbors::new(own, net.stations.len()),
             election: Election::new(now, own, capacity_class),
             planner: Planner::default(),
+            voter: ModeVoter::default(),
             parent: None,
             children: ChildSessions::new(id),
             pacer: build_pacer(now, &medium),
@@ -103,6 +111,8 @@ impl NetStation {
             is_frame_owed: false,
             incompatible_stations: 0,
             poll_at: now,
+            mode_change_at: Instant::NEVER,
+            mode_loss_until: Instant::default(),
             counters: NetCounters::default(),
         }
     }
@@ -195,10 +205,14 @@ impl NetStation {
     }
 }
 
+/// Returns the wire sizes of a frame with the longest header, and of a full one.
+fn get_frame_range_bytes(medium: &Medium) -> [usize; 2] {
+    [medium.config.get_min_mtu_bytes(), medium.max_datagram_bytes].map(|bytes| medium.get_wire_bytes(bytes))
+}
+
 /// A small budget is saved up for whole frames if it holds three, since shorter ones would be mostly header.
 fn build_pacer(now: Instant, medium: &Medium) -> Pacer {
-    let [min_bytes, max_bytes] = [get_min_net_mtu_bytes(medium.count_stations()), medium.max_datagram_bytes]
-        .map(|bytes| medium.get_wire_bytes(bytes));
+    let [min_bytes, max_bytes] = get_frame_range_bytes(medium);
     // Saving for a longer frame must not make the others take this station to be gone.
     let get_refill_bytes = |budget: Budget| {
         (MAX_SAVING_HEARTBEATS * medium.get_heartbeat_interval_s() * budget.bytes as f64 / budget.window.as_secs_f64())

@@ -13,6 +13,7 @@ use crate::net::tuning::PATH_ANSWER_INTERVALS;
 use crate::time::Instant;
 use crate::wire::bits::BitReader;
 use crate::wire::net_frame::{Direction, NetFrame, Path};
+use crate::wire::net_modes::ModeRole;
 
 impl NetStation {
     /// Returns whether `datagram` was another station's authentic frame. `own_path` is the path that this server advertises.
@@ -54,7 +55,7 @@ impl NetStation {
                 return false;
             }
         };
-        let Ok(frame) = NetFrame::decode(&mut BitReader::new(&plaintext), term.station_count) else {
+        let Ok(mut frame) = NetFrame::decode(&mut BitReader::new(&plaintext), term.station_count) else {
             self.counters.unreadable_frames += 1;
             return false;
         };
@@ -64,6 +65,11 @@ impl NetStation {
         }
         self.counters.received_frames += 1;
         self.incompatible_stations &= !(1 << frame.sender);
+        if frame.mode_state.is_some_and(|state| matches!(state.role, ModeRole::Probe(_))) {
+            self.handle_mode_state(now, term, &frame, false);
+            return true;
+        }
+        self.discard_incompatible_plan(&mut frame);
         if term.station_count != self.medium.count_stations() && !self.change_station_count(now, term, &frame, events) {
             return true;
         }
@@ -96,6 +102,7 @@ impl NetStation {
         } else {
             self.election.handle_overtaken_frame(now, &self.medium, term, &frame);
         }
+        self.handle_mode_state(now, term, &frame, is_newest);
         if frame.sender < self.count_known_stations() {
             self.handle_sessions(now, &frame, is_newest, datagram.len(), rng, events);
         }
@@ -130,6 +137,7 @@ impl NetStation {
         let needs_plan = is_orphan && (was_orphan || self.election.is_coordinator());
         if self.election.term != previous_term {
             self.grants.cancel_request();
+            self.voter = Default::default();
             let hidden_stations = self.election.get_hidden_stations();
             self.grants.owed_stations =
                 self.neighbors.choose_followers(now, &self.medium, hidden_stations) & !(1 << frame.sender);

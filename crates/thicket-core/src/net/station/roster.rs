@@ -58,6 +58,8 @@ impl NetStation {
         let mut stations = self.listed_stations.clone();
         stations.resize(station_count, UNKNOWN_STATION);
         Medium::new(&NetConfig { stations, ..self.medium.config.clone() })
+            .select_mode(self.medium.mode_index)
+            .into_owned()
     }
 
     /// There must be no session with a station from index `station_count` on.

@@ -23,6 +23,10 @@ impl NetStation {
         source: &mut dyn StreamSource,
         rng: &mut impl Rng,
     ) -> Option<Vec<u8>> {
+        if !self.update_mode(now) {
+            self.poll_at = Instant::NEVER;
+            return None;
+        }
         if !self.transmitter.poll_ready(now) {
             self.poll_at = self.transmitter.ready_at;
             return None;
@@ -36,7 +40,9 @@ impl NetStation {
             return None;
         }
         self.update_schedule(now, path, source, rng);
-        let datagram = self.build_datagram(now, path, source, rng)?;
+        // A new plan has other times, but starts in the current mode.
+        self.update_mode(now);
+        let datagram = self.build_probe(now, path).or_else(|| self.build_datagram(now, path, source, rng))?;
         self.transmitter.record_offer(now, self.medium.get_airtime_s(datagram.len()));
         self.pacer.record_offer(now, self.medium.get_wire_bytes(datagram.len()), 0.0);
         self.counters.sent_frames += 1;
@@ -135,19 +141,20 @@ impl NetStation {
     fn get_max_frame_s(&self, now: Instant) -> f64 {
         let medium = &self.medium;
         let is_exposed = self.turn_frame_count == 0 && !medium.config.has_carrier_sense;
-        let old_turn_s = match self.relayed_layout.as_ref().filter(|_| is_exposed) {
-            Some(layout) if self.election.is_coordinator() => layout.burst_s - medium.get_transit_s(),
-            Some(layout) if self.neighbors.has_followers(now, medium) => {
-                medium.get_slot_s(layout.classes[self.neighbors.own]) - 2.0 * medium.get_guard_s()
-            }
-            _ => f64::INFINITY,
-        };
+        let old_turn_s =
+            match self.relayed_layout.as_ref().filter(|layout| is_exposed && layout.modes.mode == medium.mode_index) {
+                Some(layout) if self.election.is_coordinator() => layout.burst_s - medium.get_transit_s(),
+                Some(layout) if self.neighbors.has_followers(now, medium) => {
+                    medium.get_slot_s(layout.classes[self.neighbors.own]) - 2.0 * medium.get_guard_s()
+                }
+                _ => f64::INFINITY,
+            };
         old_turn_s - medium.preamble_s
     }
 
     fn start_turn(&mut self, now: Instant, turn: Turn, source: &dyn StreamSource) {
         self.is_frame_owed = self.grants.granted_stations != 0 && !self.election.is_coordinator();
-        if self.is_frame_owed {
+        if self.is_frame_owed || self.is_vote_due() {
             self.request_report();
         }
         if !self.election.is_coordinator() {

@@ -25,24 +25,8 @@ fn start_term() -> (KeyRing, Term) {
 }
 
 fn build_frame(sender: usize, time: u16, demand_class: u8) -> NetFrame {
-    NetFrame {
-        sender,
-        time,
-        path: Path { backbone: Backbone::Majority, depth: 1, has_majority: true },
-        is_feeding: false,
-        has_budget: false,
-        plan: None,
-        report: Some(Report { demand_class, ..Report::default() }),
-        session: None,
-        replies: Vec::new(),
-        segment: None,
-        catch_up_segment: None,
-        catch_up_notices: Vec::new(),
-        catch_up_acknowledgement: None,
-        forwarded: None,
-        peer_parity: None,
-        budget_interval_s: None,
-    }
+    let path = Path { backbone: Backbone::Majority, depth: 1, has_majority: true };
+    NetFrame { report: Some(Report { demand_class, ..Report::default() }), ..NetFrame::new(sender, time, path) }
 }
 
 /// Records a frame of `sender` with the timestamp `time` and `demand_class`. Returns whether it was the newest.
@@ -186,7 +170,7 @@ proptest! {
         frame_offset_s in 0.0..5.0,
     ) {
         let (medium, start_s) = (Medium::new(&build_net_config()), 1000.125);
-        let layout = Layout { burst_s: 5.0, classes, order, hidden_stations, skipped_stations: 0, extra_burst_count, extra_burst_s: f64::from(extra_burst_count) };
+        let layout = Layout { burst_s: 5.0, classes, order, hidden_stations, skipped_stations: 0, extra_burst_count, extra_burst_s: f64::from(extra_burst_count), modes: Default::default() };
         let (planned, frame_time_s) = (Schedule::new(&medium, coordinator, start_s, layout, true), start_s + frame_offset_s);
         let plan = planned.build_plan(start_s, frame_time_s, None);
         let [mut turns, expected] = [Schedule::from_plan(&medium, coordinator, &plan, frame_time_s), planned.clone()]

@@ -37,6 +37,7 @@ pub fn build_net_config() -> NetConfig {
         preamble: Duration::from_millis(100),
         has_carrier_sense: false,
         budget: None,
+        modes: Default::default(),
     }
 }
 

@@ -62,6 +62,11 @@ pub(super) enum HostOutput {
     StationFrame(StationLink, Transmit),
     /// The first field is an index in the scenario's nets.
     NetFrame(usize, NetTransmit),
+    /// `net` is an index in the scenario's nets.
+    NetMode {
+        net: usize,
+        mode: usize,
+    },
     /// `frequency` is an index in [`list_frequencies`](crate::link_model::list_frequencies).
     ModemRequest {
         frequency: usize,
@@ -91,6 +96,8 @@ pub(super) struct Host {
     pub link_indexes: Vec<usize>,
     /// The scenario's index of each of the node's nets.
     pub net_indexes: Vec<usize>,
+    /// The mode of the modem of each of those nets. A modem keeps it while the node is stopped.
+    net_modes: Vec<usize>,
     /// With `has_links_on_nets`, the entries of `config.links` after those of `link_indexes`.
     pub station_links: Vec<StationLink>,
     pub clock: NodeClock,
@@ -131,6 +138,7 @@ impl Host {
             config,
             link_indexes: Vec::new(),
             net_indexes: Vec::new(),
+            net_modes: Vec::new(),
             station_links: Vec::new(),
             clock,
             node: None,
@@ -310,11 +318,13 @@ impl Host {
             }
         }
         while let Some(transmit) = self.node.as_mut().and_then(|core| core.poll_net_transmit(now)) {
+            self.update_net_modes();
             self.outputs.push(HostOutput::NetFrame(self.net_indexes[transmit.net.0], transmit));
             if !self.count_activity() {
                 return;
             }
         }
+        self.update_net_modes();
         while let Some(output) = self.poll_dialers(now) {
             self.outputs.push(output);
             if !self.count_activity() {
@@ -330,6 +340,17 @@ impl Host {
         let timeout = self.node.as_ref().map_or(Instant::NEVER, Node::poll_timeout);
         let timeout = self.dialers.values().map(Dialer::poll_timeout).fold(timeout, Instant::min);
         self.timeout_us = self.clock.find_time_us(timeout).max(self.now_us);
+    }
+
+    fn update_net_modes(&mut self) {
+        let Some(core) = &self.node else { return };
+        self.net_modes.resize(self.config.nets.len(), 0);
+        for (index, (&net, current)) in self.net_indexes.iter().zip(&mut self.net_modes).enumerate() {
+            let mode = core.get_net_mode(NetId(index));
+            if std::mem::replace(current, mode) != mode {
+                self.outputs.push(HostOutput::NetMode { net, mode });
+            }
+        }
     }
 
     fn add_observation(&mut self, observation: Observation) {

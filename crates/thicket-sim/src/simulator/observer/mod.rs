@@ -51,6 +51,7 @@ pub(super) enum Observation {
         net: usize,
         from: usize,
         bytes: usize,
+        mode: usize,
         messages: Vec<MessageId>,
         peer: Option<usize>,
     },

@@ -70,16 +70,16 @@ impl<'a> RecordObserver<'a> {
                 self.room_indexes.insert(id, index);
             }
             Observation::LinkOffer(LinkOffer { link, from, bytes, frame_id, ref messages, .. }) => {
-                let event = FrameEvent::Offer { medium: Medium::Link(link), from, bytes, unasked: &[] };
+                let event = FrameEvent::Offer { medium: Medium::Link(link), from, bytes, mode: 0, unasked: &[] };
                 self.recorder.record_frame(&FrameRecord { time_us, event });
                 if !messages.is_empty() {
                     self.sent_messages[from].truncate(REMEMBERED_FRAME_COUNT - 1);
                     self.sent_messages[from].push_front((frame_id, MessageIds::from_slice(messages)));
                 }
             }
-            Observation::NetOffer { net, from, bytes, ref messages, peer } => {
+            Observation::NetOffer { net, from, bytes, mode, ref messages, peer } => {
                 let unasked = self.id_strings.format_ids(if peer.is_none() { messages } else { &[] });
-                let event = FrameEvent::Offer { medium: Medium::Net(net), from, bytes, unasked: &unasked };
+                let event = FrameEvent::Offer { medium: Medium::Net(net), from, bytes, mode, unasked: &unasked };
                 self.recorder.record_frame(&FrameRecord { time_us, event });
             }
             Observation::Transmission(transmission) => self.recorder.record_frame(&transmission.into()),
