@@ -55,11 +55,13 @@ async def test_draft_survives_busy_and_a_lost_reply_without_a_duplicate(camps, o
     await click_button(page, "Send")
     await expect(page.locator("#draft")).to_have_value("")
     await send_from_page(page, "end")
-    demo_examples = re.compile("New form:|The bridge on the north road")
+    photo_caption = "The bridge on the north road"
+    demo_examples = re.compile(f"New form:|{photo_caption}")
     bodies = page.locator("#timeline .body").filter(has_not_text=demo_examples)
     await expect(bodies).to_have_text(["40 blankets", "end"])
     last_message = page.locator("#timeline .message").filter(has_not_text=demo_examples).last
     await expect(last_message).to_contain_text("left this camp")
+    assert await page.locator("#timeline .message").filter(has_text=photo_caption).count() <= 1
 
 
 async def test_gaps_and_catch_up_are_visible(start_federation, open_page):

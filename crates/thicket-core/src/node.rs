@@ -167,6 +167,11 @@ impl<S: Storage + 'static> Node<S> {
         self.engine.as_ref().map_or(&[], |engine| engine.list_last_pulled_ids(link))
     }
 
+    /// Returns the messages in the last datagram from `link` that this node has requested as second copies.
+    pub fn list_last_copy_ids(&self, link: LinkId) -> &[MessageId] {
+        self.engine.as_ref().map_or(&[], |engine| engine.list_last_copy_ids(link))
+    }
+
     /// Like [`Self::handle_datagram`], for a datagram from any station of `net`.
     pub fn handle_net_datagram(&mut self, now: Instant, net: NetId, datagram: &[u8]) -> Option<Vec<MessageId>> {
         self.apply_input(|engine, store| engine.handle_net_datagram(now, store, net, datagram)).ok()?

@@ -135,6 +135,11 @@ impl Durability {
         self.relay.find_awaited_copy(id).map(|is_last| if is_last { 0.0 } else { tuning::COPY_REVIEW_DELAY_S })
     }
 
+    /// Returns whether this server has asked `neighbor` for a second copy of the message `id`.
+    pub fn is_copy_requested(&self, neighbor: Neighbor, id: MessageId) -> bool {
+        self.relay.is_copy_requested(neighbor, id)
+    }
+
     /// Call it for each new session with `server`, on a link or a net.
     pub fn start_session(&mut self, now: Instant, server: ServerId) {
         self.origin.start_session(now, server);

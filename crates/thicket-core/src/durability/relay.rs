@@ -205,14 +205,26 @@ impl Relay {
 
     /// Returns `None` unless a query waits here for messages of the origin of `id`, and otherwise whether `id` is the last of one.
     pub fn find_awaited_copy(&self, id: MessageId) -> Option<bool> {
-        let first = RequestId { origin: id.log.origin, slot: 0, number: 0 };
-        let requests = self.requests.range(first..).take_while(|(other, _)| other.origin == first.origin);
-        let is_last = |(_, request): (_, &Request)| {
+        let is_last = |request: &Request| {
             let RequestState::Fetching { query, .. } = &request.state else { return None };
             let (incarnation, sequences) = query.selection.0.last()?;
             Some((*incarnation, sequences.get_span().end) == (id.log.incarnation, id.sequence + 1))
         };
-        requests.filter_map(is_last).max()
+        self.list_origin_requests(id.log.origin).filter_map(is_last).max()
+    }
+
+    /// Returns whether a query from `neighbor` waits here for a copy of the message `id`.
+    pub fn is_copy_requested(&self, neighbor: Neighbor, id: MessageId) -> bool {
+        self.list_origin_requests(id.log.origin).any(|request| {
+            let RequestState::Fetching { query, missing, .. } = &request.state else { return false };
+            let is_selected = |message| message == (id.log.incarnation, id.sequence);
+            request.source == neighbor && query.selection.select_indexes(missing).list_messages().any(is_selected)
+        })
+    }
+
+    fn list_origin_requests(&self, origin: ServerId) -> impl Iterator<Item = &Request> {
+        let requests = self.requests.range(RequestId { origin, slot: 0, number: 0 }..);
+        requests.take_while(move |(id, _)| id.origin == origin).map(|(_, request)| request)
     }
 
     /// Continues the queries that wait for messages, and forgets the requests that have got no answer. Call it periodically.

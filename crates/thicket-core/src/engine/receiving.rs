@@ -27,6 +27,7 @@ impl Engine {
         if let Some(session) = self.replicator.get_session_mut(link) {
             session.last_fragments.clear();
             session.last_pulled_ids.clear();
+            session.last_copy_ids.clear();
         }
         if self.handle_mailbox_input(now, link, datagram) {
             return None;
@@ -66,6 +67,10 @@ impl Engine {
 
     pub fn list_last_pulled_ids(&self, link: LinkId) -> &[MessageId] {
         self.replicator.get_session(link).map_or(&[], |session| &session.last_pulled_ids)
+    }
+
+    pub fn list_last_copy_ids(&self, link: LinkId) -> &[MessageId] {
+        self.replicator.get_session(link).map_or(&[], |session| &session.last_copy_ids)
     }
 
     fn handle_frame(
@@ -125,6 +130,9 @@ impl Engine {
             return Ok(());
         };
         let answers = session.read_data(&build_view!(self, now, store), number, &mut reader, arrivals)?;
+        let unfiltered_answers = answers.iter().filter(|answer| answer.target.is_unfiltered);
+        let ids = unfiltered_answers.filter_map(|answer| Some(answer.message.as_ref()?.id));
+        session.last_copy_ids.extend(ids.filter(|&id| self.durability.is_copy_requested(Neighbor::Link(link), id)));
         let hints = self.hints.read_hints(&build_view!(self, now, store), session, &mut reader)?;
         self.call_replicator(now, store, |replicator, view| replicator.record_frame(view, link, &answers));
         answers.into_iter().for_each(|answer| self.accept_answer(now, store, link, answer));

@@ -82,20 +82,24 @@ impl HistoryChecker {
         shown_ids
     }
 
-    /// Records that `inviter` has just invited `invitee` to the invite-only room `id`. `shown_ids` is its history before that, since the
-    /// invitation can release own messages that it was holding.
+    /// Records that `inviter` has just invited `invitee` to the invite-only room `id`. The invitation can release own messages that
+    /// the inviter was holding. The window is taken from `previous_ids`, its history without them, but a room that hides earlier messages hides them too.
     pub fn record_invitation(
         &mut self,
         simulator: &Simulator,
         id: RoomId,
-        (inviter, shown_ids): (ServerId, Vec<MessageId>),
+        (inviter, previous_ids): (ServerId, Vec<MessageId>),
         invitee: &UserId,
         history_limit: usize,
     ) {
         let Some(room) = find_room(simulator, inviter, id) else { return };
         let revision =
             room.list_members().iter().find(|member| member.user == *invitee).map_or(0, |member| member.revision);
-        let window_length = if room.hides_earlier_messages() { 0 } else { history_limit };
+        let (shown_ids, window_length) = if room.hides_earlier_messages() {
+            (self.list_history(simulator, inviter, id), 0)
+        } else {
+            (previous_ids, history_limit)
+        };
         let window_ids = shown_ids.iter().rev().take(window_length).copied().collect();
         let (invitee, shown_ids) = (invitee.clone(), shown_ids.into_iter().collect());
         self.invitations.push(SentInvitation { room: id, inviter, invitee, revision, shown_ids, window_ids });

@@ -34,14 +34,15 @@ enum Omission {
 }
 
 impl Omission {
-    fn get_timeout_s(self) -> f64 {
+    /// `dial_delay_s` extends the timeouts that can depend on a call. `has_dialled_link` is whether the node itself has such a link.
+    fn get_timeout_s(self, dial_delay_s: f64, has_dialled_link: bool) -> f64 {
         match self {
             Self::Silence(_) | Self::EarlierMessage(_) => 0.0,
             Self::HeldMessage(_) => 150.0,
-            Self::SuppliedMessage(_) => 600.0,
-            Self::ReachableMessage(_) | Self::Reconnection(_) => 1800.0,
+            Self::SuppliedMessage(_) => 600.0 + if has_dialled_link { dial_delay_s } else { 0.0 },
+            Self::ReachableMessage(_) | Self::Reconnection(_) => 1800.0 + dial_delay_s,
             // This includes the longest interval between the probes of an idle link.
-            Self::Cut(_) => 3600.0,
+            Self::Cut(_) => 3600.0 + dial_delay_s,
         }
     }
 }
@@ -88,7 +89,8 @@ impl Simulator<'_> {
             omissions.extend(is_denied.then_some((node, Omission::EarlierMessage(id))));
             omissions.extend(self.list_message_omissions(&sample, id, node).map(|omission| (node, omission)));
         }
-        let dial_delay_s = match self.scenario.links.iter().filter(|link| link.dial.is_some()).count() {
+        let dialled_links = Vec::from_iter(self.scenario.links.iter().filter(|link| link.dial.is_some()));
+        let dial_delay_s = match dialled_links.len() {
             0 => 0.0,
             link_count => DIAL_INTERVAL_S + link_count as f64 * DIALLED_REPORT_DELAY_S,
         };
@@ -96,8 +98,8 @@ impl Simulator<'_> {
         for key @ (node, omission) in omissions {
             let start_s = previous_times_s.get(&key).copied().unwrap_or(now_s);
             self.status_checker.start_times_s.insert(key, start_s);
-            let timeout_s = omission.get_timeout_s();
-            if now_s - start_s >= timeout_s + if timeout_s > 0.0 { dial_delay_s } else { 0.0 } {
+            let has_dialled_link = dialled_links.iter().any(|link| link.a == node || link.b == node);
+            if now_s - start_s >= omission.get_timeout_s(dial_delay_s, has_dialled_link) {
                 self.report_false_status(node, format!("omits {omission:?} since t_s={start_s}"));
             }
         }

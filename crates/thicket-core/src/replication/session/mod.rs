@@ -54,6 +54,8 @@ pub struct Session {
     pub last_fragments: Vec<(MessageId, u32, u32)>,
     /// The pulled messages in the last datagram, for tracing.
     pub last_pulled_ids: Vec<MessageId>,
+    /// The second copies in the last datagram, for tracing.
+    pub last_copy_ids: Vec<MessageId>,
     pub open_pulls: OpenPulls,
     /// What [`Self::read_data`] has read for `lazy`.
     pub lazy_items: Vec<LazyItem>,
@@ -79,6 +81,7 @@ impl Session {
             reassembler,
             last_fragments: Vec::new(),
             last_pulled_ids: Vec::new(),
+            last_copy_ids: Vec::new(),
             open_pulls: OpenPulls::default(),
             lazy_items: Vec::new(),
             actions: Vec::new(),

@@ -217,12 +217,17 @@ impl Host {
         }
         let is_healthy = environment.healthy_periods.contains_time(self.now_us);
         let (mut fragments, mut changes, mut pulled_ids) = (Vec::new(), Vec::new(), Vec::new());
+        let mut second_copies = Vec::new();
         let (ids, is_late) = match environment.media.get_medium(arrival.link) {
             Medium::Link(_) => {
                 let late_count = core.count_late_frames(link_id);
                 let ids = core.handle_datagram(now, link_id, &datagram);
                 fragments.extend_from_slice(core.list_last_fragments(link_id));
                 pulled_ids.extend_from_slice(core.list_last_pulled_ids(link_id));
+                second_copies.extend(core.list_last_copy_ids(link_id).iter().filter(|_| is_healthy).map(|&id| {
+                    let is_stored = |sequence| core.get_storage().contents.has_message(MessageId { sequence, ..id });
+                    (id, (0..id.sequence).all(is_stored))
+                }));
                 changes.extend(core.get_storage_mut().inserted_changes.drain(..).filter(|_| is_healthy));
                 let is_late = core.count_late_frames(link_id) > late_count;
                 self.find_dialer(link_id)
@@ -242,6 +247,7 @@ impl Host {
                 overflow_count: 0,
                 changes,
                 pulled_ids,
+                second_copies,
                 blocked_ids: blocked_ids.copied().collect(),
             };
             self.add_observation(Observation::Reception(Box::new(reception)));

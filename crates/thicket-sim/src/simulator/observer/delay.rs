@@ -17,6 +17,17 @@ use crate::latency::count_first_receivers;
 use crate::link_model::Arrival;
 use crate::scenario::{Scenario, convert_us_to_seconds};
 
+/// Selects the bound of an arrival.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ArrivalKind {
+    /// It has the bound of its own hop, even if that is in no tree.
+    Regular,
+    /// The answer to a pull has the bound of the tree's path. Its display can wait for a filtered range on the tree.
+    Pull,
+    /// A second copy that overtakes the tree has that bound too. Its display can wait only if the receiver lacks an earlier message of the log.
+    SecondCopy { has_predecessors: bool },
+}
+
 /// The frames that have carried a message toward a node that does not have it yet.
 #[derive(Default)]
 struct Attempts {
@@ -55,8 +66,8 @@ struct Trace {
 }
 
 impl Trace {
-    /// Returns the bound of the tree's path to the node that has pulled the message with `arrival`, and whose `attempts` those are.
-    /// The pull must not be later than the copy on the tree could have been.
+    /// Returns the bound of the tree's path to the node that gets a pulled message or a second copy with `arrival`, and whose
+    /// `attempts` those are. That arrival must not be later than the copy on the tree could have been.
     fn compute_tree_bound_us(
         &self,
         now_us: u64,
@@ -165,15 +176,14 @@ impl<'a> DelayTracer<'a> {
         attempts.has_loss |= serialization_us.is_none();
     }
 
-    /// `can_show_log` is whether the receiver has its own history, and the records that precede the message. A hop
-    /// `is_on_tree` unless it answers a pull.
+    /// `can_show_log` is whether the receiver has its own history, and the records that precede the message.
     pub(super) fn record_arrival(
         &mut self,
         now_us: u64,
         id: MessageId,
         arrival: &Arrival,
         can_show_log: bool,
-        is_on_tree: bool,
+        kind: ArrivalKind,
         paths: &HealthyPathChecker,
     ) {
         let Some(trace) = self.traces.get_mut(&id) else { return };
@@ -182,7 +192,7 @@ impl<'a> DelayTracer<'a> {
         let (Some(sender), None) = (trace.holders.get(&from), trace.holders.get(&to)) else { return };
         let available_us = trace.sent_us + sender.path_delay_us;
         let delay_us = split_hop_delay(available_us, now_us, &attempts, arrival, &self.link_outages);
-        let bound_us = if is_on_tree {
+        let bound_us = if kind == ArrivalKind::Regular {
             let hop_bound_us =
                 (sender.bound_us < u64::MAX).then(|| paths.compute_hop_bound_us(id, available_us..now_us, arrival));
             hop_bound_us.flatten().map(|hop_bound_us| sender.bound_us + hop_bound_us)
@@ -194,7 +204,10 @@ impl<'a> DelayTracer<'a> {
             hop_delay: Delay::from_us(delay_us),
             path_delay_us: sender.path_delay_us + delay_us.iter().sum::<u64>(),
             bound_us: bound_us.unwrap_or(u64::MAX),
-            ordered_replicas: if is_on_tree { sender.ordered_replicas } else { 0 },
+            ordered_replicas: match kind {
+                ArrivalKind::Regular | ArrivalKind::SecondCopy { has_predecessors: true } => sender.ordered_replicas,
+                ArrivalKind::Pull | ArrivalKind::SecondCopy { has_predecessors: false } => 0,
+            },
             can_show_log,
             is_shown: false,
         };

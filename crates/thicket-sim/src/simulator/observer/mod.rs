@@ -104,6 +104,8 @@ pub(super) struct Reception {
     pub blocked_ids: Vec<MessageId>,
     /// Those that the node has pulled, ahead of their copies on the trees.
     pub pulled_ids: Vec<MessageId>,
+    /// Those that the node has requested as second copies, each with whether it stores all earlier messages of the log.
+    pub second_copies: Vec<(MessageId, bool)>,
 }
 
 pub(super) struct Observer<'a> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use thicket_core::{Event, Federation, MessageId, MessageKind};
 
-use super::delay::DelayTracer;
+use super::delay::{ArrivalKind, DelayTracer};
 use super::healthy_path::HealthyPathChecker;
 use super::{LinkOffer, Observation};
 use crate::history::HistoryEvent;
@@ -20,6 +20,7 @@ pub struct PathObserver<'a> {
     /// Those of the last [`Observation::Reception`].
     blocked_ids: Vec<MessageId>,
     pulled_ids: Vec<MessageId>,
+    second_copies: Vec<(MessageId, bool)>,
     /// An example for each breach of the healthy-path bound that the checker has yet to get.
     pub(super) violations: Vec<String>,
 }
@@ -43,6 +44,7 @@ impl<'a> PathObserver<'a> {
             ),
             blocked_ids: Vec::new(),
             pulled_ids: Vec::new(),
+            second_copies: Vec::new(),
             violations: Vec::new(),
         }
     }
@@ -70,16 +72,21 @@ impl<'a> PathObserver<'a> {
                 }
                 self.blocked_ids.clone_from(&reception.blocked_ids);
                 self.pulled_ids.clone_from(&reception.pulled_ids);
+                self.second_copies.clone_from(&reception.second_copies);
             }
             Observation::Arrival { ref arrival, ref ids, is_late: false } => {
                 for &id in ids {
                     let can_show_log = self.healthy_paths.periods.contains_time(now_us)
                         && !self.healthy_paths.trees.is_stripe(id.log)
                         && !self.blocked_ids.contains(&id);
-                    // A second copy can overtake the tree, like a pulled message. The bound of the tree's path applies to both.
-                    let is_on_tree =
-                        !self.pulled_ids.contains(&id) && self.healthy_paths.trees.is_tree_hop(id, arrival);
-                    self.delays.record_arrival(now_us, id, arrival, can_show_log, is_on_tree, &self.healthy_paths);
+                    let kind = match self.second_copies.iter().find(|&&(copy_id, _)| copy_id == id) {
+                        _ if self.pulled_ids.contains(&id) => ArrivalKind::Pull,
+                        Some(&(_, has_predecessors)) if !self.healthy_paths.trees.is_tree_hop(id, arrival) => {
+                            ArrivalKind::SecondCopy { has_predecessors }
+                        }
+                        _ => ArrivalKind::Regular,
+                    };
+                    self.delays.record_arrival(now_us, id, arrival, can_show_log, kind, &self.healthy_paths);
                 }
             }
             Observation::Trees { node, ref sample } => {
