@@ -47,6 +47,9 @@ They count as refill and do not alert. An empty disk cannot tell them from order
 | A message from each neighbour with when it last heard the old disk | It follows that neighbour's whole log, so it arrives at the end of the refill, hours late on HF. One neighbour's answer is not enough, since it may have been cut off for a week |
 | The same in a record at the start of a session | Timely, and the one to build. It needs records on links and on nets, a time that outlasts the neighbour's restart, and a second pass over the rows that arrived before the last answer |
 
+No record of wire version 8 can replace that one. `Unreachable` has no time, and a survey's time since a neighbour was last heard starts again with the new disk's first frame and is not stored.
+So a fix changes the wire format.
+
 The disk also takes the accounts and topics, and a topic is not alerted for what arrived before it. So the last design by itself would reach only `on_urgent`. A user who sets up a new topic is on the page, which shows those orders as unread.
 
 ## Open

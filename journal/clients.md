@@ -34,7 +34,7 @@ The tests ran at 360 px and asserted that nothing was wider than the screen. Scr
 | Reply, Correct, Withdraw, summaries and checkboxes were 18 to 27 px high | 40 px on touch screens |
 | Android's back gesture closes a dialog, which lost a form's definition or a state's note | Both are stored like answers |
 | Cancel closed a slow upload's dialog, and the photo was still sent | It aborts the request |
-| The page for bundles, which drivers use, was only in English and had the desktop's small controls | It follows `Accept-Language`. Errors that only an operator can correct stay in English |
+| The page for bundles, which drivers use, was only in English and had the desktop's small controls | It follows `Accept-Language`. Errors are translated too. An offset or a system error follows in English, for the operator |
 
 ## Previews
 

@@ -76,7 +76,6 @@ also spends after a lost disk. An export during that time decodes the rest itsel
 ## Open
 
 - A returning collector lacks the notes of the states that were set meanwhile.
-- The page's editor gives the server's reason for refusing a definition in English.
 - Each new record or state makes the next page read all records of the form: 0.27 s at 32,000.
 - Answers expire with other messages, after 90 days by default. A camp that becomes a collector gets only later answers; origins could resend their current ones.
 - A collector's name is not checked against the accounts, even at the poster's own camp. A server that is catching up says of an unknown form only that it does not have it.

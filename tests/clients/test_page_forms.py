@@ -195,6 +195,37 @@ async def test_totals_say_when_they_are_outdated_and_ignore_a_late_reply(coordin
     await expect(page.locator("#totals-dialog .error")).to_have_count(0)
 
 
+async def test_editor_translates_the_cause_of_a_refusal(coordinator, open_page):
+    post_template(coordinator, "daily-count")
+    page = await open_page(coordinator, **PHONE, locale="es")
+    await open_room(page, "reports")
+    for selector in ["#show-details", "#manage-forms", "#new-form", "#templates button >> nth=0"]:
+        await page.locator(selector).click()
+    count_field = {"name": "tents", "type": "count"}
+    large_fields = [{"name": f"field_{index}", "type": "count", "label": "x" * 200} for index in range(50)]
+    for change, expected in [
+        ({"title": "ñ" * 101}, "ñ» debe ocupar de 1 a 200 bytes"),
+        ({"title": "a\tb"}, "b» contiene una tabulación"),
+        ({"fields": []}, "de 1 a 64 campos"),
+        ({"fields": [count_field, {"name": "road", "type": "choice"}]}, "El campo 2 debe tener de 2 a 64 opciones"),
+        ({"states": ["open"]}, "de 2 a 64 estados"),
+        ({"collectors": [f"user{index}" for index in range(33)]}, "32 usuarios, de hasta 7 campamentos"),
+        ({"collectors": ["@hq"]}, "«@hq» no es una dirección válida"),
+        ({"period_hours": 24, "exempt_camps": ["sur"]}, "«sur» no está en esta sala"),
+        ({"period_hours": 24, "utc_offset": "Lima"}, "«Lima» no es válida"),
+        ({"period_hours": 24, "utc_offset": "+15"}, "«+15:00» no es válida"),
+        ({"fields": large_fields}, "bytes, pero el límite es 8000"),
+        ({"name": "daily-count"}, "daily-count ya tiene otro periodo"),
+        # The editor cannot produce this definition, so the cause has no translation.
+        ({"period_hours": 5}, "period_hours is 5"),
+    ]:
+        body = {"name": "stock", "fields": [count_field], **change}
+        await page.route("**/v1/rooms/*/forms", lambda route, _, body=body: route.continue_(post_data=body), times=1)
+        await page.locator("#post-form").click()
+        await expect(page.locator("#refusal")).to_contain_text(expected)
+        assert not await page.evaluate(HAS_OVERFLOW)
+
+
 async def test_administrator_defines_changes_and_closes_a_form(coordinator, colleagues, open_page, open_matrix_client):
     page = await open_page(coordinator, **PHONE, locale="fr")
     await open_room(page, "reports")
@@ -211,7 +242,7 @@ async def test_administrator_defines_changes_and_closes_a_form(coordinator, coll
         await page.locator("#form-fields [data-key=fr]").nth(index).fill(label)
     await page.locator("[data-key=collectors]").fill("amina@sud")
     await page.locator("#post-form").click()
-    await expect(page.locator("#refusal")).to_contain_text('the camp "sud"')
+    await expect(page.locator("#refusal")).to_have_text("Le camp « sud » ne fait pas partie de ce salon.")
     await page.locator("[data-key=collectors]").fill("amina@hq")
     assert not await page.evaluate(HAS_OVERFLOW)
     await page.route("**/v1/rooms/*/forms", drop_response, times=1)

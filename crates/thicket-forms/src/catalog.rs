@@ -7,7 +7,8 @@ use thicket_core::directory::UserId;
 use thicket_core::{Message, MessageId, RoomId, ServerId};
 
 use crate::answer::{Answer, Key, VERSION_BITS};
-use crate::definition::{Definition, Field, FormError, Isolation, Version, ensure};
+use crate::definition::{Definition, Field, Isolation, Version};
+use crate::error::{FormError, Refusal, ensure};
 use crate::order::{Arrival, Change, CompareSendOrder, list_heads, sort_changes};
 
 /// A version and its message.
@@ -212,13 +213,15 @@ impl Catalog {
                 format!("period_hours {} and utc_offset {}", schedule.period_hours, schedule.format_offset())
             });
             ensure!(
-                form.get_definition().schedule == definition.schedule,
+                form.get_definition().schedule == definition.schedule => Refusal::ChangedSchedule { name: name.to_owned() },
                 "form {name:?} has {description}, which cannot change; give the new form another name"
             );
         }
         let mut numbers = (0..1 << VERSION_BITS).map(|offset| random_bits.wrapping_add(offset) % (1 << VERSION_BITS));
         let number = numbers.find(|number| !self.number_counts.contains_key(number));
-        let number = number.ok_or_else(|| FormError("every version number is in use".to_owned()))?;
+        let number = number.ok_or_else(|| {
+            FormError::new("every version number is in use".to_owned()).with_refusal(Refusal::NoVersionNumber)
+        })?;
         let version = Version::new(form.map_or(name, |form| &form.posted_name), definition);
         let predecessors = self.heads.get(&(room, version.name.clone())).cloned().unwrap_or_default();
         let schedule = form.map_or(version.schedule, |form| form.get_definition().schedule);

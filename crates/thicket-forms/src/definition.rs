@@ -7,6 +7,7 @@ use thicket_core::directory::UserId;
 use thicket_core::{MAX_FORM_ANSWER_RECIPIENTS, MAX_FORM_BYTES, Payload, ServerId};
 
 use crate::answer::VERSION_BITS;
+use crate::error::{FormError, Refusal, ensure};
 use crate::order::MAX_PREDECESSOR_COUNT;
 use crate::schedule::Schedule;
 
@@ -20,20 +21,6 @@ const MAX_LABEL_BYTES: usize = 200;
 const MAX_LANGUAGE_BYTES: usize = 12;
 /// The language of a label that names none.
 pub(crate) const UNDETERMINED_LANGUAGE: &str = "und";
-
-/// Why a definition, or a period, is refused.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct FormError(pub String);
-
-macro_rules! ensure {
-    ($condition:expr, $($message:tt)*) => {
-        if !$condition {
-            return Err($crate::FormError(format!($($message)*)));
-        }
-    };
-}
-pub(crate) use ensure;
 
 /// A text by language tag.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,10 +52,13 @@ impl Label {
             ensure!(is_tag, "{path} has the language {language:?}, but a language is a tag such as en or pt-br");
             let byte_count = text.len();
             ensure!(
-                (1..=MAX_LABEL_BYTES).contains(&byte_count),
+                (1..=MAX_LABEL_BYTES).contains(&byte_count) => Refusal::LabelLength { text: text.clone(), limit: MAX_LABEL_BYTES },
                 "{path} has {byte_count} bytes in the language {language}, but must have 1 to {MAX_LABEL_BYTES}"
             );
-            ensure!(!text.contains(char::is_control), "{path} is {text:?}, but must be one line");
+            ensure!(
+                !text.contains(char::is_control) => Refusal::ControlCharacter { text: text.clone() },
+                "{path} is {text:?}, but must be one line"
+            );
         }
         Ok(())
     }
@@ -132,10 +122,11 @@ fn validate_names<'a>(path: &str, names: impl IntoIterator<Item = &'a String>) -
     Ok(())
 }
 
-fn validate_choices(path: &str, choices: &[Choice]) -> Result<(), FormError> {
+/// `count_refusal` applies if there are too few or too many `choices`.
+fn validate_choices(path: &str, choices: &[Choice], count_refusal: Refusal) -> Result<(), FormError> {
     let count = choices.len();
     ensure!(
-        (2..=MAX_CHOICE_COUNT).contains(&count),
+        (2..=MAX_CHOICE_COUNT).contains(&count) => count_refusal,
         "{path} has {count} entries, but must have 2 to {MAX_CHOICE_COUNT}"
     );
     validate_names(path, choices.iter().map(|choice| &choice.name))?;
@@ -152,19 +143,23 @@ impl Definition {
         self.schedule.as_ref().map(Schedule::validate).transpose()?;
         let (user_count, server_count) = (self.collectors.len(), self.list_collector_servers().len());
         ensure!(
-            (1..=MAX_COLLECTOR_COUNT).contains(&user_count) && server_count <= MAX_COLLECTOR_SERVER_COUNT,
+            (1..=MAX_COLLECTOR_COUNT).contains(&user_count) && server_count <= MAX_COLLECTOR_SERVER_COUNT
+                => Refusal::CollectorCount { user_limit: MAX_COLLECTOR_COUNT, camp_limit: MAX_COLLECTOR_SERVER_COUNT },
             "collectors has {user_count} users at {server_count} camps, but must have 1 to {MAX_COLLECTOR_COUNT} at up to {MAX_COLLECTOR_SERVER_COUNT}"
         );
         let count = self.fields.len();
         ensure!(
-            (1..=MAX_FIELD_COUNT).contains(&count),
+            (1..=MAX_FIELD_COUNT).contains(&count) => Refusal::FieldCount { limit: MAX_FIELD_COUNT },
             "fields has {count} entries, but must have 1 to {MAX_FIELD_COUNT}"
         );
         validate_names("fields", self.fields.iter().map(|field| &field.name))?;
-        for Field { name, kind, label, choices, .. } in &self.fields {
+        for (field_number, Field { name, kind, label, choices, .. }) in (1..).zip(&self.fields) {
             label.validate(&format!("the label of field {name:?}"))?;
             match kind {
-                FieldKind::Choice => validate_choices(&format!("choices of field {name:?}"), choices)?,
+                FieldKind::Choice => {
+                    let count_refusal = Refusal::ChoiceCount { field_number, limit: MAX_CHOICE_COUNT };
+                    validate_choices(&format!("choices of field {name:?}"), choices, count_refusal)?
+                }
                 _ => ensure!(choices.is_empty(), "field {name:?} has choices, but its type is not \"choice\""),
             }
         }
@@ -173,7 +168,8 @@ impl Definition {
         } else {
             ensure!(self.exempt_servers.is_empty(), "exempt_camps is only for a form with period_hours");
         }
-        if self.states.is_empty() { Ok(()) } else { validate_choices("states", &self.states) }
+        let count_refusal = Refusal::StateCount { limit: MAX_CHOICE_COUNT };
+        if self.states.is_empty() { Ok(()) } else { validate_choices("states", &self.states, count_refusal) }
     }
 }
 
@@ -225,7 +221,7 @@ impl Version {
         let bytes = postcard::to_stdvec(self).expect("postcard serializes a version");
         let byte_count = bytes.len();
         ensure!(
-            byte_count <= MAX_FORM_BYTES,
+            byte_count <= MAX_FORM_BYTES => Refusal::FormSize { bytes: byte_count, limit: MAX_FORM_BYTES },
             "the form has {byte_count} bytes with its labels, but the limit is {MAX_FORM_BYTES}"
         );
         Ok(bytes.into())

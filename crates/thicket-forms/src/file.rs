@@ -6,9 +6,8 @@ use serde::{Deserialize, Serialize};
 use thicket_core::ServerId;
 use thicket_core::directory::{UserId, normalize_user_name};
 
-use crate::definition::{
-    Choice, Definition, Field, FieldKind, FormError, Label, UNDETERMINED_LANGUAGE, Version, ensure,
-};
+use crate::definition::{Choice, Definition, Field, FieldKind, Label, UNDETERMINED_LANGUAGE, Version};
+use crate::error::{FormError, Refusal, ensure};
 use crate::schedule::Schedule;
 
 pub const MAX_FILE_BYTES: usize = 48 * 1024;
@@ -109,7 +108,7 @@ impl FormFile {
     pub fn parse_toml(text: &str) -> Result<Self, FormError> {
         let byte_count = text.len();
         ensure!(byte_count <= MAX_FILE_BYTES, "the file has {byte_count} bytes, but the limit is {MAX_FILE_BYTES}");
-        toml::from_str(text).map_err(|error| FormError(error.to_string().trim_end().to_owned()))
+        toml::from_str(text).map_err(|error| FormError::new(error.to_string().trim_end().to_owned()))
     }
 
     /// Checks all that needs no server, and returns the file with each label as a table and each default value.
@@ -150,16 +149,20 @@ impl FormFile {
         find_server: impl Fn(&str) -> Option<ServerId>,
     ) -> Result<Definition, FormError> {
         let resolve_camp = |key: &str, camp: &str| {
-            find_server(&camp.trim().to_lowercase())
-                .ok_or_else(|| FormError(format!("{key} names the camp {camp:?}, which is not in the form's room")))
+            find_server(&camp.trim().to_lowercase()).ok_or_else(|| {
+                FormError::new(format!("{key} names the camp {camp:?}, which is not in the form's room"))
+                    .with_refusal(Refusal::UnknownCamp { camp: camp.to_owned() })
+            })
         };
         let resolve_collector = |address: &String| {
             let (name, server) = match address.split_once('@') {
                 Some((name, camp)) => (name, resolve_camp("collectors", camp)?),
                 None => (&**address, author.server),
             };
-            let name = normalize_user_name(name.trim())
-                .map_err(|error| FormError(format!("collectors has {address:?}, which is not USER@CAMP: {error}")))?;
+            let name = normalize_user_name(name.trim()).map_err(|error| {
+                FormError::new(format!("collectors has {address:?}, which is not USER@CAMP: {error}"))
+                    .with_refusal(Refusal::InvalidCollector { address: address.clone() })
+            })?;
             Ok(UserId { server, name: name.into() })
         };
         let build_field = |FieldEntry { name, kind, label, required, choices }| {

@@ -9,6 +9,7 @@
 mod answer;
 mod catalog;
 mod definition;
+mod error;
 mod file;
 pub mod fuzzing;
 mod numbers;
@@ -22,7 +23,8 @@ mod values;
 
 pub use answer::{Answer, Body, KEY_BYTES, Key, StateChange, Value};
 pub use catalog::{Catalog, Column, Form, StoredVersion};
-pub use definition::{Choice, Definition, Field, FieldKind, FormError, Isolation, Label, Version};
+pub use definition::{Choice, Definition, Field, FieldKind, Isolation, Label, Version};
+pub use error::{FormError, Refusal};
 pub use file::{FormFile, MAX_FILE_BYTES, TEMPLATES};
 pub use numbers::Position;
 pub use order::{Arrival, CompareSendOrder};

@@ -5,7 +5,7 @@ use jiff::civil::{self, DateTime};
 use serde::{Deserialize, Serialize};
 
 use crate::answer::PERIOD_BITS;
-use crate::definition::{FormError, ensure};
+use crate::error::{FormError, Refusal, ensure};
 use crate::numbers::normalize_digits;
 
 const FIRST_PERIOD_START: DateTime = civil::datetime(1969, 12, 29, 0, 0, 0, 0);
@@ -32,8 +32,10 @@ impl Schedule {
             let minutes = minutes.parse::<u8>().ok().filter(|&value| value < 60 && minutes.len() == 2)?;
             Some(sign * (60 * i16::from(hours) + i16::from(minutes)))
         };
-        let utc_offset_minutes = parse_offset()
-            .ok_or_else(|| FormError(format!("utc_offset is {utc_offset:?}, but must have the form \"-05:00\"")))?;
+        let utc_offset_minutes = parse_offset().ok_or_else(|| {
+            FormError::new(format!("utc_offset is {utc_offset:?}, but must have the form \"-05:00\""))
+                .with_refusal(Refusal::InvalidOffset { offset: utc_offset.to_owned() })
+        })?;
         Ok(Self { period_hours, utc_offset_minutes })
     }
 
@@ -44,7 +46,7 @@ impl Schedule {
             "period_hours is {hours}, but must be 1, 2, 3, 4, 6, 8, 12, 24 or {HOURS_PER_WEEK}"
         );
         ensure!(
-            self.utc_offset_minutes.unsigned_abs() <= MAX_OFFSET_MINUTES,
+            self.utc_offset_minutes.unsigned_abs() <= MAX_OFFSET_MINUTES => Refusal::InvalidOffset { offset: self.format_offset() },
             "utc_offset is {}, but must be between -14:00 and +14:00",
             self.format_offset()
         );
@@ -82,7 +84,7 @@ impl Schedule {
         let period =
             time.map(|time| time.duration_since(FIRST_PERIOD_START).as_mins().div_euclid(self.get_length_minutes()));
         period.filter(|period| (0..1 << PERIOD_BITS).contains(period)).map(|period| period as u32).ok_or_else(|| {
-            FormError(format!(
+            FormError::new(format!(
                 "period is {text:?}, but must be a local date or time such as 2027-01-10 or 2027-01-10T06:00"
             ))
         })

@@ -220,7 +220,7 @@ fn next_version_is_planned_only_if_it_keeps_the_schedule() {
     let closing = catalog.plan_version(key, None, 7, CONNECTED).unwrap();
     assert_eq!((closing.number, closing.predecessors), (8, vec![7]));
     let error = catalog.plan_version(key, parse_definition(&STOCK.replace("24", "12")).ok(), 7, CONNECTED).unwrap_err();
-    assert!(error.0.contains("cannot change"), "{error}");
+    assert!(error.message.contains("cannot change"), "{error}");
 }
 
 #[test]
@@ -383,7 +383,7 @@ fn invalid_files_are_refused_with_their_cause() {
         ("\"Water (litres)\"", "5", "expected a text"),
     ] {
         let error = parse_definition(&STOCK.replace(old, new)).unwrap_err();
-        assert!(error.0.contains(expected), "{new:?} gives {error}");
+        assert!(error.message.contains(expected), "{new:?} gives {error}");
     }
 }
 

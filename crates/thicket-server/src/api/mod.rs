@@ -137,11 +137,15 @@ struct ErrorBody {
     /// The field of a form whose value is refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     field: Option<String>,
+    /// Why a form's definition is refused: a `code`, such as `unknown_camp`, and its parameters.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    refusal: Option<thicket_forms::Refusal>,
 }
 
 fn format_error(error: &Error) -> ErrorBody {
     let code = match error {
-        Error::Invalid(_) | Error::InvalidField { .. } => "invalid_request",
+        Error::Invalid(_) | Error::InvalidForm(_) | Error::InvalidField { .. } => "invalid_request",
         Error::TooLarge(_) => "too_large",
         Error::MissingToken | Error::UnknownToken => "unauthorized",
         Error::IncorrectPassword | Error::Forbidden(_) => "forbidden",
@@ -159,7 +163,15 @@ fn format_error(error: &Error) -> ErrorBody {
         _ => None,
     };
     let field = if let Error::InvalidField { field, .. } = error { Some(field.clone()) } else { None };
-    ErrorBody { error: code, message: error.to_string(), reason, retry_after_s: error.get_retry_after_s(), field }
+    let refusal = if let Error::InvalidForm(error) = error { error.refusal.clone() } else { None };
+    ErrorBody {
+        error: code,
+        message: error.to_string(),
+        reason,
+        retry_after_s: error.get_retry_after_s(),
+        field,
+        refusal,
+    }
 }
 
 #[derive(Deserialize, IntoParams)]

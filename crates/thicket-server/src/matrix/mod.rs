@@ -74,7 +74,9 @@ fn describe_unsupported(method: Method, uri: OriginalUri) -> Json<Value> {
 
 fn format_error(error: &Error) -> Value {
     let code = match error {
-        Error::Invalid(_) | Error::InvalidField { .. } | Error::StaleCursor(_) => "M_INVALID_PARAM",
+        Error::Invalid(_) | Error::InvalidForm(_) | Error::InvalidField { .. } | Error::StaleCursor(_) => {
+            "M_INVALID_PARAM"
+        }
         Error::TooLarge(_) => "M_TOO_LARGE",
         Error::MissingToken => "M_MISSING_TOKEN",
         Error::UnknownToken => "M_UNKNOWN_TOKEN",

@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use thicket_core::directory::RoomError;
 use thicket_core::{BusyReason, SendError, StorageError};
+use thicket_forms::FormError;
 use thicket_store::timeline::Cursor;
 
 use crate::clock::Clock;
@@ -16,6 +17,8 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error("{0}")]
     Invalid(String),
+    #[error("{0}")]
+    InvalidForm(FormError),
     /// A value of a form's answer.
     #[error("{message}")]
     InvalidField { field: String, message: String },
@@ -67,7 +70,7 @@ impl Error {
 
     pub fn get_status_code(&self) -> StatusCode {
         match self {
-            Self::Invalid(_) | Self::InvalidField { .. } => StatusCode::BAD_REQUEST,
+            Self::Invalid(_) | Self::InvalidForm(_) | Self::InvalidField { .. } => StatusCode::BAD_REQUEST,
             Self::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
             Self::MissingToken | Self::UnknownToken => StatusCode::UNAUTHORIZED,
             Self::IncorrectPassword | Self::Forbidden(_) => StatusCode::FORBIDDEN,

@@ -104,6 +104,30 @@ async fn invalid_file_gets_an_error_and_changes_nothing() {
 }
 
 #[tokio::test]
+async fn errors_are_in_the_language_of_the_request() {
+    let [deployment, other_keys, other_roster] =
+        [FEDERATION, FEDERATION, &FEDERATION.replace("south", "west")].map(Deployment::new);
+    let [hq, north] = [deployment.start_server("hq").await, deployment.start_server("north").await];
+    let url = format!("http://{}/bundle", find_operator_address(&north.get_context().config).unwrap());
+    let client = reqwest::Client::builder().no_proxy().timeout(TIMEOUT).build().unwrap();
+    let fetch_error = async |request: reqwest::RequestBuilder, language: &str| {
+        request.header("Accept-Language", language).send().await.unwrap().text().await.unwrap()
+    };
+    for (exporter, language, expected) in
+        [(&other_keys, "fr", "ne peut pas être déchiffré"), (&other_roster, "es", "de otra federación")]
+    {
+        let bundle = export_bundle(&exporter.start_server("hq").await, "north").await;
+        assert_contains(fetch_error(client.put(&url).body(bundle), language).await, &[expected]);
+    }
+    assert_contains(fetch_error(client.get(format!("{url}?for=north")), "ar").await, &["يجب أن يكون المستلم"]);
+    send_text(&hq, "first").await.unwrap();
+    let bundle = export_bundle(&hq, "north").await;
+    inject_faults(&north, InjectedFaults { disk_full: true, ..InjectedFaults::default() }).await;
+    assert_contains(fetch_error(client.put(&url).body(bundle), "fr").await, &["Le transfert s’est arrêté"]);
+    inject_faults(&north, InjectedFaults::default()).await;
+}
+
+#[tokio::test]
 async fn bundle_of_a_retired_camp_is_refused() {
     let deployment = Deployment::new(FEDERATION);
     let [hq, north] = [deployment.start_server("hq").await, deployment.start_server("north").await];

@@ -109,22 +109,36 @@ async fn get_page(State(Bundles { context, .. }): State<Bundles>, headers: Heade
     ([(header::CONTENT_SECURITY_POLICY, PAGE_POLICY)], Html(page.into_string()))
 }
 
-/// Translates the errors that a driver can correct. The others are for the operator.
+/// Returns the explanation of `error` in `language`. An offset or a system error follows in English, for the operator.
 fn describe_error(context: &ServerContext, language: &str, error: &anyhow::Error) -> (StatusCode, String) {
     use BundleError::*;
-    let (status, text) = match error.downcast_ref() {
+    let translate = |key, parameters: &[(&str, &str)]| format_text(language, key, parameters);
+    let translate_with_details = |key| format!("{}\n{error:#}", translate(key, &[]));
+    let text = match error.downcast_ref() {
         Some(&Misaddressed(recipient)) => {
             let recipient = context.node.get_roster().get_server_name(recipient);
-            let parameters = [("recipient", &*recipient), ("camp", &context.config.name)];
-            (StatusCode::BAD_REQUEST, format_text(language, "bundle.misaddressed", &parameters))
+            translate("bundle.misaddressed", &[("recipient", &recipient), ("camp", &context.config.name)])
         }
-        Some(NotBundle) => (StatusCode::BAD_REQUEST, format_text(language, "bundle.not_bundle", &[])),
-        Some(Truncated(_) | Altered(_) | TrailingData(_)) => {
-            (StatusCode::BAD_REQUEST, format!("{}\n{error}", format_text(language, "bundle.damaged", &[])))
+        Some(Version { actual, expected }) => {
+            translate("bundle.other_version", &[("actual", &actual.to_string()), ("expected", &expected.to_string())])
         }
-        Some(Oversized) => (StatusCode::PAYLOAD_TOO_LARGE, error.to_string()),
-        Some(Io(_) | Storage(_)) | None => (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}")),
-        Some(_) => (StatusCode::BAD_REQUEST, error.to_string()),
+        Some(Federation { actual, expected }) => {
+            let (actual, expected) = (format!("{actual:08x}"), format!("{expected:08x}"));
+            translate("bundle.other_federation", &[("actual", &actual), ("expected", &expected)])
+        }
+        Some(NotBundle) => translate("bundle.not_bundle", &[]),
+        Some(Undecryptable) => translate("bundle.undecryptable", &[]),
+        Some(UnknownExporter) => translate("bundle.unknown_exporter", &[]),
+        Some(InvalidRecipient) => translate("bundle.invalid_recipient", &[]),
+        Some(Oversized) => translate("bundle.oversized", &[("limit", &MAX_BUNDLE_BYTES.to_string())]),
+        Some(Truncated(_) | Altered(_) | TrailingData(_)) => translate_with_details("bundle.damaged"),
+        Some(InvalidRecord(_)) => translate_with_details("bundle.invalid_record"),
+        Some(MissingHeader | Io(_) | Storage(_)) | None => translate_with_details("bundle.stopped"),
+    };
+    let status = match error.downcast_ref() {
+        Some(Oversized) => StatusCode::PAYLOAD_TOO_LARGE,
+        Some(MissingHeader | Io(_) | Storage(_)) | None => StatusCode::SERVICE_UNAVAILABLE,
+        Some(_) => StatusCode::BAD_REQUEST,
     };
     (status, text + "\n")
 }

@@ -106,8 +106,8 @@ impl FormAccess {
 }
 
 impl From<FormError> for Error {
-    fn from(FormError(message): FormError) -> Self {
-        Self::Invalid(message).with_reason("invalid_form")
+    fn from(error: FormError) -> Self {
+        Self::InvalidForm(error).with_reason("invalid_form")
     }
 }
 

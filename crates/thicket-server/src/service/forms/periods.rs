@@ -24,7 +24,7 @@ impl Forms {
     pub(super) fn parse_period(&self, schedule: Schedule, text: &str) -> Result<u32> {
         match text {
             "current" => Ok(schedule.get_period(self.get_minute())),
-            _ => schedule.parse_period(text).map_err(|error| Error::Invalid(error.0)),
+            _ => schedule.parse_period(text).map_err(|error| Error::Invalid(error.message)),
         }
     }
 

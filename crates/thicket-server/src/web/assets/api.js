@@ -17,13 +17,17 @@ const readControllers = new Set();
 
 /** Its message is in the user's language. The server's own message is for programmers, and is kept as the cause. */
 export class ApiError extends Error {
-  /** @param {{error: string, reason?: string, message?: string, retry_after_s?: number, field?: string}} body */
+  /**
+   * @param {{error: string, reason?: string, message?: string, retry_after_s?: number, field?: string,
+   *   refusal?: Record<string, string | number>}} body
+   */
   constructor(body) {
     const key = [`error.${body.reason}`, `error.${body.error}`].find(hasString) ?? "error.unavailable";
     super(getText(key, { seconds: body.retry_after_s ?? 0 }), { cause: body.message });
     this.code = body.error;
     this.reason = body.reason;
     this.field = body.field;
+    this.refusal = body.refusal;
   }
 }
 

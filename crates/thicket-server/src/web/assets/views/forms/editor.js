@@ -4,7 +4,7 @@ import { ApiError, callApi, getRoomPath } from "../../api.js";
 import { html, keyed, nothing, repeat } from "../../libraries.js";
 import { listForms, loadForms, selectLabel, StoredInput } from "../../model/forms.js";
 import { formatAddress, isActionRunning, requestRender, store } from "../../model/store.js";
-import { getText, language, LANGUAGE_NAMES } from "../../strings.js";
+import { getText, hasString, language, LANGUAGE_NAMES } from "../../strings.js";
 import { handleSubmit, renderError } from "../common.js";
 import { createDialog, LiveReply, renderDraftNotice, renderHeading, renderLabel } from "./common.js";
 
@@ -251,6 +251,17 @@ function createField() {
 }
 
 /**
+ * Says which value the server has refused. A cause without a string gets the server's English message.
+ * @param {ApiError} error
+ */
+function renderRefusal({ refusal, cause }) {
+  const key = `refusal.${refusal?.code}`;
+  return hasString(key)
+    ? html`<p id="refusal" class="muted">${getText(key, refusal)}</p>`
+    : html`<p id="refusal" class="muted" dir="ltr" lang="en">${cause}</p>`;
+}
+
+/**
  * @param {Room} room
  * @param {Form | undefined} form The one to change.
  * @param {() => void} handleDone
@@ -265,7 +276,8 @@ export function openEditorDialog(room, form, handleDone) {
   let editor = restored
     ? Object.assign(new FormEditor(restored.definition, !form), restored)
     : form && new FormEditor(form, false);
-  let refusal = "";
+  /** @type {unknown} */
+  let refusal = nothing;
   const discardDraft = () => {
     editor?.takeChange();
     draft.remove();
@@ -275,14 +287,13 @@ export function openEditorDialog(room, form, handleDone) {
 
   /** @param {FormEditor} current */
   async function postForm(current) {
-    refusal = "";
+    refusal = nothing;
     const request = current.buildRequest(room);
     draft.save(current.getDraft());
     try {
       await callApi("POST", `${getRoomPath(room.room)}/forms`, request, { "Accept-Language": language });
     } catch (error) {
-      // Only the server's own message says which value it refuses.
-      if (error instanceof ApiError && error.reason === "invalid_form") refusal = String(error.cause);
+      if (error instanceof ApiError && error.reason === "invalid_form") refusal = renderRefusal(error);
       throw error;
     }
     draft.remove();
@@ -301,8 +312,7 @@ export function openEditorDialog(room, form, handleDone) {
       @click=${saveDraft}
     >
       ${restored ? renderDraftNotice("editor.draft", discardDraft) : nothing} ${current.renderFields()}
-      ${renderError(dialog.actionName)}
-      ${refusal ? html`<p id="refusal" class="muted" dir="ltr" lang="en">${refusal}</p>` : nothing}
+      ${renderError(dialog.actionName)} ${refusal}
       <footer>
         <button id="post-form" class="primary" ?disabled=${isActionRunning(dialog.actionName)}>
           ${getText("editor.submit")}
