@@ -95,6 +95,9 @@ pub const FALSE_ALARM_PROBABILITY: f64 = 1e-7;
 pub const MIN_ASSUMED_LOSS: f64 = 0.04;
 pub const MAX_ASSUMED_LOSS: f64 = 0.5;
 pub const MAX_SERIES_LENGTH: f64 = 16.0;
+/// That limit hastens a verdict, but a very lossy link then fails by chance. After this long without a frame, the verdict is late anyway.
+pub const IDLE_SERIES_SILENCE_S: f64 = 60.0;
+pub const MAX_IDLE_SERIES_LENGTH: f64 = 40.0;
 /// A half-duplex link is a radio, so a series of requests is spread over this time in order to outlast a fade.
 pub const FADE_TIMEOUT_S: f64 = 50.0;
 /// The longest time for which a frame is assumed to wait in the receive queue of a shared modem.

@@ -149,7 +149,9 @@ impl Liveness {
         self.keep_alive_random = random;
         let series = self.series.get_or_insert_with(|| {
             let failure_probability = 1.0 - (1.0 - path.get_loss().clamp(MIN_ASSUMED_LOSS, MAX_ASSUMED_LOSS)).powi(2);
-            let length = FALSE_ALARM_PROBABILITY.log(failure_probability).min(MAX_SERIES_LENGTH).ceil() as u32;
+            let is_idle = ends_at.get_seconds_since(self.last_received_at) >= IDLE_SERIES_SILENCE_S;
+            let max_length = if is_idle { MAX_IDLE_SERIES_LENGTH } else { MAX_SERIES_LENGTH };
+            let length = FALSE_ALARM_PROBABILITY.log(failure_probability).min(max_length).ceil() as u32;
             Series {
                 requested_frame: number,
                 request_count: 0,

@@ -230,3 +230,16 @@ fn broadband_link_sends_over_96_frames_a_round_trip_in_one_direction_or_both() {
         assert_one_session(&pair);
     }
 }
+
+#[test]
+fn idle_link_that_loses_40_percent_of_its_frames_stays_responsive_for_half_a_year() {
+    let mut pair = Pair::connect(make_config(2000.0, 0));
+    pair.loss = 0.4;
+    // The loss is measured first.
+    pair.ends.iter_mut().for_each(|end| end.interval_s = 5.0);
+    pair.run_for(1800.0);
+    pair.drain_messages();
+    pair.ends.iter_mut().for_each(|end| end.unresponsive_at = None);
+    pair.run_for(180.0 * 86_400.0);
+    assert_eq!(pair.ends.each_ref().map(|end| end.unresponsive_at), [None; 2]);
+}
