@@ -147,7 +147,8 @@ pub async fn request_operator(server: &Server, host: &str, request_line: &str, b
 }
 
 pub fn has_bytes_on_disk(server: &Server, bytes: &[u8]) -> bool {
-    let entries = std::fs::read_dir(&server.get_context().config.data_directory).unwrap();
+    // A checkpoint can move the bytes from the log to a file that the first pass has read already.
+    let entries = (0..2).flat_map(|_| std::fs::read_dir(&server.get_context().config.data_directory).unwrap());
     let mut files = entries.filter_map(|entry| std::fs::read(entry.unwrap().path()).ok());
     files.any(|contents| contents.windows(bytes.len()).any(|window| window == bytes))
 }
