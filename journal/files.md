@@ -53,8 +53,10 @@ scratch program and kept `zune-jpeg`. One photo is decoded at a time.
 
 ## Independent testing
 
-- The status said that closing a camp loses nothing while it had the only copy of a file. It now counts the files that no neighbour has fetched, and those whose last fetcher is unreachable, is retired or has
-  lost its disk. Requiring two holders was rejected, since a camp with one neighbour never learns of a second.
+- The status said that closing a camp loses nothing while it had the only copy of a file. Counting only the files without one reachable holder was not enough: closing the camp
+  and destroying that holder lost the file. A file now needs two holders, like a message, each with its own time for the comparison with its disk losses. Fetches over a net are not counted, since the
+  demand ends when the last chunk is queued. The cost: a camp with one link, or only a net, counts its files until they expire. Exempting a room's only other camp would break the promise, as it did for messages.
+  Open: the origin cannot tell a reader from a relay, whose cache may evict the file. Both limits need a record that reports kept copies to the origin.
 - Four stalled uploads held all permits. Small files need none now, and a body may stall for 15 s.
 - Search missed a file's name unless it stood in for the caption, and a Matrix edit of a caption dropped the notice of its file. Both now take the name from the file's own message.
 - A retry after a disk loss is saved again, unlike a text. That is deliberate: refusing it as a duplicate would leave a message whose file is gone.

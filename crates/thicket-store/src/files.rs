@@ -1,6 +1,8 @@
 //! The chunks of files. [`Storage`](thicket_core::Storage) describes the functions that it has too.
 
-use rusqlite::{Connection, Result, Row, params};
+use std::collections::BTreeMap;
+
+use rusqlite::{Connection, Result, params};
 use thicket_core::{CHUNK_OVERHEAD_BYTES, FileId, MessageId, ServerId, StoredChunk};
 
 use crate::rows::encode_log;
@@ -14,7 +16,12 @@ fn encode_file(file: FileId) -> (i64, u32, u32, [u8; 12]) {
 }
 
 pub(crate) fn put_chunk(connection: &Connection, file: FileId, chunk: &StoredChunk) -> Result<()> {
-    let sql = "REPLACE INTO file_chunks VALUES (?, ?, ?, ?, ?, ?, ?, (SELECT coalesce(max(id), 0) FROM messages), ?)";
+    let sql = "WITH newest AS (SELECT coalesce(max(id), 0) AS id FROM messages)
+               INSERT INTO file_chunks
+               SELECT ?1, ?2, ?3, ?4, ?5, ?6, ?7, iif(?7 NOT NULL, json_object(CAST(?7 AS TEXT), id), NULL), id, ?8
+               FROM newest WHERE true
+               ON CONFLICT DO UPDATE SET is_cached = ?6, holder = ?7, last_message = excluded.last_message, bytes = ?8,
+                   holders = json_patch(coalesce(holders, '{}'), excluded.holders)";
     let (log, sequence, file_bytes, hash) = encode_file(file);
     let parameters = params![
         log,
@@ -69,21 +76,28 @@ pub(crate) fn trim_cache(connection: &Connection, max_bytes: u64) -> Result<()> 
     Ok(())
 }
 
-/// Counts the files of this server's users of which no other copy is known: their holder fails `is_available`, or has reported a
-/// lost disk since it fetched them.
-pub fn count_unfetched_files(connection: &Connection, is_available: impl Fn(ServerId) -> bool) -> Result<u32> {
+/// Counts the files of this server's users that have fewer than `min_holder_count` holders. A holder is disregarded if it fails
+/// `is_available`, or has reported a lost disk since it fetched the file.
+pub fn count_unfetched_files(
+    connection: &Connection,
+    min_holder_count: usize,
+    is_available: impl Fn(ServerId) -> bool,
+) -> Result<u32> {
     let mut statement = connection.prepare_cached(
         "WITH losses AS MATERIALIZED (
              SELECT log >> 32 AS server, max(id) AS row_id FROM timeline CROSS JOIN messages ON id = message
              WHERE timeline.room = ? GROUP BY server)
-         SELECT holder, count(*), count(*) FILTER (WHERE last_message < row_id)
-         FROM file_chunks INDEXED BY own_files LEFT JOIN losses ON server = holder WHERE holder NOT NULL GROUP BY holder",
+         SELECT file_chunks.rowid, CAST(key AS INTEGER), value >= coalesce(row_id, 0)
+         FROM file_chunks INDEXED BY own_files CROSS JOIN json_each(holders)
+             LEFT JOIN losses ON server = CAST(key AS INTEGER)
+         WHERE holders NOT NULL",
     )?;
-    let count_files = |row: &Row<'_>| {
-        let (holder, file_count, lost_count): (_, u32, _) = row.try_into()?;
-        Ok(if is_available(ServerId(holder)) { lost_count } else { file_count })
-    };
-    statement.query_map([GAP_ROOM.0 as i64], count_files)?.sum()
+    let mut holder_counts = BTreeMap::<i64, usize>::new();
+    for row in statement.query_map([GAP_ROOM.0 as i64], |row| row.try_into())? {
+        let (file_row, holder, has_kept_disk): (_, _, bool) = row?;
+        *holder_counts.entry(file_row).or_default() += usize::from(has_kept_disk && is_available(ServerId(holder)));
+    }
+    Ok(holder_counts.values().filter(|&&holder_count| holder_count < min_holder_count).count() as u32)
 }
 
 /// Deletes the chunks without a message that are as old as the row `last_old_row` of `messages`. The others expire with theirs.
@@ -100,6 +114,10 @@ pub(crate) fn copy_kept_files(replaced: &Connection, restored: &Connection) -> R
     // The rows before any damage are kept.
     let progress = TableCopy::new(replaced, restored, "file_chunks")?.copy_rows("WHERE NOT is_cached", [])?;
     progress.source_error.filter(crate::error::is_system_error).map_or(Ok(()), Err)?;
+    // The values of `holders` are row IDs of `replaced`, which cannot be compared with those of later disk losses in `restored`.
+    let sql = "UPDATE file_chunks SET holder = log >> 32, holders = json_object(CAST(log >> 32 AS TEXT), 0)
+               WHERE holders NOT NULL";
+    restored.execute(sql, [])?;
     let sql = "DELETE FROM file_chunks WHERE (log, sequence) IN (SELECT log, sequence FROM messages WHERE kind = 10)";
     restored.execute(sql, []).map(drop)
 }

@@ -118,13 +118,18 @@ impl Content {
     pub fn record_copy(&mut self, store: &mut Store, neighbor: ServerId) {
         if let Some(holder) = &mut self.holder {
             *holder = neighbor;
-            self.replace_chunks(store);
+            // Deleting the chunk first would also delete the storage's record of the earlier holders.
+            self.put_whole_file(store);
         }
     }
 
     fn replace_chunks(&self, store: &mut Store) {
-        let chunk = StoredChunk { offset: 0, bytes: self.bytes.clone(), is_cached: !self.is_kept, holder: self.holder };
         store.run_operation(|storage| storage.delete_file(self.file));
+        self.put_whole_file(store);
+    }
+
+    fn put_whole_file(&self, store: &mut Store) {
+        let chunk = StoredChunk { offset: 0, bytes: self.bytes.clone(), is_cached: !self.is_kept, holder: self.holder };
         store.run_operation(|storage| storage.put_file_chunk(self.file, &chunk));
     }
 

@@ -168,7 +168,10 @@ impl Transfer {
     pub fn review_requests(&mut self, now: Instant, store: &mut Store, routes: &Routes, outbox: &mut Outbox) {
         let is_answered = |_: &Neighbor, demand: &mut Demand| demand.unsent.is_empty() && demand.in_flight.is_empty();
         for hop in self.demands.extract_if(.., is_answered).filter_map(|(neighbor, _)| routes.find_hop(neighbor)) {
-            self.content.record_copy(store, hop.server);
+            // On a net, a demand ends when its last chunk is queued, which does not prove that the neighbour has stored it.
+            if matches!(hop.neighbor, Neighbor::Link(_)) {
+                self.content.record_copy(store, hop.server);
+            }
         }
         if self.is_needed() {
             self.availability = self.review_supplier(now, routes, outbox);

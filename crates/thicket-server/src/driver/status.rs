@@ -46,8 +46,11 @@ impl Driver {
             let is_other = roster.get_server(server).is_some_and(|entry| !entry.retired && entry.name != config.name);
             is_other && node.is_connected && !node.unreachable_servers.contains(&server)
         };
+        // As for messages, one holder is enough only if the roster has no third server.
+        let min_holder_count = if roster.servers.iter().filter(|server| !server.retired).count() > 2 { 2 } else { 1 };
+        let storage = self.node.get_storage_mut();
         let unfetched_file_count =
-            self.node.get_storage_mut().read(|connection| count_unfetched_files(connection, is_available)).ok();
+            storage.read(|connection| count_unfetched_files(connection, min_holder_count, is_available)).ok();
         let report = StatusReport {
             alerts: Vec::new(),
             name: config.name.clone(),

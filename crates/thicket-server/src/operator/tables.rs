@@ -32,7 +32,7 @@ impl StatusReport {
             }
             (0, _) if let Some(count @ 1..) = self.unfetched_file_count => {
                 format!(
-                    "0 messages, but closing this camp loses {count} photos or files that no reachable camp is known to have"
+                    "0 messages, but closing this camp can lose {count} photos or files that lack two known copies at other camps"
                 )
             }
             (0, _) => "0 messages, so closing this camp loses none".to_owned(),

@@ -50,7 +50,7 @@ pub struct StatusReport {
     /// Received messages that differed from the stored one with the same ID.
     #[serde(default)]
     pub conflicting_messages: u64,
-    /// The files of this server's users that no reachable server is known to have; `None` if that cannot be read.
+    /// The files of this server's users that are not known to be at two reachable servers; `None` if that cannot be read.
     #[serde(default)]
     pub unfetched_file_count: Option<u32>,
     pub node: Status,

@@ -3,13 +3,14 @@
 use std::io::Cursor;
 
 use serde_json::{Value, json};
+use thicket_core::Storage;
 use thicket_server::Server;
 use thicket_server::keys::generate_secret;
 use thicket_store::UnsentPolicy;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::client::*;
-use crate::federation::{build_chain, start_chain_servers};
+use crate::federation::{LINK_FIELDS, build_chain, start_chain_servers};
 use crate::support::*;
 
 fn build_png() -> Vec<u8> {
@@ -217,29 +218,87 @@ async fn retention_erases_a_file() {
     assert!(get_report(&server).await.uptime_s >= 0.1 * 86_400.0);
 }
 
+/// Returns once `origin` has the acknowledgement of the last chunk, which precedes the text `marker`.
+async fn fetch_and_confirm(reader: &Client, origin: &Client, path: &str, marker: &str) {
+    fetch_file(reader, path).await;
+    reader.send_text("operations", marker).await;
+    let has_marker = async || origin.fetch_json("/v1/rooms/operations/messages").await.to_string().contains(marker);
+    wait_until("the marker", has_marker).await;
+}
+
 #[tokio::test]
-async fn status_advises_against_closing_a_camp_with_the_only_copy_of_a_file() {
+async fn status_counts_a_file_unless_two_reachable_camps_hold_it() {
     let deployment = Deployment::new(&build_chain(""));
     let [hq, relay, field] = start_chain_servers(&deployment).await;
-    let path = post_file(&Client::add_user(&hq, "amina"), "operations", "", &build_noise()).await;
-    let has_status = async |text| get_report(&hq).await.to_string().contains(text);
-    wait_until("the advice", async || has_status("closing this camp loses 1 photos or files").await).await;
-    fetch_file(&Client::add_user(&field, "jean"), &path).await;
-    wait_until("the end of the advice", async || has_status("closing this camp loses none").await).await;
+    let sender = Client::add_user(&relay, "amina");
+    let path = post_file(&sender, "operations", "", &build_noise()).await;
+    let has_status = async |text| get_report(&relay).await.to_string().contains(text);
+    let get_file_count = async || get_report(&relay).await.unfetched_file_count;
+    wait_until("the advice", async || has_status("closing this camp can lose 1 photos or files").await).await;
+    fetch_and_confirm(&Client::add_user(&field, "jean"), &sender, &path, "first fetch").await;
+    assert_eq!(get_file_count().await, Some(1));
 
-    let is_counted = async |is_connected: bool| {
-        let report = get_report(&hq).await;
-        report.node.is_connected == is_connected
-            && (!is_connected || report.node.unreachable_servers.is_empty())
-            && report.unfetched_file_count == Some(1)
+    // The second holder's fetch must not hide the earlier disk loss of the first.
+    field.stop().await.unwrap();
+    std::fs::remove_dir_all(deployment.load_config("field").data_directory).unwrap();
+    let field = deployment.start_server("field").await;
+    let jean = Client::add_user(&field, "jean");
+    jean.wait_for_reply(&path, |message| message["file"].is_object()).await;
+    wait_until("the recovery", async || !get_report(&field).await.node.is_catching_up).await;
+    fetch_and_confirm(&Client::add_user(&hq, "omar"), &sender, &path, "second fetch").await;
+    wait_until("the reconnection", async || get_report(&relay).await.node.unreachable_servers.is_empty()).await;
+    assert_eq!(get_file_count().await, Some(1));
+
+    fetch_file(&jean, &path).await;
+    wait_until("the end of the advice", async || has_status("closing this camp loses none").await).await;
+    hq.stop().await.unwrap();
+    sender.send_text("operations", "after the stop").await;
+    wait_until("the count without one holder", async || get_file_count().await == Some(1)).await;
+}
+
+#[tokio::test]
+async fn one_holder_is_enough_without_a_third_camp() {
+    let [hq, field] = [(); 2].map(|()| allocate_udp_address());
+    let deployment = Deployment::new(&format!(
+        "rooms = [{{ name = 'operations' }}]
+         camps = [{{ name = 'hq', address = '{hq}' }}, {{ name = 'field', address = '{field}' }}]
+         links = [{{ a = 'hq', b = 'field', {LINK_FIELDS} }}]"
+    ));
+    let (hq, field) = (deployment.start_server("hq").await, deployment.start_server("field").await);
+    let path = post_file(&Client::add_user(&hq, "amina"), "operations", "", &build_noise()).await;
+    assert_eq!(get_report(&hq).await.unfetched_file_count, Some(1));
+    fetch_file(&Client::add_user(&field, "jean"), &path).await;
+    wait_until("the count of 0", async || get_report(&hq).await.unfetched_file_count == Some(0)).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the evicted copy still counts")]
+async fn known_issue_relay_counts_as_holder_after_its_cache_evicts_the_file() {
+    let [west, origin, relay, east] = [(); 4].map(|()| allocate_udp_address());
+    let deployment = Deployment::new(&format!(
+        "rooms = [{{ name = 'operations' }}]
+         camps = [{{ name = 'west', address = '{west}' }}, {{ name = 'origin', address = '{origin}' }},
+                  {{ name = 'relay', address = '{relay}' }}, {{ name = 'east', address = '{east}' }}]
+         links = [{{ a = 'west', b = 'origin', {LINK_FIELDS} }}, {{ a = 'origin', b = 'relay', {LINK_FIELDS} }},
+                  {{ a = 'relay', b = 'east', {LINK_FIELDS} }}]"
+    ));
+    let (west, origin) = (deployment.start_server("west").await, deployment.start_server("origin").await);
+    let (relay, east) = (deployment.start_server("relay").await, deployment.start_server("east").await);
+    let sender = Client::add_user(&origin, "amina");
+    let path = post_file(&sender, "operations", "", &build_noise()).await;
+    fetch_and_confirm(&Client::add_user(&west, "omar"), &sender, &path, "first fetch").await;
+    fetch_and_confirm(&Client::add_user(&east, "jean"), &sender, &path, "second fetch").await;
+    east.stop().await.unwrap();
+    relay.get_context().node.call(|node, _| node.get_storage_mut().trim_file_cache(0).unwrap()).await.unwrap();
+    Client::add_user(&relay, "kofi").send_text("operations", "after the eviction").await;
+    sender.wait_for_bodies("operations", &["file", "first fetch", "second fetch", "after the eviction"]).await;
+    let is_only_east_unreachable = async || {
+        let report = get_report(&origin).await;
+        let unreachable = report.node.unreachable_servers.iter();
+        unreachable.map(|server| &report.server_names[usize::from(server.0)]).eq(["east"])
     };
-    Client::add_user(&relay, "kofi").send_text("operations", "before the loss").await;
-    Client::add_user(&hq, "omar").wait_for_bodies("operations", &["file", "before the loss"]).await;
-    relay.stop().await.unwrap();
-    wait_until("the count without the holder", async || is_counted(false).await).await;
-    std::fs::remove_dir_all(deployment.load_config("relay").data_directory).unwrap();
-    let _relay = deployment.start_server("relay").await;
-    wait_until("the count after the holder's disk loss", async || is_counted(true).await).await;
+    wait_until("the loss of east", is_only_east_unreachable).await;
+    assert_eq!(get_report(&origin).await.unfetched_file_count, Some(1), "the evicted copy still counts");
 }
 
 #[tokio::test]

@@ -14,6 +14,7 @@ use thicket_sim::scenario::{Budget, Dial, Link, NodeFault, Room, Scenario, conve
 use thicket_sim::simulator::Simulator;
 
 use crate::nets::build_fed_net;
+use crate::nets::fixtures::{GATEWAY, OFFICE, build_direwolf_1200, build_office_net};
 use crate::support::*;
 
 const USER: &str = "amina";
@@ -417,6 +418,18 @@ fn file_crosses_a_net_once_in_either_direction() {
     clients.fetch_file(2, &posted, 900.0);
     clients.fetch_file(7, &posted, 900.0);
     assert_convergence(clients.simulator);
+}
+
+#[test]
+fn origin_records_a_holder_on_a_link_but_not_on_a_net() {
+    let scenario = build_office_net(&build_direwolf_1200(), 3, &[]);
+    let mut clients = Clients::start(&scenario);
+    let posted = clients.post_file(GATEWAY, PHOTO_BYTES);
+    for (reader, expected_holder) in [(2, GATEWAY), (OFFICE, OFFICE)] {
+        clients.fetch_file(reader, &posted, 900.0);
+        clients.advance_time(100.0);
+        assert_eq!(clients.list_chunks(GATEWAY)[0].holder, Some(ServerId(expected_holder as u16)));
+    }
 }
 
 #[test]

@@ -16,9 +16,10 @@ CREATE TABLE file_chunks (
     start INTEGER NOT NULL,
     is_cached INTEGER NOT NULL,
     holder INTEGER, -- for a file of this server's user: the last neighbour that has fetched it, or else this server
+    holders TEXT, -- a JSON object that maps each value that holder has had to the highest messages.id at the time
     last_message INTEGER NOT NULL, -- the highest messages.id at the time, which gives the row's age
     bytes BLOB NOT NULL
 ) STRICT;
 CREATE UNIQUE INDEX file_chunks_by_file ON file_chunks (log, sequence, file_bytes, hash, start);
 CREATE INDEX cached_file_chunks ON file_chunks (last_message, length(bytes)) WHERE is_cached;
-CREATE INDEX own_files ON file_chunks (holder, last_message) WHERE holder NOT NULL;
+CREATE INDEX own_files ON file_chunks (holders) WHERE holders NOT NULL;
