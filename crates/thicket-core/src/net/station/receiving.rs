@@ -6,7 +6,7 @@ use super::NetStation;
 use super::inviting::{ANSWER_TIMEOUT_CYCLES, OWED_PLAN_COUNT, REPEATED_OFFER_COUNT};
 use crate::message::Payload;
 use crate::net::NetEvent;
-use crate::net::keys::{Opened, Term};
+use crate::net::keys::{GRANT_BYTES, Opened, Term};
 use crate::net::neighbors::Neighbor;
 use crate::net::outbound::Outbound;
 use crate::net::tuning::PATH_ANSWER_INTERVALS;
@@ -40,7 +40,12 @@ impl NetStation {
             Opened::Grants(term) => {
                 term.into_iter().for_each(|term| self.election.handle_grant(now, &self.medium, term));
                 self.election.resumable_term.take_if(|resumable| term.is_some_and(|term| term != *resumable));
-                self.election.record_activity(now);
+                // Each orphan sends one grant to the silent coordinator. That is no sign of a new term, and deferring to it would
+                // postpone the takeover once for each orphan.
+                let may_be_from_orphan = term.is_none() && datagram.len() == GRANT_BYTES;
+                if !(may_be_from_orphan && self.election.is_orphan(now, &self.medium)) {
+                    self.election.record_activity(now);
+                }
                 return false;
             }
             Opened::Unreadable => {

@@ -92,6 +92,24 @@ fn returning_gateway_is_catching_up_while_only_restarted_stations_hold_message_o
     }
 }
 
+/// Each orphan sends a grant to the dead gateway, which the other stations cannot read. The standby is the last station.
+#[test]
+fn grants_to_dead_gateway_do_not_delay_takeover_by_standby() {
+    for death_s in (0..12).map(|index| START_S + 200.0 + 7.0 * f64::from(index)) {
+        let mut scenario = build_nets(&[list_pairs(&Vec::from_iter(1..13))], &[(0, 1), (0, 12)]);
+        add_messages(&mut scenario, START_S..death_s + 60.0, 1.0, (0, ALL_NODES_ROOM), Priority::Normal);
+        scenario.add_node_fault(death_s, Some(900.0), 1, NodeFault::Kill);
+        let mut simulator = start_simulator(&scenario);
+        run_until_second(&mut simulator, death_s);
+        let initial_count = get_net_status(&simulator, 12).counters.term_count;
+        let takeover_s = (5..800).step_by(5).map(f64::from).find(|elapsed_s| {
+            run_until_second(&mut simulator, death_s + elapsed_s);
+            get_net_status(&simulator, 12).counters.term_count > initial_count
+        });
+        assert_at_most(takeover_s, 120.0);
+    }
+}
+
 /// Only three of twelve stations hear the standby, node 2. The gateway has nine links, and is off for 240 s.
 fn build_failover() -> Scenario {
     let is_audible = |&(a, b): &(usize, usize)| a == 1 || b < 6 || a > 2 && b < a + 5;
