@@ -79,7 +79,7 @@ impl Medium {
         let live_bits = if config.budget.is_some() { MAX_FRAME_BITS } else { LIVE_FRAME_BITS };
         let live_bytes = fit_frame(live_bits * (overhead_bytes / reference_bytes).sqrt().max(1.0));
         let base_bytes =
-            fill_block((TYPICAL_HEADER_BYTES + scale_bytes(*BASE_SLOT_BITS, SLOT_SIZE_POWER)).max(GRANT_BYTES));
+            fill_block((TYPICAL_HEADER_BYTES + scale_bytes(BASE_SLOT_BITS, SLOT_SIZE_POWER)).max(GRANT_BYTES));
         Self {
             config: config.clone(),
             mode_index,

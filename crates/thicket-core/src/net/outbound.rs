@@ -140,7 +140,7 @@ impl Outbound {
         let deviation = (mean_count * TYPICAL_MESSAGE_BITS as f64 / SYMBOL_BITS as f64).sqrt();
         // The margins of many slots would take the time that a net with long cycles lacks.
         let has_margin = self.id.direction == Direction::Up && horizon_s <= MAX_MARGIN_HORIZON_S;
-        let deviation_count = if has_margin { *SLOT_DEVIATIONS } else { 0.0 };
+        let deviation_count = if has_margin { SLOT_DEVIATIONS } else { 0.0 };
         let arriving_count = (mean_count + deviation_count * deviation * f64::from(mean_count >= 1.0)) as usize;
         let live_count = self.sender.count_ready() + backlog.live_bits.div_ceil(SYMBOL_BITS) + arriving_count;
         let all_count = live_count + backlog.catch_up_bits.div_ceil(SYMBOL_BITS);

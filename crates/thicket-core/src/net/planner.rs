@@ -73,14 +73,9 @@ impl Planner {
         // An orphan's old slot could destroy the only frame of a short burst, if the length of the cycles varied.
         let is_skipping = demand.rate * cycle_s >= medium.count_frame_symbols() as f64 / 2.0
             && !neighbors.list_present(now, medium).any(|(_, neighbor)| neighbor.is_orphan())
-            && self.is_settled(now, medium, neighbors);
-        let is_sparse = demand.rate * medium.get_symbol_s() >= *SPARSE_SLOT_LOAD;
-        let sparse_stations = list_stations(neighbors.get_other_stations() & !demand.standby_stations)
-            .filter(|&station| is_sparse && classes[station] == 0 && station % 2 == self.cycle_count as usize % 2)
-            .fold(0, |stations, station| stations | 1 << station);
-        let has_standby_slots = self.cycle_count.is_multiple_of(STANDBY_INTERVAL_CYCLES);
-        let standby_stations = if has_standby_slots { 0 } else { demand.standby_stations };
-        let skipped_stations = if is_skipping { standby_stations | sparse_stations } else { 0 };
+            && self.is_settled(now, medium, neighbors)
+            && !self.cycle_count.is_multiple_of(STANDBY_INTERVAL_CYCLES);
+        let skipped_stations = if is_skipping { demand.standby_stations } else { 0 };
         let slot_owners = list_stations(neighbors.get_other_stations() & !skipped_stations);
         let slots_s = Vec::from_iter(slot_owners.map(|station| medium.get_slot_s(classes[station])));
         let (burst_s, extra_burst_count, extra_burst_s) = add_bursts(medium, &slots_s, demand, burst_s);
@@ -114,7 +109,7 @@ impl Planner {
             modes: Default::default(),
         };
         self.has_traffic =
-            !is_idle && (self.has_traffic || demand.rate * medium.get_beacon_interval_s() >= *MIN_BURST_SYMBOLS);
+            !is_idle && (self.has_traffic || demand.rate * medium.get_beacon_interval_s() >= MIN_BURST_SYMBOLS);
         Schedule::new(medium, neighbors.own, start_s, layout, is_idle)
     }
 
@@ -141,10 +136,9 @@ fn add_bursts(medium: &Medium, slots_s: &[f64], demand: BurstDemand, burst_s: f6
     let (slot_count, slots_s) = (slots_s.len(), slots_s.iter().sum::<f64>());
     let symbol_count = demand.rate * (slots_s + burst_s);
     let group_count = (slots_s / MIN_GROUP_S)
-        .min(slot_count as f64 / *MIN_GROUP_SLOTS)
+        .min(slot_count as f64 / MIN_GROUP_SLOTS)
         .clamp(1.0, f64::from(MAX_EXTRA_BURSTS + 1))
-        .min(symbol_count / *MIN_BURST_SYMBOLS)
-        .min(if demand.rate * medium.get_symbol_s() < *SHORT_CYCLE_LOAD { 2.0 } else { f64::INFINITY })
+        .min(symbol_count / MIN_BURST_SYMBOLS)
         .floor();
     let first_s = choose_burst_s(medium, BurstDemand { catch_up_symbols: 0, ..demand });
     // The burst has yielded to a relay, or live data alone fills the longest one.
@@ -153,7 +147,7 @@ fn add_bursts(medium: &Medium, slots_s: &[f64], demand: BurstDemand, burst_s: f6
         return (burst_s, 0, 0.0);
     }
     // The traffic that arrives during a group of slots and during the burst itself.
-    let load = (*EXTRA_BURST_FACTOR * demand.rate * medium.get_symbol_s()).min(*MAX_BURST_LOAD);
+    let load = (EXTRA_BURST_FACTOR * demand.rate * medium.get_symbol_s()).min(MAX_BURST_LOAD);
     let fixed_s = medium.estimate_transmission_s((EXTRA_BURST_FRAMES * medium.count_frame_symbols() as f64) as usize);
     let live_s = (fixed_s + load * slots_s / group_count) / (1.0 - load);
     // The bursts share the catch-up.

@@ -1,19 +1,5 @@
 //! The constants of a net's policy. `journal/radio-nets.md` has the measurements behind them.
 
-use std::sync::LazyLock;
-
-/// Returns the number in the environment variable `name`, or `default`. Only for the attempts in `journal/net-load.md`.
-fn read_override(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap_or(default))
-}
-
-/// This many siblings forward a segment without knowing whether it has arrived.
-pub static FORWARDER_COUNT: LazyLock<f64> = LazyLock::new(|| read_override("FORWARDER_COUNT", 1.0));
-/// While live data takes this share of the time, a station without demand has a slot only in every second cycle.
-pub static SPARSE_SLOT_LOAD: LazyLock<f64> = LazyLock::new(|| read_override("SPARSE_SLOT_LOAD", f64::INFINITY));
-/// While live data takes less than this share of the time, a cycle has at most two bursts.
-pub static SHORT_CYCLE_LOAD: LazyLock<f64> = LazyLock::new(|| read_override("SHORT_CYCLE_LOAD", 0.0));
-
 /// The rate for which the sizes below are given. Frames and slots scale with these powers of a net's rate.
 pub const REFERENCE_BPS: f64 = 1200.0;
 pub const FRAME_SIZE_POWER: f64 = 0.25;
@@ -25,7 +11,7 @@ pub const MAX_FRAME_BITS: f64 = 1968.0;
 pub const LIVE_FRAME_BITS: f64 = 1300.0;
 pub const REFERENCE_OVERHEAD_BYTES: usize = 6;
 /// What a slot holds besides a header when its station has reported no demand.
-pub static BASE_SLOT_BITS: LazyLock<f64> = LazyLock::new(|| read_override("BASE_SLOT_BITS", 680.0));
+pub const BASE_SLOT_BITS: f64 = 680.0;
 /// The usual length of the tag and the header of a frame.
 pub const TYPICAL_HEADER_BYTES: usize = 22;
 /// What a relay adds to that header. On a slow net it fills a slot without demand.
@@ -143,10 +129,10 @@ pub const CARRIED_PARITY_SHARE: f64 = 1.0;
 /// A burst is planned for the data that arrives during this multiple of the previous one.
 pub const BURST_HORIZON: f64 = 1.0;
 /// A slot is requested for the data that arrives in this many cycles, or by a parent in the second number, besides what waits.
-pub static SLOT_HORIZON_CYCLES: LazyLock<f64> = LazyLock::new(|| read_override("SLOT_HORIZON_CYCLES", 1.3));
+pub const SLOT_HORIZON_CYCLES: f64 = 1.3;
 pub const PARENT_HORIZON_CYCLES: f64 = 0.9;
 /// That of a child also holds this many standard deviations of that data, unless those cycles exceed the time below.
-pub static SLOT_DEVIATIONS: LazyLock<f64> = LazyLock::new(|| read_override("SLOT_DEVIATIONS", 1.5));
+pub const SLOT_DEVIATIONS: f64 = 1.5;
 pub const MAX_MARGIN_HORIZON_S: f64 = 75.0;
 /// The share that a receiver is assumed to get of the repair symbols that were on their way when it reported.
 pub const IN_FLIGHT_SHARE: f64 = 0.6;
@@ -162,13 +148,13 @@ pub const STREAM_START_CYCLES: f64 = 2.2;
 pub const COVERAGE_CYCLES: f64 = 4.0;
 
 /// A burst follows a group of at least this many slots and seconds, if it would carry this many symbols.
-pub static MIN_GROUP_SLOTS: LazyLock<f64> = LazyLock::new(|| read_override("MIN_GROUP_SLOTS", 1.6));
+pub const MIN_GROUP_SLOTS: f64 = 1.6;
 pub const MIN_GROUP_S: f64 = 3.8;
-pub static MIN_BURST_SYMBOLS: LazyLock<f64> = LazyLock::new(|| read_override("MIN_BURST_SYMBOLS", 7.0));
+pub const MIN_BURST_SYMBOLS: f64 = 7.0;
 /// It is sized for this multiple of the mean traffic and this many frames more, but for at most this share of the time.
-pub static EXTRA_BURST_FACTOR: LazyLock<f64> = LazyLock::new(|| read_override("EXTRA_BURST_FACTOR", 1.7));
+pub const EXTRA_BURST_FACTOR: f64 = 1.7;
 pub const EXTRA_BURST_FRAMES: f64 = 0.6;
-pub static MAX_BURST_LOAD: LazyLock<f64> = LazyLock::new(|| read_override("MAX_BURST_LOAD", 0.48));
+pub const MAX_BURST_LOAD: f64 = 0.48;
 /// A station stops waiting for the plans of a busy net after this many intervals between bursts, but not before the time below.
 pub const ORPHAN_BURST_COUNT: f64 = 3.0;
 pub const MIN_BUSY_ORPHAN_TIMEOUT_S: f64 = 60.0;

@@ -40,11 +40,10 @@ impl NetStation {
             let start_s = schedule.find_turn(station, arrived_s).start_s;
             if start_s < arrived_s { start_s + schedule.cycle_s } else { start_s }
         };
-        let siblings = list_stations(
+        let mut siblings = list_stations(
             self.find_listening_siblings(now, station) & !(1 << station | schedule.layout.skipped_stations),
         );
-        let earlier_count = siblings.filter(|&sibling| get_start_s(sibling) <= get_start_s(self.neighbors.own)).count();
-        (earlier_count as f64) < *FORWARDER_COUNT
+        siblings.all(|sibling| get_start_s(sibling) > get_start_s(self.neighbors.own))
     }
 
     /// Handles what `frame`, which took `airtime_s`, has for the other children of this station's parent.

@@ -37,7 +37,7 @@ impl NetStation {
     pub fn build_report(&self, now: Instant, source: &dyn StreamSource, sent_count: usize) -> Report {
         let (medium, cycle_s) = (&self.medium, self.election.get_cycle_s());
         // What a parent's slot has to spare is taken from the burst, which carries the same traffic.
-        let cycle_count = if source.is_feeding(self.id) { PARENT_HORIZON_CYCLES } else { *SLOT_HORIZON_CYCLES };
+        let cycle_count = if source.is_feeding(self.id) { PARENT_HORIZON_CYCLES } else { SLOT_HORIZON_CYCLES };
         let (live_count, catch_up_count) = self.estimate_demand(now, source, cycle_count * cycle_s);
         let catch_up_count = catch_up_count.min(medium.estimate_symbol_count(MAX_CATCH_UP_S));
         let is_active = live_count + catch_up_count > 0 || self.children.has_new_replies();
