@@ -49,6 +49,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [net-turns.md](net-turns.md) | Plans a cycle ahead, the sizes of turns, and what filled slow nets |
 | [net-catch-up.md](net-catch-up.md) | Where the airtime of a catch-up goes, catalogs, and frames that carry two streams |
 | [net-tails.md](net-tails.md) | What the slowest servers on nets waited for, a larger field, and the attempts at each target |
+| [net-load.md](net-load.md) | A takeover that grants delayed, and the attempts at light and heavy load |
 | [adaptive-modes.md](adaptive-modes.md) | The choice of a net's modem mode from probes and votes |
 | [net-baselines.md](net-baselines.md) | The model of a net, flooding and links on it, and the floors with loss |
 | [text-model.md](text-model.md) | Context mixing, a neural model and their mix; distillation for 25 languages |

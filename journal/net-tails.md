@@ -94,10 +94,10 @@ Six real Dire Wolf stations at 1,200 baud with three hidden pairs showed all 650
 | Figure | Last result; target | Attempts | What stands in the way, and its measurement |
 |---|---|---|---|
 | `nets`: p50; p99; worst | 30; 104; 293 against 25; 80; 250 | Three: peer parity and further bursts; plans a cycle ahead with a search over 23 constants; the field and the variants above | A cycle of 37 to 43 s at 1,200 bps, of which 12 are preambles, guards and headers. A station's own message waits 33 s at the median, and no constant moves a p99 by over 5% |
-| `nets --rate 1`: p99 | 56 against 50 | **Fewer than two of its own.** It gained from the changes above, and was measured once | Not traced |
-| Capacity | p99 of 139 at 6 messages/s and 213 at 7, against 150 at 7 | **Fewer than two of its own,** likewise | A saturated net delivers about half of its rate. Overload was not traced |
+| `nets --rate 1`: p99 | 55 to 58 against 50 | Four, in [net-load.md](net-load.md): fewer bursts; shorter slots; longer slots; two forwarders | The way to the parent alone has a p99 of 47. A shorter slot costs long messages a cycle, and a longer one lengthens the cycle |
+| Capacity | p99 of 139 at 6 messages/s and 183 to 252 at 7, against 150 at 7 | Two, in that entry: fewer slots, which gains 6%; longer bursts, 15% | The nets are keyed for up to 98% of the time, and half of the tail waits for repairs that full bursts cannot send in advance |
 | `nets-rejoin` | 1,972; 137 against 1,000; 110 | Four: the catch-up stream; shared bursts; catalogs and longer cycles; 50 s a cycle | At an efficiency of 0.5 and a load of 0.31, an outage of 600 s needs 980 s and the join. Longer cycles trade the second figure for the first |
-| `nets-relay-death` | 194 against 200, in one run at f4e0e164 | Met | |
+| `nets-relay-death` | 206, 445 and 821 against 200; the last is 402 with the fix in that entry | Three: resuming; the turns of [net-turns.md](net-turns.md); no deferral to orphans' grants | The first data comes 193 s after the death, and its backlog drains in 900 s |
 | `nets-chaos` | 1,433; 2,588 against 240; 900 | Three: resuming; cheaper catch-up; the duplicate backlog | One partition alone gives 225 to 346 on single nets. A wiped station on 300 bps held its own later messages for 3,700 s, until it had declared its gaps |
 | Dead relays | 350 to 501 against 400 | Two: leaving a silent parent after five turns, and after three | That wait, then a join and a resumption through the next relay. The parts were not timed |
 | `mixed-faults`: worst; catch-up | Means of 613; 2,053 against 600; 1,800 | Three: paced headers; catalogs and the oldest first; this entry | The first two rows of the first table |

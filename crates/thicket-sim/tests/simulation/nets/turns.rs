@@ -110,6 +110,33 @@ fn grants_to_dead_gateway_do_not_delay_takeover_by_standby() {
     }
 }
 
+/// The gateway and its standby have equal links. 20 origins and the other ten stations together send 2.4 messages a second.
+#[test]
+#[should_panic(expected = "exceeds the limit")]
+fn known_issue_messages_on_busy_net_are_minutes_late_after_takeover() {
+    let (origins, death_s) = (13..33, START_S + 300.0);
+    let links = Vec::from_iter(origins.clone().chain([1, 12]).map(|node| (0, node)));
+    let mut scenario = build_nets(&[list_pairs(&Vec::from_iter(1..13))], &links);
+    for link in scenario.links.iter_mut().filter(|link| link.net.is_some()) {
+        (link.latency_ms, link.jitter, link.bit_error_rate) = (3600, 0.4, 5e-5);
+        (link.frame_overhead_bytes, link.mtu_bytes) = (6, 240);
+    }
+    for origin in origins.chain(2..12) {
+        let period_s = START_S + 0.4 * origin as f64..death_s + 400.0;
+        add_messages(
+            &mut scenario,
+            period_s,
+            if origin > 12 { 10.0 } else { 25.0 },
+            (origin, ALL_NODES_ROOM),
+            Priority::Normal,
+        );
+    }
+    scenario.add_node_fault(death_s, Some(1800.0), 1, NodeFault::Kill);
+    let (_, events) = run_scenario(&scenario);
+    let delays_s = (2..12).map(|node| find_max_delay_s(&scenario, &events, node, Priority::Normal));
+    assert_known_excess(delays_s.fold(0.0, f64::max), 200.0, 600.0);
+}
+
 /// Only three of twelve stations hear the standby, node 2. The gateway has nine links, and is off for 240 s.
 fn build_failover() -> Scenario {
     let is_audible = |&(a, b): &(usize, usize)| a == 1 || b < 6 || a > 2 && b < a + 5;
