@@ -58,16 +58,16 @@ impl<'a> FaultTimeline<'a> {
         self.faults_by_node[node].iter().filter(move |(fault, _)| is_near(fault)).map(|&(_, kind)| kind)
     }
 
-    /// Counts the faults up to `time_s` that make `node` start its protocol again.
+    /// Counts the faults after which `node` has started its protocol again by `time_s`.
     pub(super) fn count_restarts(&self, node: usize, time_s: f64) -> usize {
-        let faults = self.faults_by_node[node].iter().filter(|(fault, _)| fault.at_s <= time_s);
-        // Under `disk_full` the protocol runs until its first write, and restarts after the fault's end.
-        let count_starts = |(fault, kind): &(&Fault, NodeFault)| match kind {
-            NodeFault::Pause | NodeFault::ClockJump { .. } => 0,
-            NodeFault::DiskFull => usize::from(fault.get_end_s() <= time_s),
-            NodeFault::Kill | NodeFault::Wipe | NodeFault::Restore { .. } => 1,
+        // A start follows the fault's end. A real process can outlast the fault's beginning, and so does any under `disk_full`.
+        let is_restart = |(fault, kind): &&(&Fault, NodeFault)| match kind {
+            NodeFault::Pause | NodeFault::ClockJump { .. } => false,
+            NodeFault::DiskFull | NodeFault::Kill | NodeFault::Wipe | NodeFault::Restore { .. } => {
+                fault.get_end_s() <= time_s
+            }
         };
-        faults.map(count_starts).sum()
+        self.faults_by_node[node].iter().filter(is_restart).count()
     }
 
     /// Counts the faults of `link`, or of a node in `ends`, that are active at any time in `period_s`.

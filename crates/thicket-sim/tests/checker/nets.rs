@@ -48,6 +48,9 @@ fn station_transmits_a_message_unasked_once_in_each_start() {
     assert_eq!(list_violations(&[(10, first), (20, relayed), (110, first)]), []);
     assert_eq!(list_violations(&[(10, first), (20, first)]), [ViolationKind::RedundancyExceeded]);
     assert_eq!(list_violations(&[(10, first), (110, first), (120, first)]), [ViolationKind::RedundancyExceeded]);
+    // A process that is killed late is still in its first start.
+    assert_eq!(list_violations(&[(101, first), (110, first)]), []);
+    assert_eq!(list_violations(&[(10, first), (101, first)]), [ViolationKind::RedundancyExceeded]);
 }
 
 #[test]
