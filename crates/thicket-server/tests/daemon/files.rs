@@ -269,6 +269,13 @@ async fn one_holder_is_enough_without_a_third_camp() {
     assert_eq!(get_report(&hq).await.unfetched_file_count, Some(1));
     fetch_file(&Client::add_user(&field, "jean"), &path).await;
     wait_until("the count of 0", async || get_report(&hq).await.unfetched_file_count == Some(0)).await;
+    field.stop().await.unwrap();
+    Client::add_user(&hq, "omar").send_text("operations", "after the stop").await;
+    wait_until("the count without a connection", async || {
+        let report = get_report(&hq).await;
+        !report.node.is_connected && report.unfetched_file_count == Some(1)
+    })
+    .await;
 }
 
 #[tokio::test]

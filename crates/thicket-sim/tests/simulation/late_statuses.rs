@@ -1,7 +1,7 @@
 //! Open bugs in which a status stays wrong for longer than the fuzzer allows.
 
 use thicket_core::{ServerId, Status};
-use thicket_sim::fuzz::{CaseId, FuzzCase, FuzzMode, GeneratorVersion};
+use thicket_sim::fuzz::{FuzzMode, GeneratorVersion};
 use thicket_sim::scenario::{Budget, Link, Modem, NodeFault, Scenario};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
@@ -71,23 +71,26 @@ fn known_issue_dead_leaf_of_a_hub_with_many_links_on_a_slow_modem_is_listed_afte
     assert_known_excess(delay_s, 3600.0, 21_600.0);
 }
 
-/// Runs the scenario of a fuzz `seed` with the keys, delays and losses of up to 12 link seeds, and panics at the first failure.
-fn assert_scenario_passes(seed: u64) {
-    let mut case = FuzzCase::from_id(CaseId { seed, mode: FuzzMode::Faults, version: GeneratorVersion::Scopes });
-    for link_seed in seed..seed + 12 {
-        case.options.seed = link_seed;
-        case.run_case(None).unwrap_or_else(|failure| panic!("link_seed={link_seed}: {failure}"));
-    }
-}
-
 #[test]
 #[should_panic(expected = "false_status")]
 fn known_issue_list_of_unreachable_servers_is_stale_in_the_scenario_of_seed_805() {
-    assert_scenario_passes(805);
+    assert_scenario_passes(805, FuzzMode::Faults, GeneratorVersion::Scopes);
 }
 
 #[test]
 #[should_panic(expected = "false_status")]
 fn known_issue_list_of_unreachable_servers_is_stale_in_the_scenario_of_seed_93() {
-    assert_scenario_passes(93);
+    assert_scenario_passes(93, FuzzMode::Faults, GeneratorVersion::Scopes);
+}
+
+#[test]
+#[should_panic(expected = "omits EarlierMessage")]
+fn known_issue_time_for_all_servers_is_too_late_on_a_net_in_the_scenario_of_seed_1000560() {
+    assert_scenario_passes(1_000_560, FuzzMode::Nets, GeneratorVersion::Files);
+}
+
+#[test]
+#[should_panic(expected = "omits ReachableMessage")]
+fn known_issue_status_omits_a_late_message_in_the_scenario_of_seed_1004110() {
+    assert_scenario_passes(1_004_110, FuzzMode::Faults, GeneratorVersion::Files);
 }

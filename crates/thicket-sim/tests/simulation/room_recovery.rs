@@ -327,3 +327,10 @@ fn relay_requests_gap_for_absent_server_only_once() {
 fn invitee_is_entitled_to_the_texts_that_its_inviter_was_holding() {
     assert_pinned_seeds_pass([2_000_110], FuzzMode::Rooms, GeneratorVersion::Files);
 }
+
+#[test]
+#[should_panic(expected = "had not shown at the invitation")]
+fn known_issue_invitee_lacks_a_text_after_two_restores_in_the_scenario_of_seed_1001071() {
+    use thicket_sim::fuzz::{FuzzMode, GeneratorVersion};
+    assert_scenario_passes(1_001_071, FuzzMode::Faults, GeneratorVersion::Files);
+}

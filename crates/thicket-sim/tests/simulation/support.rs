@@ -270,3 +270,12 @@ pub fn assert_origin_declares_no_gap(mut simulator: Simulator) {
     assert_eq!(list_gaps(&simulator, 0), []);
     assert_convergence(simulator);
 }
+
+/// Runs the scenario of a fuzz `seed` with the keys, delays and losses of up to 12 link seeds, and panics at the first failure.
+pub fn assert_scenario_passes(seed: u64, mode: FuzzMode, version: GeneratorVersion) {
+    let mut case = FuzzCase::from_id(CaseId { seed, mode, version });
+    for link_seed in seed..seed + 12 {
+        case.options.seed = link_seed;
+        case.run_case(None).unwrap_or_else(|failure| panic!("link_seed={link_seed}: {failure}"));
+    }
+}
