@@ -91,6 +91,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [alternatives.md](alternatives.md) | Full mesh, flooding and Plumtree on the same links |
 | [changes-over-the-air.md](changes-over-the-air.md) | Links and stations that change without a restart, and mistakes that undo themselves |
 | [real-processes.md](real-processes.md) | The emulator, the cluster and several hosts |
+| [release-results.md](release-results.md) | Release 0.4.0 against earlier versions, and what breaks first |
 | [scale.md](scale.md) | Growth to 3,000 servers, and a simulated week |
 | [subscriptions.md](subscriptions.md) | What a move, a rejoin and an absence cost |
 | [scope.md](scope.md) | How a camp avoids following the logs of the whole federation |

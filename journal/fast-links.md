@@ -104,6 +104,9 @@ An urgent message waits behind what was sent before the fall was noticed. Two fu
 Neither was kept. The tighter bound slows the start of every contact by a quarter. Coalescing lets more bytes into the same window of frames, and it delays every message by up to 0.1 s.
 At 300 ms the window of frames decides, and one round trip of this traffic already takes 14 s at 2 kbps. With 10 messages a second the queue is 7 to 9 s, within the target.
 
+With `two_camps.py swing`, the slowest urgent message takes 25 s in a fall of 120 s, and 44 s in one of 200 s. The window does not matter: 4da27b69 and adc11181, run side by side, differ by under 1 s.
+The longer fall's extra 19 s are not traced. A contact's first message takes 4.5 to 6.8 s with either.
+
 ## The window
 
 At 10 Mbit/s and 600 ms a sender used 70 of the 80 frames a second that a window of 96 allows, so the window was the limit. The other 31 frame numbers were a reserve for probes in an outage,

@@ -29,3 +29,14 @@ The test's assertions are unchanged, and it still fails if the page ignores `res
 
 `test_phone_shows_unread_history_and_text_as_text` once waited in vain for three orders to count as read. The server's database showed why: they had come as previews, of which one was in view,
 and were shown a minute later. An order counts as seen only within 15 s of an input, so the page was right. The test now presses a key once the orders are shown.
+
+## An idle federation that repaired its trees
+
+Fuzz seed 67 began to fail with "not idle: repairs=12" after unrelated changes had moved its random draws. A link that loses 38% of its frames each way had failed 16 exchanges in a row. The series of requests is meant to
+fail by chance once in 10^7, but its limit of 16 made that once in 2,000. The limit hastens a verdict under traffic, and gains nothing after a minute without a frame, so such a series may now have 40 requests.
+An idle pair with 40% loss became unresponsive after 39 days without that, and not in 180 days with it.
+
+## A file that seemed to expire early
+
+`retention_erases_a_file` once found the file's bytes gone before the retention period had ended, at a load average over 100. The search read the data directory's files one after another, so a checkpoint could move the bytes
+from the log into a database that had been read already. That is the probable cause; it was not reproduced. The search now reads the directory twice, which is stricter for the tests that expect no bytes.

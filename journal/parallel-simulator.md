@@ -84,6 +84,10 @@ would have taken about 15 minutes on 32 cores for 2,500 camps. Ranking single up
 the verdict's three, two to ten idle hours, and one with the bottlenecks of all failing camps upgraded. One idle hour of a link is within about 25% of its mean, which is some 100 bytes.
 `tests/benchmarks/plan.py` times it.
 
+That was not enough. On a quiet host of 32 cores without AVX-512, the plan for 2,500 camps had not ended after 895 s and 15,700 CPU s. A second attempt uses one seed above 1,000 camps, and omits the full mesh above 500, which runs on one thread.
+The verdict then came after 720 to 780 s, with 23 GB, and the rest had not ended at 880 s. The verdict's one run takes about 9,500 CPU s, which is 300 s on 32 cores. It keeps about 20 cores busy for five minutes and 10 to 17 for the next five,
+and its last two minutes have 2 to 4. It costs more than `mixed-faults` of the same size; that was not traced. `--verdict-only` thus ends within 15 minutes, and the whole plan does not.
+
 ## The limit in reports
 
 The earlier floors ignored faults, so `mixed-faults` had a floor of 19 s beside a p99 of 2,086 s. The limit now floods each acknowledged message over the links that work, and adds a queue at each receiver:

@@ -173,3 +173,20 @@ The merge found no violation, crossings and budgets included. Neither did the in
 
 **The question,** written before the run: the first run preceded the rule of two holders, the present freshness and catch-up on nets, and the fixes of memory. Do 2,500 real servers with those still deliver everything through a power loss,
 and is the median daemon within 32 MB under load? Only an idle daemon has been measured since, and the simulator cannot give a daemon's memory. One machine cannot run that many in real time. The first run's machines were at most 35% busy, so this one has 10 instead of 13.
+
+**Everything was delivered, and memory misses its target.** Commit 4aee7964 ran `mixed-faults --nodes 2500 --seed 601` once, in real time. A machine with 250 servers lost power at 3,154 s, with its unsynced writes, and was back 81 s later.
+Of 89,909 sends, 85,754 were saved, none was refused, and the others failed at stopped servers. All 8,146,453 deliveries had happened by 4,936 s.
+
+| Seconds until shown | All | Limit | Bystanders | Limit |
+|---|---|---|---|---|
+| p50; p99 | 11.2; 1,321 | 6.7; 1,071 | 10.1; 73.3 | 6.4; 17.4 |
+| Worst server's p99 | 3,040 | 1,769 | 2,300 | 219 |
+| Median message: half of its servers; 90%; the last | 10.6; 30.6; 385 | 6.3; 10.6; 18.6 | 9.6; 18.8; 36.2 | 6.0; 8.5; 11.5 |
+| Slowest 1% of messages: the same | 359; 1,459; 2,415 | 68; 1,115; 1,365 | 78; 146; 676 | 16.9; 22.4; 106 |
+
+The median server sent for 15% of the time, computed for 0.8%, waited for a core for 0.8% and was on disk for 0.1%. The five worst bystanders are on nets of 150 to 1,200 bps, and the worst is the simulator's too.
+
+- **Memory** fell from 65 to 44 MB at the median server, against a target of 32. An idle daemon has 27 MB, and the rest was not broken down.
+- **The merge first reported one repeated transmission on a net. That was the checker's mistake.** A station that was to be killed at 2,700 s sent a frame at 2,700.14 s, and the same message again after its restart, which is allowed.
+  The checker counted a start from the beginning of the fault, and so put both frames in one start. It now counts from the fault's end, and a merge of the same logs with only that change finds no violation.
+- **Ten machines were slightly too few.** They were 39 to 57% busy on average, and the clients' lag had a p99 of 5.6 s, so the report warns of overload. The emulator's was 59 ms.

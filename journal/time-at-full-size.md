@@ -1,9 +1,34 @@
 # Where the time goes at the full size
 
-All figures are from the simulator, in one run of the acceptance generator's `mixed-faults --nodes 2500 --seed 501`. There are 3,709 links, 132 nets and 25 messages/s for an hour.
+All figures are from the simulator, in one run of the acceptance generator's `mixed-faults --nodes 2500`, with seed 501 unless stated. There are 3,709 links, 132 nets and 25 messages/s for an hour.
 A quarter of the camps and eight hubs are off for 20 minutes, a tenth of the servers then lose power for a minute, and some lose their disks. `thicket sim run` prints these tables.
 
 [real-processes.md](real-processes.md#2500-servers-under-faults) has the same table for 2,500 real servers, which agree with the simulator.
+
+## The release, at be638268 and on seed 601
+
+Of 89,909 sends, 86,004 were saved, 3,905 failed at servers that were off, and none was refused. Neither checker found a violation. The seed is new, so the figures do not isolate any change.
+
+| Seconds until shown | All | Limit | Bystanders | Limit | Target |
+|---|---|---|---|---|---|
+| Delivery, p50 | 10.8 | 6.7 | 9.8 | 6.3 | |
+| Delivery, p99 | 1,302 | 1,071 | 64 | 17.3 | 120 |
+| Worst server's p99 | 2,786 | 1,762 | **2,121** | 218 | 600 |
+| Median message: half of its servers; 90%; the last | 10.1; 25.5; 321 | 6.2; 10.4; 17.6 | 9.3; 17.7; 32.4 | 5.9; 8.5; 11.5 | |
+| Slowest 1% of messages: the same | 295; 1,443; 2,229 | 66; 1,115; 1,364 | 73; 129; 624 | 16.8; 22.0; 106 | |
+
+The longest catch-up is **1,845 s**, against a target of 1,800.
+
+| Share of a delivery's time | First 90% of a message's servers | Last 10% |
+|---|---|---|
+| Mean | 28.0 s | 440.1 s |
+| Propagation; sending | 27%; 6% | 2%; 1% |
+| Waiting in a queue or for a route | 31% | 37% |
+| Waiting for a resend; for the origin's earlier messages | 2%; 6% | 1%; 11% |
+| Waiting for a fault to end | 29% | 49% |
+
+The median server's busiest transmitter sends for 13% of the time. Three of the five worst bystanders are on nets that are 66 to 93% busy, and two are behind links of 100 bps.
+Eight of the ten costliest hops of the slowest 1% are on nets that are 84 to 94% busy. [net-tails.md](net-tails.md) has what stands in the way.
 
 ## With the catch-up on nets and the changes to full links, at 104cf350
 
