@@ -176,6 +176,7 @@ and is the median daemon within 32 MB under load? Only an idle daemon has been m
 
 **Everything was delivered, and memory misses its target.** Commit 4aee7964 ran `mixed-faults --nodes 2500 --seed 601` once, in real time. A machine with 250 servers lost power at 3,154 s, with its unsynced writes, and was back 81 s later.
 Of 89,909 sends, 85,754 were saved, none was refused, and the others failed at stopped servers. All 8,146,453 deliveries had happened by 4,936 s.
+The longest catch-up took 2,057 s. The independent checker, which was given the clients' history and not the frames, found no violation.
 
 | Seconds until shown | All | Limit | Bystanders | Limit |
 |---|---|---|---|---|
