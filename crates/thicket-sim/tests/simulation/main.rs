@@ -26,6 +26,7 @@ mod long_messages;
 mod mailboxes;
 mod net_health;
 mod nets;
+mod open_fuzz_failures;
 mod operations;
 mod overload;
 mod relations;
